@@ -24,6 +24,7 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
         let elapsed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
         let dead = crashed.borrow_and_update().clone();
         let stored_entries = &replica.stored_entries();
+        let can_all_restart = replica.can_all_restart();
         let decisions = {
             let (mut planner, state) = (local.planner(), local.state());
             if last_round >= next_reading {
@@ -34,7 +35,7 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
                 local.metrics.observe(&state, usage);
                 announce(&local.full, serving && local.session().is_some() && !usage.has_room);
             }
-            let round = Round { term, elapsed, crashed: &dead, stored_entries };
+            let round = Round { term, elapsed, crashed: &dead, stored_entries, can_all_restart };
             leads.then(|| planner.plan(&state, round))
         };
         if let Some(decisions) = decisions {

@@ -101,6 +101,8 @@ pub(crate) struct Round<'a> {
     pub crashed: &'a BTreeSet<AnchorId>,
     /// See [`replication::Replica::stored_entries`].
     pub stored_entries: &'a BTreeMap<AnchorId, u64>,
+    /// See [`replication::Replica::can_all_restart`].
+    pub can_all_restart: bool,
 }
 
 /// How full the cluster is.
@@ -177,7 +179,7 @@ impl Planner {
             let retention_now = self.retention_clock.now(state) + elapsed;
             decisions.extend(expiry::abandonments(state, now, &self.settings));
             decisions.extend(expiry::expiries(state, retention_now, &self.settings));
-            decisions.extend(self.model_change.due(state));
+            decisions.extend(self.model_change.due(state, round.can_all_restart));
         }
         Decisions { leader, term: round.term, elapsed, overrun, decisions }
     }

@@ -64,6 +64,7 @@ struct Cluster {
     planner: Planner,
     term: u64,
     crashed: BTreeSet<AnchorId>,
+    is_voter_away: bool,
     /// The anchors that the leader sees store another entry in each round.
     storing: BTreeMap<AnchorId, u64>,
     /// The load that every anchor reports. It includes none of the streams that the test opens.
@@ -90,6 +91,7 @@ impl Cluster {
             planner,
             term: 1,
             crashed,
+            is_voter_away: false,
             storing,
             report,
             drafting,
@@ -142,7 +144,13 @@ impl Cluster {
     fn plan(&mut self, elapsed: Duration) -> Command {
         self.storing.values_mut().for_each(|entries| *entries += 1);
         let (crashed, stored_entries) = (&self.crashed, &self.storing);
-        let round = Round { term: self.term, elapsed, crashed, stored_entries };
+        let round = Round {
+            term: self.term,
+            elapsed,
+            crashed,
+            stored_entries,
+            can_all_restart: !self.is_voter_away,
+        };
         Command::Decide(self.planner.plan(&self.state, round))
     }
 

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::Address;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Error, Identity, Io, Link, Listener, Network, PendingConnection, PendingConnections, Purpose,
@@ -52,6 +52,17 @@ impl Links {
             handshake::as_dialler(self.connect(address).await?, &self.identity, purpose).await
         };
         timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(|_| Error::Silent)?
+    }
+
+    /// Whether a connection to `address` is made and is still open after `time`. The kernel does that
+    /// for a process that is stopped, but not for one that is dead.
+    pub async fn is_listening(&self, address: &Address, time: Duration) -> bool {
+        let deadline = Instant::now() + time;
+        let Ok(Ok(mut io)) = timeout_at(deadline, self.connect(address)).await else {
+            return false;
+        };
+        // A proxy takes the connection either way, and closes it if nothing is behind it.
+        timeout_at(deadline, tokio::io::copy(&mut io, &mut tokio::io::sink())).await.is_err()
     }
 
     /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not

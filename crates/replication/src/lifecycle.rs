@@ -18,7 +18,7 @@ use crate::compaction::compact;
 use crate::error::FatalError;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
-use crate::membership::{controller, rejoin};
+use crate::membership::{controller, rejoin, silence};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::raft::{self, Runtime};
@@ -62,6 +62,7 @@ pub(crate) async fn start(
         connections,
         machine_version,
         callers: Default::default(),
+        hearing: Default::default(),
         bootstrap: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
@@ -136,6 +137,7 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
         never = divergence::log_checkpoints(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
+        never = silence::listen(node, raft) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),

@@ -2,7 +2,8 @@
 //!
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
 //! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `bootstrap`
-//! begins a ledger, and `requests` answers those who ask to join or to leave.
+//! begins a ledger, and `requests` answers those who ask to join or to leave. `silence` decides
+//! when a voter is gone.
 
 pub(crate) mod bootstrap;
 pub(crate) mod controller;
@@ -10,4 +11,5 @@ pub(crate) mod floor;
 pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod requests;
+pub(crate) mod silence;
 mod survey;

@@ -17,6 +17,7 @@ use crate::applier::{Applier, Raft};
 use crate::error::FatalError;
 use crate::membership::floor::Floor;
 use crate::membership::policy::Member;
+use crate::membership::silence::Hearing;
 use crate::metrics::Metrics;
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub(crate) log: Log,
     pub(crate) connections: Connections,
     pub(crate) callers: Callers,
+    pub(crate) hearing: Hearing,
     pub(crate) bootstrap: watch::Sender<Option<Bootstrap>>,
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,

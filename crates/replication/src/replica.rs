@@ -103,7 +103,7 @@ impl<M: Machine> Replica<M> {
 
     /// Watches the set of replicas whose process is dead, as shown by their ports refusing
     /// connections. A replica that is merely silent is not included, since it may only be stalled.
-    /// The leader knows this of every replica, and a follower only of its leader.
+    /// The leader knows this of every replica. A follower can be relied on only for its leader.
     pub fn crashed(&self) -> watch::Receiver<BTreeSet<AnchorId>> {
         self.node.crashed.subscribe()
     }
@@ -116,6 +116,17 @@ impl<M: Machine> Replica<M> {
         let stored = metrics.replication.iter().flatten();
         let following = stored.filter(|(id, _)| is_following(&metrics, **id));
         following.map(|(id, last)| (*id, last.next_index())).collect()
+    }
+
+    /// Whether this replica leads, and the running replicas could all restart without waiting for
+    /// one that is away.
+    pub fn can_all_restart(&self) -> bool {
+        let Some(metrics) = self.node.raft.get().map(Raft::metrics) else { return false };
+        let (metrics, settings) = (metrics.borrow_watched(), &self.node.settings);
+        let mut consulted = metrics.membership_config.nodes().filter(|(_, it)| it.consulted);
+        let is_present = |id| id == settings.id || is_following(&metrics, id);
+        metrics.state.is_leader()
+            && (settings.trust_disk || consulted.all(|(id, _)| is_present(*id)))
     }
 
     /// If this replica leads, has another take over, and waits up to a second for that.

@@ -28,7 +28,7 @@ pub struct Settings {
     pub found: bool,
     /// The disk is never an old copy, so after a restart any majority of the voters may resume.
     pub trust_disk: bool,
-    /// A voter that is silent for this long loses its vote, until it has caught up again.
+    /// A voter that no other voter has heard for this long loses its vote, until it has caught up again.
     pub replace_after: Duration,
     /// The fingerprint of this anchor's model. Replicas serve together only if theirs are equal.
     pub model: Fingerprint,

@@ -7,8 +7,8 @@ use crate::state::State;
 
 /// After the last stream ends, gateways have this long to fetch its last tokens.
 const DELIVERY_TIME: Duration = Duration::from_secs(2);
-/// How long the change waits after an anchor has died. A voter that restarts waits for every other
-/// voter, and after this time a dead anchor is no longer one.
+/// How long the change waits after an anchor has died. One that is only restarting is back by then,
+/// and one that is dead has usually lost its vote.
 const DEMOTION_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -18,13 +18,15 @@ pub(super) struct ModelChangeTimer {
 }
 
 impl ModelChangeTimer {
-    pub(super) fn due(&mut self, state: &State) -> Option<Decision> {
+    /// A voter that restarts waits for every other voter, so nothing is due unless `can_all_restart`.
+    pub(super) fn due(&mut self, state: &State, can_all_restart: bool) -> Option<Decision> {
         let now = state.now();
         let change = state.target.change.filter(|_| state.running().is_empty());
         self.idle_since = change.map(|_| self.idle_since.unwrap_or(now));
         let is_delivered = now.saturating_sub(self.idle_since?) >= DELIVERY_TIME;
-        let can_restart = (state.anchors().iter())
-            .all(|anchor| anchor.member.alive || now - anchor.heard >= DEMOTION_TIME);
+        let can_restart = can_all_restart
+            && (state.anchors().iter())
+                .all(|anchor| anchor.member.alive || now - anchor.heard >= DEMOTION_TIME);
         (is_delivered && can_restart).then_some(Decision::CompleteModelChange { to: change?.to })
     }
 }

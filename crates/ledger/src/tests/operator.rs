@@ -112,6 +112,19 @@ fn a_change_waits_until_a_dead_anchor_cannot_hold_up_the_others_restart() {
 }
 
 #[test]
+fn a_change_waits_for_as_long_as_a_silent_anchor_keeps_its_vote() {
+    let mut cluster = serving();
+    cluster.finish(0);
+    cluster.order(OLD, NEW, true);
+    cluster.is_voter_away = true;
+    cluster.run(60 * SECOND, &[0, 1]);
+    assert_eq!(cluster.state.target.model, Some(OLD));
+    cluster.is_voter_away = false;
+    cluster.run(SECOND, &[0, 1]);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+}
+
+#[test]
 fn of_two_orders_the_first_stands_and_a_late_copy_changes_nothing() {
     let (mut cluster, third) = (serving(), Fingerprint([3; 16]));
     assert!(cluster.order(OLD, NEW, true) && !cluster.order(OLD, third, true));

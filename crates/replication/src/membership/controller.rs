@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::applier::Raft;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::membership::requests::unlist;
+use crate::membership::silence::absent_voters;
 use crate::node::Node;
 use crate::raft::{LEASE, Members, Types, is_following};
 
@@ -30,13 +31,16 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
             (led_since, listed_since) = (Instant::now(), BTreeMap::new());
             continue;
         }
+        // A new leader changes nothing until it has had time to hear from every member.
+        if led_since.elapsed() <= LEASE {
+            continue;
+        }
+        let absent = absent_voters(node, raft).await;
         let metrics = raft.metrics().borrow_watched().clone();
         let members = &metrics.membership_config;
         let since = |id| listed_since.get(id).copied().unwrap_or_else(Instant::now);
         listed_since = members.nodes().map(|(id, _)| (*id, since(id))).collect();
-        // A new leader changes nothing until it has had time to hear from every member.
-        if led_since.elapsed() > LEASE
-            && let Some(replicas) = inspect(node, &metrics, &listed_since)
+        if let Some(replicas) = inspect(node, &metrics, &listed_since, &absent)
             && let Some(change) = next_change(&replicas)
             && make(node, raft, members, change).await
         {
@@ -46,25 +50,28 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
 }
 
 /// The state of every member, if this replica leads. `listed_since` says when this leader first knew
-/// of each, since only its silence after that counts against it.
+/// of each, since only a learner's silence after that counts against it. `absent` is what the voters
+/// have found of each other.
 fn inspect(
     node: &Node,
     metrics: &RaftMetrics<Types>,
     listed_since: &BTreeMap<AnchorId, Instant>,
+    absent: &BTreeMap<AnchorId, Health>,
 ) -> Option<BTreeMap<AnchorId, MemberState>> {
     let (heard, members) = (metrics.heartbeat.as_ref()?, &metrics.membership_config);
+    let votes = |id: &AnchorId| members.voter_ids().any(|voter| voter == *id);
     let health = |id: &AnchorId| {
         let silence = heard.get(id).copied().flatten().map_or(Duration::MAX, |at| at.elapsed());
         match silence.min(listed_since[id].elapsed()) {
             _ if *id == node.settings.id => Health::Leading,
-            silence if silence > node.settings.replace_after => Health::Lost,
             _ if is_following(metrics, *id) => Health::Following,
+            _ if votes(id) => absent.get(id).copied().unwrap_or(Health::Behind),
+            silence if silence > node.settings.replace_after => Health::Lost,
             _ => Health::Behind,
         }
     };
     let replicas = members.nodes().map(|(id, &Member { consulted, leaving, .. })| {
-        let voter = members.voter_ids().any(|voter| voter == *id);
-        (*id, MemberState { voter, consulted, leaving, health: health(id) })
+        (*id, MemberState { voter: votes(id), consulted, leaving, health: health(id) })
     });
     Some(replicas.collect())
 }

@@ -44,11 +44,14 @@ pub struct Listing {
     pub voter: bool,
 }
 
-/// How a replica is doing, as the leader sees it.
+/// How a replica is doing, as the leader has found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     /// Silent for so long that it may never return.
     Lost,
+    /// A voter that is as silent, but whose process is only stopped, or for which no restart would
+    /// wait.
+    Away,
     /// Silent, or catching up.
     Behind,
     Following,
@@ -88,9 +91,12 @@ pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<
     let wanted = voters_among(staying + spares().count());
 
     // A voter that is gone makes a quorum harder to reach, and blocks every other voter's restart.
-    // So it is demoted first, whether or not there is a replacement.
+    // So it is demoted first, whether or not there is a replacement. One that is only away keeps
+    // its vote if just two voters would be left, since once it is back it can stand in for either.
+    let can_be_spared = voters > 3 || spare.is_some();
+    let is_gone = |health| health == Health::Lost || (health == Health::Away && can_be_spared);
     let absent = those(|it| it.voter && it.health < Health::Following)
-        .find(|(_, it)| it.leaving || it.health == Health::Lost);
+        .find(|(_, it)| it.leaving || is_gone(it.health));
     let replacement = spare.filter(|_| staying < wanted);
     // Two voters survive no failure, so a living voter that is leaving waits for a replacement that
     // is still catching up.
@@ -130,11 +136,16 @@ mod tests {
 
     /// The changes that are made to a cluster which is written with one word for each replica: `L`
     /// for the leader, `V` for a voter or `-` for a learner, followed by `x` if it is leaving, `?`
-    /// if it is behind or `!` if it is lost.
+    /// if it is behind, `~` if it is away or `!` if it is lost.
     fn changes(cluster: &str) -> Vec<Change> {
         let state = |word: &str| {
             let voter = !word.starts_with('-');
-            let healths = [('L', Health::Leading), ('?', Health::Behind), ('!', Health::Lost)];
+            let healths = [
+                ('L', Health::Leading),
+                ('?', Health::Behind),
+                ('~', Health::Away),
+                ('!', Health::Lost),
+            ];
             let health = healths.into_iter().find(|(sign, _)| word.contains(*sign));
             let health = health.map_or(Health::Following, |(_, health)| health);
             MemberState { voter, consulted: voter, leaving: word.contains('x'), health }
@@ -194,6 +205,14 @@ mod tests {
         assert_eq!(changes("L V! V"), [Demote(b), StopConsulting(b)]);
         assert_eq!(changes("L V? V -"), []);
         assert_eq!(changes("L V! V -"), [Demote(b), StopConsulting(b), Consult(d), Promote(d)]);
+    }
+
+    #[test]
+    fn a_voter_that_is_away_keeps_its_vote_unless_three_can_vote_without_it() {
+        let [_, b, _, d, _] = IDS;
+        assert_eq!(changes("L V~ V"), []);
+        assert_eq!(changes("L V~ V -"), [Demote(b), StopConsulting(b), Consult(d), Promote(d)]);
+        assert_eq!(changes("L V~ V V V")[..2], [Demote(b), StopConsulting(b)]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use link::Links;
 use openraft::Membership;
-use protocol::AnchorId;
+use protocol::{Address, AnchorId};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -44,12 +44,17 @@ pub(crate) struct Connection {
 }
 
 impl Connections {
-    /// The connection to a member. A founder is dialled at the address in this replica's settings,
+    /// Where a member is dialled. A founder is dialled at the address in this replica's settings,
     /// since the address in the log may be old or may work only from another machine. A replica
     /// that joined later, even under a founder's id, is dialled at the address in the log.
-    pub(crate) fn get(&self, id: AnchorId, member: &Member) -> Connection {
+    pub(crate) fn address<'a>(&'a self, id: AnchorId, member: &'a Member) -> &'a Address {
         let given = self.settings.anchors.get(&id).filter(|_| member.founder);
-        let address = given.unwrap_or(&member.address);
+        given.unwrap_or(&member.address)
+    }
+
+    /// The connection to a member.
+    pub(crate) fn get(&self, id: AnchorId, member: &Member) -> Connection {
+        let address = self.address(id, member);
         let mut known = lock(&self.known);
         if let Some(connection) = known.get(&id).filter(|it| it.route.address == *address) {
             return connection.clone();

@@ -4,12 +4,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::requests;
+use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
@@ -59,7 +60,8 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
     if is_bulk { connection.bulk } else { connection.control }.call(request).await.ok()
 }
 
-/// Answers a request that needs Raft, from another replica or from this one.
+/// Answers a request that needs Raft, from another replica or from this one. The rare requests are
+/// boxed, since every proposal holds this future.
 pub(crate) async fn ask_raft(
     node: &Node,
     request: Request,
@@ -78,11 +80,15 @@ pub(crate) async fn ask_raft(
             let leads = node.status.borrow().leader == Some(node.settings.id);
             Reply::Applied(leads.then(|| node.applier.count())?)
         }
-        Request::Register(asker) => Reply::Registered(requests::register(node, raft, asker).await?),
-        Request::Remove(id, as_of) => {
-            Reply::Removing(requests::remove(node, raft, id, as_of).await?)
+        Request::Register(asker) => {
+            Reply::Registered(requests::register(node, raft, asker).boxed().await?)
         }
-        Request::Keep(id) => Reply::Kept(requests::keep(node, raft, id).await?),
+        Request::Remove(id, as_of) => {
+            Reply::Removing(requests::remove(node, raft, id, as_of).boxed().await?)
+        }
+        Request::Keep(id) => Reply::Kept(requests::keep(node, raft, id).boxed().await?),
+        Request::Probe => node.log.ballot_durable().await.map(|()| Reply::Received).ok()?,
+        Request::Silence(id) => Reply::Silence(silence::testify(node, id).boxed().await),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
             Reply::Voted(raft.pre_vote(request).await.ok()?)

@@ -14,6 +14,7 @@ use protocol::{Address, AnchorId, ClusterId};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::policy::Member;
+use crate::membership::silence::Silence;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
 use crate::storage::LogSummary;
 
@@ -59,6 +60,10 @@ pub(crate) enum Request {
     Remove(AnchorId, Option<LogId>),
     /// Calls off a removal.
     Keep(AnchorId),
+    /// Asks for nothing. Only a replica that takes part in the caller's ledger answers.
+    Probe,
+    /// Asks whether the receiver too has stopped hearing this voter.
+    Silence(AnchorId),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
@@ -83,6 +88,8 @@ pub(crate) enum Reply {
     Removing(Removal),
     /// Whether the replica stays.
     Kept(bool),
+    /// `None` if it hears that voter.
+    Silence(Option<Silence>),
     Voted(VoteResponse<Types>),
     Appended(Result<Option<LogId>, Rejection>),
     LeaderTransferred(TransferLeaderResponse<Types>),

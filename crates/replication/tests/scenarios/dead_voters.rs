@@ -1,8 +1,9 @@
-//! Restarts while an anchor is dead.
+//! When a voter loses its vote, and what the others can do while an anchor is dead.
 
 use draftmesh_replication::MemoryDisk;
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{Action, Cluster, ms};
+use crate::sockets::Firewall;
 
 #[test]
 fn once_an_anchor_has_been_dead_for_15_s_the_others_can_restart_in_turn_on_any_disk() {
@@ -62,4 +63,143 @@ fn a_loss_of_all_power_at_any_moment_of_a_voters_return_needs_no_operator() {
         cluster.anchors().for_each(|it| cluster.restart_after(it, |disk| disk.set_delay(ms(2))));
         cluster.recovers();
     }
+}
+
+#[test]
+fn a_leader_that_cannot_reach_a_healthy_voter_leaves_it_its_vote_and_can_then_die() {
+    for (size, is_one_way) in [(3, false), (3, true), (4, false)] {
+        let mut cluster = Cluster::serving(size, 7);
+        let [leader] = cluster.roles();
+        let (unreached, voters) = ((leader + 1) % 3, cluster.members(leader)[0].clone());
+        cluster.cut(unreached, leader);
+        if !is_one_way {
+            cluster.cut(leader, unreached);
+        }
+        cluster.always(ms(14_000), |cluster| cluster.members(leader)[0] == voters);
+        cluster.kill(leader);
+        cluster.recovers_on(&Vec::from_iter(cluster.others(leader)));
+    }
+}
+
+#[test]
+fn a_dead_anchor_loses_its_vote_in_time_whatever_stalls_or_elections_come_meanwhile() {
+    for changes_leader in [false, true] {
+        let mut cluster = Cluster::serving(3, 8);
+        let [first, second, dead] = cluster.roles();
+        cluster.kill(dead);
+        for _ in 0..5 {
+            cluster.run(ms(1_500));
+            match changes_leader {
+                true => cluster.tell(cluster.roles::<1>()[0], Action::TransferLeadership),
+                false => cluster.hold(second),
+            }
+            cluster.run(ms(500));
+            cluster.heal();
+            cluster.run(ms(1_000));
+        }
+        cluster.restart_after(second, |_| {});
+        assert!(cluster.commits_through(&[first, second]) < ms(5_000));
+    }
+}
+
+#[test]
+fn no_vote_is_lost_when_a_long_partition_of_all_heals_for_one_anchor_a_moment_later() {
+    let mut cluster = Cluster::serving(3, 9);
+    cluster.anchors().for_each(|anchor| cluster.isolate(anchor));
+    cluster.run(ms(12_000));
+    cluster.heal();
+    cluster.isolate(2);
+    cluster.commits_through(&[0, 1]);
+    cluster.run(ms(400));
+    cluster.heal();
+    cluster.always(ms(3_000), |cluster| cluster.members(0)[0] == [0, 1, 2]);
+}
+
+#[test]
+fn an_anchor_that_was_stopped_for_long_serves_with_a_second_when_the_third_has_died() {
+    for role in 0..2 {
+        let mut cluster = Cluster::serving(3, 10);
+        let stopped = cluster.roles::<2>()[role];
+        cluster.set_firewall(stopped, Firewall::AllData);
+        cluster.run(ms(20_000));
+        let dead = cluster.others(stopped).next().unwrap();
+        cluster.kill(dead);
+        cluster.set_firewall(stopped, Firewall::Open);
+        cluster.recovers_on(&Vec::from_iter(cluster.others(dead)));
+    }
+}
+
+#[test]
+fn an_anchor_that_dies_after_it_was_stopped_for_long_loses_its_vote_at_once() {
+    let mut cluster = Cluster::serving(3, 11);
+    let [leader, stopped] = cluster.roles();
+    cluster.set_firewall(stopped, Firewall::AllData);
+    cluster.always(ms(12_000), |cluster| cluster.members(leader)[1].is_empty());
+    cluster.kill(stopped);
+    assert!(cluster.until(|cluster| cluster.members(leader)[1] == [stopped]) < ms(3_000));
+}
+
+/// Two anchors run and reach each other, and one is dead. They must serve within ten seconds.
+fn two_serve(mut cluster: Cluster, dead: usize) {
+    let living = Vec::from_iter(cluster.others(dead));
+    cluster.run(ms(10_000));
+    assert!(living.iter().all(|&it| cluster.status(it).serving), "two of three serve nothing");
+    cluster.recovers_on(&living);
+}
+
+fn with_trust(trust_disk: bool) -> Cluster {
+    let mut cluster = Cluster::new(3, 12);
+    cluster.anchors().for_each(|it| cluster.configure(it, |it| it.trust_disk = trust_disk));
+    cluster.recovers();
+    cluster
+}
+
+fn death_after_a_long_partition(mut cluster: Cluster) {
+    let [dead, away] = cluster.roles();
+    cluster.isolate(away);
+    cluster.run(ms(14_000));
+    cluster.kill(dead);
+    cluster.heal();
+    two_serve(cluster, dead);
+}
+
+fn restart_soon_after_a_death(mut cluster: Cluster) {
+    let [dead, restarted] = cluster.roles();
+    cluster.kill(dead);
+    cluster.run(ms(3_000));
+    cluster.restart_after(restarted, |_| {});
+    two_serve(cluster, dead);
+}
+
+fn two_return_from_a_power_cut(mut cluster: Cluster) {
+    cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+    (0..2).for_each(|anchor| cluster.start(anchor));
+    two_serve(cluster, 2);
+}
+
+#[test]
+fn with_trusted_disks_any_two_of_three_serve() {
+    death_after_a_long_partition(with_trust(true));
+    restart_soon_after_a_death(with_trust(true));
+    two_return_from_a_power_cut(with_trust(true));
+}
+
+/// `journal/bug-78-two-voters-then-a-crash.md` shows why this cannot be done safely.
+#[test]
+#[should_panic(expected = "two of three serve nothing")]
+fn an_anchor_that_was_cut_off_for_long_serves_with_a_second_when_the_third_has_died() {
+    death_after_a_long_partition(with_trust(false));
+}
+
+/// `journal/bug-79-restart-after-a-death.md` shows why this and the next cannot be done safely.
+#[test]
+#[should_panic(expected = "two of three serve nothing")]
+fn two_of_three_serve_if_one_restarts_just_after_the_third_has_died() {
+    restart_soon_after_a_death(with_trust(false));
+}
+
+#[test]
+#[should_panic(expected = "two of three serve nothing")]
+fn two_of_three_serve_if_the_third_does_not_return_from_a_power_cut() {
+    two_return_from_a_power_cut(with_trust(false));
 }

@@ -35,6 +35,8 @@ pub(crate) enum Firewall {
     InboundPort,
     /// Those of connections that this host dials.
     OutboundPort,
+    /// All but those that make a connection, as if the process were stopped.
+    AllData,
     SentOver(usize),
     ReceivedOver(usize),
 }
@@ -104,6 +106,7 @@ impl Socket {
             Firewall::Open => false,
             Firewall::InboundPort => self.inbound,
             Firewall::OutboundPort => !self.inbound,
+            Firewall::AllData => true,
             Firewall::SentOver(bytes) => sent > bytes,
             Firewall::ReceivedOver(bytes) => received > bytes,
         }

@@ -1,0 +1,149 @@
+//! How the voters decide that one of them is gone.
+//!
+//! The leader's own hearing is not enough. If the fault is the leader's, it would take the vote of a
+//! healthy anchor, and its own death would then stop the service. And each new leader would count
+//! the silence from zero. So every voter listens for every other all the time, and the leader asks
+//! them all before it takes a vote.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join_all, try_join, try_join_all};
+use openraft::async_runtime::WatchReceiver;
+use protocol::AnchorId;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::applier::Raft;
+use crate::membership::policy::{Health, Member};
+use crate::node::Node;
+use crate::raft::{HEARTBEAT, LEASE, is_following};
+use crate::rpc::dispatch::ask_member;
+use crate::rpc::messages::{Reply, Request};
+use crate::{Settings, lock};
+
+/// A voter whose process is stopped, as by a debugger or by swapping, is taken for dead after this
+/// long.
+const LONGEST_STOP: Duration = Duration::from_secs(300);
+
+/// When this replica last heard each other voter.
+#[derive(Default)]
+pub(crate) struct Hearing(Mutex<BTreeMap<AnchorId, Heard>>);
+
+#[derive(Clone, Copy)]
+enum Heard {
+    At(Instant),
+    /// Not since this replica began to listen for it.
+    NotSince(Instant),
+}
+
+/// One voter's word that another has not answered it lately, and does not now.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Silence {
+    /// It has lasted at least this long.
+    time: Duration,
+    /// The silent voter's port takes connections and holds them, so its process still exists.
+    is_listening: bool,
+    /// The voter that says so would not wait for the silent one after a restart.
+    trusts_disk: bool,
+}
+
+/// How long a voter goes on calling another before it gives up.
+fn attempt_time(settings: &Settings) -> Duration {
+    settings.replace_after / 10
+}
+
+fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
+    let members = node.members.borrow();
+    let others = members.voter_ids().filter(|id| *id != node.settings.id);
+    others.filter_map(|id| Some((id, members.get_node(&id)?.clone()))).collect()
+}
+
+/// Keeps [`Hearing`] up to date while this replica votes.
+pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
+    loop {
+        sleep(attempt_time(&node.settings) / 2).await;
+        let votes = node.members.borrow().voter_ids().any(|id| id == node.settings.id);
+        let voters = if votes { other_voters(node) } else { BTreeMap::new() };
+        lock(&node.hearing.0).retain(|id, _| voters.contains_key(id));
+        let calls = voters.iter().map(async |(&id, member)| {
+            lock(&node.hearing.0).entry(id).or_insert(Heard::NotSince(Instant::now()));
+            // Between a leader and its followers, Raft's heartbeats say as much as a call would.
+            let leads = node.status.borrow().leader == Some(id);
+            let follows = is_following(&raft.metrics().borrow_watched(), id);
+            if leads || follows || answers(node, id, member).await {
+                lock(&node.hearing.0).insert(id, Heard::At(Instant::now()));
+            }
+        });
+        join_all(calls).await;
+    }
+}
+
+/// Whether a voter can be reached now, and takes part in this ledger.
+async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
+    let (connection, time) = (node.connections.get(id, member), attempt_time(&node.settings));
+    let calling = async {
+        while connection.control.call(Request::Probe).await.is_err() {
+            sleep(HEARTBEAT.max(time / 10)).await;
+        }
+    };
+    timeout(time, calling).await.is_ok()
+}
+
+/// Whether the voter's silence would be too short even after one more attempt to reach it.
+fn was_heard_lately(node: &Node, id: AnchorId) -> bool {
+    let lately = node.settings.replace_after - attempt_time(&node.settings);
+    matches!(lock(&node.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < lately)
+}
+
+/// What this replica can say of a voter's silence. `None` if it hears that voter.
+///
+/// It always tries once more, since the silence may have been its own pause, or a partition that has
+/// just healed.
+pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
+    let member = other_voters(node).remove(&id).filter(|_| !was_heard_lately(node, id))?;
+    let (connections, time) = (&node.connections, attempt_time(&node.settings));
+    let port = connections.links.is_listening(connections.address(id, &member), time);
+    let stays_silent = async { if answers(node, id, &member).await { Err(()) } else { Ok(()) } };
+    let ((), is_listening) = try_join(stays_silent, port.map(Ok)).await.ok()?;
+    let time = match lock(&node.hearing.0).get(&id) {
+        Some(Heard::At(at) | Heard::NotSince(at)) => at.elapsed(),
+        None => Duration::ZERO,
+    };
+    Some(Silence { time, is_listening, trusts_disk: node.settings.trust_disk })
+}
+
+/// The voters that are [`Health::Lost`] or [`Health::Away`]. It takes about a second if any voter is
+/// in doubt.
+pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId, Health> {
+    let mut doubted = other_voters(node);
+    doubted.retain(|&id, member| {
+        let follows = is_following(&raft.metrics().borrow_watched(), id);
+        !follows && !member.leaving && !was_heard_lately(node, id)
+    });
+    let verdicts = doubted.into_keys().map(async |id| Some((id, judge(node, id).await?)));
+    join_all(verdicts).await.into_iter().flatten().collect()
+}
+
+/// A voter is absent if most voters say that it is silent, and none says that it is not.
+async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
+    let voters = Vec::from_iter(node.members.borrow().voter_ids());
+    let questions = voters.iter().filter(|voter| **voter != id).map(async |&voter| {
+        let question = ask_member(node, voter, Request::Silence(id));
+        match timeout(attempt_time(&node.settings) + LEASE, question).await {
+            Ok(Some(Reply::Silence(silence))) => silence.map(Some).ok_or("it is heard"),
+            _ => Ok(None),
+        }
+    });
+    let silences = Vec::from_iter(try_join_all(questions).await.ok()?.into_iter().flatten());
+    let longest = silences.iter().map(|silence| silence.time).max()?;
+    if 2 * silences.len() <= voters.len() || longest < node.settings.replace_after {
+        return None;
+    }
+    let is_stopped = longest < LONGEST_STOP && silences.iter().any(|it| it.is_listening);
+    let delays_no_restart = silences.iter().all(|it| it.trusts_disk);
+    Some(if is_stopped || delays_no_restart { Health::Away } else { Health::Lost })
+}
