@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use ledger::Ledger;
-use link::Link;
+use link::{Generation, Link};
 use model::Fingerprint;
 use protocol::AnchorId;
 use protocol::maintenance::{Inspection, Reply, Request};
@@ -100,7 +100,14 @@ impl Maintenance {
         let listings = self.ledger.listings().borrow().clone();
         let own = self.ledger.members().into_iter().find(|member| member.id == self.id);
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let generation = match self.secrets.clone() {
+            Some(folder) => spawn_blocking(move || folder.generation().ok()).await.ok().flatten(),
+            None => None,
+        };
+        let Generation { number, oldest_valid } = generation.unwrap_or_default();
         Inspection {
+            generation: number,
+            oldest_valid_generation: oldest_valid,
             id: self.id,
             clock_ms: clock.as_millis() as u64,
             serving: *self.ledger.serving().borrow(),

@@ -22,7 +22,7 @@ const MARK: u8 = 1;
 /// means generation zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Generation {
-    /// Counts the times that certificates have been issued.
+    /// Goes up each time that certificates are issued.
     pub number: u32,
     /// Generations before this one are revoked.
     pub oldest_valid: u32,
@@ -33,6 +33,12 @@ impl Generation {
     pub fn serial_number(self, random: [u8; 8]) -> Vec<u8> {
         [&[MARK][..], &self.number.to_be_bytes(), &self.oldest_valid.to_be_bytes(), &random]
             .concat()
+    }
+
+    /// Whether certificates of this generation may replace those of `present`. They must be later,
+    /// and must not bring back a generation that was revoked.
+    pub fn follows(self, present: Self) -> bool {
+        self > present && self.oldest_valid >= present.oldest_valid
     }
 
     pub(crate) fn of(certificate: &[u8]) -> Self {

@@ -73,6 +73,10 @@ pub struct Inspection {
     pub model: Fingerprint,
     /// The fingerprint of its tokenizer.
     pub vocabulary: Fingerprint,
+    /// The number of its certificates' generation.
+    pub generation: u32,
+    /// The oldest generation that its certificates leave valid.
+    pub oldest_valid_generation: u32,
     /// What it offers to peers.
     pub draft_model: Option<Offer>,
 }

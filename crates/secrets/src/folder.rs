@@ -105,7 +105,7 @@ impl Folder {
         identity.verify(&self.read(name)?).map_err(|reason| self.damaged(name, reason))
     }
 
-    /// Takes new certificates, if they are this cluster's and no older than those it has.
+    /// Takes new certificates, if they are this cluster's and follow those that it has.
     pub fn install(&self, certificates: &Certificates) -> Result<(), Error> {
         let Certificates { authority, anchor, gateway } = certificates;
         let _turn = self.lock()?;
@@ -113,10 +113,12 @@ impl Folder {
         if !link::certificate_in(authority).is_ok_and(|it| identity.has_authority(&it)) {
             return Err(Error::Refused("they are of another authority".into()));
         }
+        // `secrets rotate` writes a server's own folder, and then asks its anchor to do the same.
+        let is_repeat = *anchor == self.read(certificate_file(Role::Anchor))?;
         for node in [anchor, gateway] {
             let new = identity.verify(node).map_err(|reason| Error::Refused(reason.to_string()))?;
-            if new < current {
-                return Err(Error::Refused("later ones are installed already".into()));
+            if !(new.follows(current) || is_repeat && new == current) {
+                return Err(Error::Refused("others that are as late are installed already".into()));
             }
         }
         self.write(certificate_file(Role::Gateway), gateway, OWNER_ONLY)?;

@@ -3,6 +3,7 @@
 use std::fs;
 
 use draftmesh_secrets::{Error, Folder, KeyLimits, Kind};
+use link::Generation;
 use tempfile::TempDir;
 
 const KINDS: [Kind; 3] = [Kind::ApiKey, Kind::JoinToken, Kind::OperatorKey];
@@ -64,4 +65,21 @@ fn a_slip_changes_nothing() {
     assert!(matches!(again, Err(Error::NameTaken(_))));
     assert!(matches!(folder.revoke("api-kye"), Err(Error::NoSuchName(_))));
     assert_eq!(folder.grants().unwrap(), before);
+}
+
+#[test]
+fn a_folder_takes_only_later_certificates_that_undo_no_revocation() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::at(root.path());
+    let authority = folder.create(&[]).unwrap();
+    let issue =
+        |number, oldest_valid| authority.issue(Generation { number, oldest_valid }).unwrap();
+    let present = issue(5, 4);
+    folder.install(&present).unwrap();
+    folder.install(&present).unwrap();
+    for (number, oldest_valid) in [(4, 4), (5, 4), (6, 3), (9, 0)] {
+        let refusal = folder.install(&issue(number, oldest_valid));
+        assert!(matches!(refusal, Err(Error::Refused(_))), "{number}, {oldest_valid}");
+    }
+    folder.install(&issue(6, 4)).unwrap();
 }

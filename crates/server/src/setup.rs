@@ -174,7 +174,9 @@ impl Init {
         if had_secrets {
             let mut authority = Authority::load(&secrets.authority_path())?;
             authority.set_hosts(&hosts)?;
-            secrets.install(&authority.issue(Generation::default())?)?;
+            let present = secrets.generation()?;
+            let next = Generation { number: present.number + 1, ..present };
+            secrets.install(&authority.issue(next)?)?;
             authority.save(&secrets.authority_path())?;
         } else {
             secrets.create_with_authority_key(&hosts)?;

@@ -7,7 +7,7 @@ use secrets::Role;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
-use crate::rig::Server;
+use crate::rig::{Server, cluster, until};
 
 #[tokio::test]
 async fn join_says_nothing_to_another_holder_of_the_anchors_certificate() {
@@ -68,4 +68,55 @@ async fn a_rotation_drops_the_mistyped_hosts_that_an_earlier_release_accepted() 
     fs::write(server.secrets().authority_path(), key.to_string()).unwrap();
     let said = server.run("secrets rotate DIR").await;
     assert!(said.contains("names: chat.example\n"), "{said}");
+}
+
+/// The flag that names the authority's key where `init` left it.
+fn authority_key_of(first: &Server) -> String {
+    format!("--authority-key {}", first.secrets().authority_path().display())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_from_an_old_folder_covers_the_certificates_that_it_has_not_seen() {
+    let servers = cluster("--stand-in").await;
+    let (key, safe) = (authority_key_of(&servers[0]), servers[0].copy_of_secrets());
+    servers[0].run("secrets rotate DIR").await;
+    let thief = servers[2].copy_of_secrets();
+    // This one has certificates that no anchor has seen, as if a rotation had been cut short.
+    let luckier_thief = servers[2].copy_of_secrets();
+    fs::remove_file(luckier_thief.path("/etc/draftmesh/secrets/anchors")).unwrap();
+    for _ in 0..3 {
+        luckier_thief.run(&format!("secrets rotate DIR {key}")).await;
+    }
+
+    safe.run(&format!("secrets rotate DIR --revoke-old {key}")).await;
+    for server in &servers {
+        let oldest_valid = server.secrets().generation().unwrap().oldest_valid;
+        for thief in [&thief, &luckier_thief] {
+            assert!(thief.secrets().generation().unwrap().number < oldest_valid);
+            until(async || !thief.is_accepted_by(server).await).await;
+        }
+        until(async || safe.is_accepted_by(server).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_that_reaches_no_anchor_fails() {
+    let server = Server::bare();
+    server.run("secrets init DIR").await;
+    let refusal = server.refusal("secrets rotate DIR --revoke-old").await;
+    assert!(refusal.contains("nothing was revoked"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_authoritys_key_that_cannot_be_written_revokes_but_adds_no_name() {
+    let mut pilot = Server::bare();
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    // A folder in the place of the temporary file stops even root from replacing the key's file.
+    fs::create_dir(pilot.secrets().authority_path().with_extension("new")).unwrap();
+    let (thief, before) = (pilot.copy_of_secrets(), pilot.read("secrets/gateway.pem"));
+
+    pilot.refusal("secrets rotate DIR --host chat.example").await;
+    assert!(pilot.read("secrets/gateway.pem") == before, "it issued a name that it will forget");
+    pilot.run("secrets rotate DIR --revoke-old").await;
+    until(async || !thief.is_accepted_by(&pilot).await).await;
 }

@@ -4,9 +4,11 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::{Output, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
-use secrets::Folder;
+use link::{Links, Purpose, Tcp};
+use secrets::{Folder, Role};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -41,6 +43,19 @@ impl Server {
 
     pub(crate) fn secrets(&self) -> Folder {
         Folder::at(self.path("/etc/draftmesh/secrets"))
+    }
+
+    /// A machine that has a copy of this one's secrets folder as it is now, and nothing else.
+    pub(crate) fn copy_of_secrets(&self) -> Self {
+        let copy = Self::bare();
+        copy.secrets().fill(&self.secrets().files().unwrap()).unwrap();
+        copy
+    }
+
+    /// Whether the anchor on `server` accepts this machine's `anchor.pem`.
+    pub(crate) async fn is_accepted_by(&self, server: &Self) -> bool {
+        let links = Links::new(Arc::new(Tcp), self.secrets().identity(Role::Anchor).unwrap());
+        links.dial(&server.address(), Purpose::Maintenance).await.is_ok()
     }
 
     /// Where its anchor listens for other servers.

@@ -3,19 +3,22 @@
 //! Terminals know only the authority, so they need no change.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use link::Generation;
 use protocol::Address;
 use protocol::maintenance::Request;
 use secrets::{Authority, Certificates, Folder};
+use tokio::time::sleep;
 
 use crate::maintenance::{Session, known_anchors, links};
 
 /// How long to wait for nodes to notice new certificates. They read their folders five times a
 /// second.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(1);
+/// How far the clocks of two machines on which this command is run may differ.
+const CLOCK_MARGIN: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args, Default)]
 pub(crate) struct Flags {
@@ -35,26 +38,35 @@ pub(crate) struct Flags {
     authority_key: Option<PathBuf>,
 }
 
-pub(crate) async fn run(mut flags: Flags) -> Result<()> {
+pub(crate) async fn run(flags: Flags) -> Result<()> {
     let folder = Folder::at(&flags.dir);
     let key_file = flags.authority_key.clone().unwrap_or_else(|| folder.authority_path());
     let mut authority = Authority::load(&key_file)?;
     let earlier_hosts = authority.hosts().to_vec();
     authority.add_hosts(&flags.host)?;
-    if let Ok(known) = known_anchors(&flags.anchors, &flags.dir) {
-        let sessions = Session::open_all(&links(&flags.dir)?, &known).await?;
-        flags.anchors = sessions.into_iter().map(|session| session.address).collect();
+    let recipients = flags.open_recipients().await?;
+    let renewed = flags.next_generation(&recipients)?;
+    // The key's file may be on a read-only medium, which matters only if it must record a new name.
+    if authority.hosts() != earlier_hosts {
+        let saved = authority.save(&key_file);
+        if authority.hosts().iter().any(|host| !earlier_hosts.contains(host)) {
+            saved.context(
+                "nothing was changed; to add a name, give an --authority-key that can be written",
+            )?;
+        }
     }
-    let current = folder.generation()?;
-    let renewed = Generation { number: current.number + 1, ..current };
-    flags.install(&authority, renewed).await?;
-    authority.save(&key_file)?;
+
+    for Session { address, found, .. } in &recipients {
+        println!("Sending new certificates to {} at {address}.", found.id);
+    }
+    flags.install(&authority, renewed, &recipients).await?;
     if flags.revoke_old {
         // Revoke the old certificates in a second step, so that no node refuses another that has
         // yet to get the new ones.
-        tokio::time::sleep(TIME_TO_NOTICE).await;
+        sleep(TIME_TO_NOTICE).await;
         let revoking = Generation { number: renewed.number + 1, oldest_valid: renewed.number };
-        flags.install(&authority, revoking).await?;
+        flags.install(&authority, revoking, &recipients).await?;
+        sleep(TIME_TO_NOTICE).await;
         println!("Every earlier certificate is revoked.");
     }
     println!("The gateways' certificate names: {}", authority.hosts().join(", "));
@@ -64,7 +76,7 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
              need it to use any IP address."
         );
     }
-    match flags.anchors.len() {
+    match recipients.len() {
         0 => println!("Copy the three .pem files to every other node's secrets folder."),
         _ => println!("Copy gateway.pem to any machine that runs a gateway and no anchor."),
     }
@@ -72,14 +84,49 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
 }
 
 impl Flags {
-    async fn install(&self, authority: &Authority, generation: Generation) -> Result<()> {
+    /// A folder that knows of no anchor can be given new certificates, but it can revoke nothing.
+    async fn open_recipients(&self) -> Result<Vec<Session>> {
+        match known_anchors(&self.anchors, &self.dir) {
+            Ok(known) => Session::open_all(&links(&self.dir)?, &known).await,
+            Err(error) if self.revoke_old => Err(error.context("nothing was revoked")),
+            Err(_) => Ok(Vec::new()),
+        }
+    }
+
+    /// A generation that follows this folder's and every recipient's.
+    ///
+    /// A rotation that was interrupted may have reached only a server that has since been stolen,
+    /// and no recipient knows of its generation. So numbers also keep up with the clock.
+    fn next_generation(&self, recipients: &[Session]) -> Result<Generation> {
+        let mut latest = Folder::at(&self.dir).generation()?;
+        for Session { found, .. } in recipients {
+            latest.number = latest.number.max(found.generation);
+            latest.oldest_valid = latest.oldest_valid.max(found.oldest_valid_generation);
+        }
+        ensure!(
+            latest.number < u32::MAX - 2,
+            "no generation is left; start afresh with new secrets"
+        );
+        let margin = if self.revoke_old { CLOCK_MARGIN } else { Duration::ZERO };
+        let clock = (SystemTime::now() + margin).duration_since(link::earliest_date());
+        // A clock that is far ahead must not use up the numbers.
+        let seconds = clock.unwrap_or_default().as_secs().min((u32::MAX / 2).into()) as u32;
+        Ok(Generation { number: seconds.max(latest.number + 1), ..latest })
+    }
+
+    async fn install(
+        &self,
+        authority: &Authority,
+        generation: Generation,
+        recipients: &[Session],
+    ) -> Result<()> {
         let certificates = authority.issue(generation)?;
-        // Write this folder first, so that if the command fails and is run again, it issues a later
-        // generation.
+        // Write this folder first, so that the anchors still accept it once they have revoked the
+        // old certificates.
         Folder::at(&self.dir).install(&certificates)?;
         let Certificates { authority, anchor, gateway } = certificates;
         let request = Request::InstallCertificates { authority, anchor, gateway };
-        for address in &self.anchors {
+        for Session { address, .. } in recipients {
             // Each on a new link, since an anchor that revokes certificates ends the old ones.
             Session::open(&links(&self.dir)?, address).await?.ask(&request).await?;
         }

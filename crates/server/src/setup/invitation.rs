@@ -182,7 +182,8 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     Ok(io.shutdown().await?)
 }
 
-/// Refuses to replace the secrets of another cluster.
+/// Refuses to replace the secrets of another cluster, or to undo a revocation that this server
+/// knows of.
 fn check_cluster(here: &Installation, bundle: &Bundle) -> Result<()> {
     let Ok(own) = here.secrets().identity(Role::Anchor) else { return Ok(()) };
     let mut certificates = bundle.secrets.iter().flat_map(|(_, text)| link::certificate_in(text));
@@ -190,6 +191,12 @@ fn check_cluster(here: &Installation, bundle: &Bundle) -> Result<()> {
         certificates.any(|certificate| own.has_authority(&certificate)),
         "this server is in another cluster; to leave that, delete {} and /var/lib/draftmesh",
         here.secrets_path().display()
+    );
+    let oldest_valid = here.secrets().generation().unwrap_or_default().oldest_valid;
+    let mut generations = bundle.secrets.iter().flat_map(|(_, text)| own.verify(text));
+    ensure!(
+        generations.all(|sent| sent.oldest_valid >= oldest_valid),
+        "the inviter has missed a revocation of certificates; run `invite` on another server"
     );
     Ok(())
 }
