@@ -78,6 +78,9 @@ impl Maintenance {
                     Err("a change to another model is under way, and must finish first".into())
                 }
             },
+            Request::ForgetSurvivors(seen) => {
+                Ok(self.ledger.forget_survivors(seen).await.map(|()| None)?)
+            }
             Request::TryModel => {
                 let staged = upload.staged.take().ok_or("no model has been sent")?;
                 let (model, vocabulary) = spawn_blocking(move || this.try_model(staged)).await??;
@@ -112,6 +115,7 @@ impl Maintenance {
             clock_ms: clock.as_millis() as u64,
             serving: *self.ledger.serving().borrow(),
             anchors: listings.into_iter().map(|(id, listing)| (id, listing.address)).collect(),
+            survivors: self.ledger.survivors(),
             peer_address: own.map(|member| member.peer_address),
             running_streams: self.ledger.report().running_streams,
             model: self.model,
@@ -152,6 +156,7 @@ impl Maintenance {
             }
             Request::Inspect
             | Request::Discard(_)
+            | Request::ForgetSurvivors(_)
             | Request::TryModel
             | Request::ChangeModel(_) => {}
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use model::Fingerprint;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
-use protocol::maintenance::ModelChange;
+use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
@@ -37,6 +37,10 @@ pub(crate) enum Command {
     /// Says how many peers an anchor wants to admit with each limited join token. Replaces all of
     /// that anchor's earlier claims.
     ClaimTerminals(AnchorId, Vec<TerminalClaim>),
+    /// Notes that an operator has ordered an anchor's removal, and which anchors were then listed.
+    NoteRemoval(AnchorId, BTreeMap<AnchorId, Address>),
+    /// Notes that the certificates of the anchors that were removed have been revoked.
+    ForgetSurvivors(Survivors),
     /// Begins a change of the target model.
     ChangeModel(ModelChange),
     /// Replaces the chat page's settings, if the operator's key is still in force.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod keys;
+mod roster;
 mod streams;
 
 use std::collections::BTreeMap;

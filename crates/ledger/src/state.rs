@@ -10,6 +10,7 @@ mod crashes;
 mod decisions;
 mod expiring;
 mod revival;
+mod roster;
 mod running;
 mod stream;
 mod target;
@@ -34,6 +35,7 @@ pub(crate) use self::anchors::{Anchor, AnchorTable};
 pub(crate) use self::charges::Charges;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
 use self::expiring::{Entry, Expiring};
+use self::roster::Roster;
 pub(crate) use self::running::{Owned, Sum, Totals};
 use self::running::{RunningStreams, StreamMut};
 pub use self::stream::Placement;
@@ -82,6 +84,7 @@ pub(crate) struct State {
     /// out.
     private_chats: Expiring<ChatId, Privacy>,
     pub(crate) grants: Arc<Grants>,
+    pub(crate) roster: Roster,
     pub(crate) terminals: TerminalTable,
     pub(crate) target: Target,
     pub(crate) page: Arc<Page>,
@@ -255,6 +258,14 @@ impl State {
             }
             Command::ChangeKeys(change) => {
                 Outcome::KeysChanged(Arc::make_mut(&mut self.grants).apply(&change))
+            }
+            Command::NoteRemoval(anchor, listed) => {
+                self.roster.note_removal(anchor, listed);
+                Outcome::Recorded
+            }
+            Command::ForgetSurvivors(seen) => {
+                self.roster.forget_survivors(&seen);
+                Outcome::Recorded
             }
             Command::ChangePage(change) => Outcome::PageChanged(self.change_page(change)),
             Command::ChangeModel(change) => Outcome::ModelOrdered(self.target.order(change)),

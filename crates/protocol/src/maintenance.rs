@@ -1,4 +1,4 @@
-//! What an operator's commands ask of one anchor. Only a change of model needs a quorum.
+//! What an operator's commands ask of one anchor. Those that change the ledger need a quorum.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +26,8 @@ pub enum Request {
         /// The certificate and key for gateways.
         gateway: String,
     },
+    /// The old certificates have been revoked since this was recorded, so have the ledger forget it.
+    ForgetSurvivors(Survivors),
     /// The next part of a file.
     FilePart(Vec<u8>),
     /// The parts are a draft model. Offer it to peers, if it has this digest.
@@ -37,6 +39,16 @@ pub enum Request {
     TryModel,
     /// Have the ledger change to a model that every anchor has tried.
     ChangeModel(ModelChange),
+}
+
+/// The anchors that have been in the cluster since before an anchor was removed, if no certificate
+/// has been revoked since. Any other may be the removed server, which still has a good certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survivors {
+    /// Each one's address.
+    pub anchors: BTreeMap<AnchorId, Address>,
+    /// Goes up with every order to remove an anchor.
+    pub revision: u64,
 }
 
 /// An operator's order to serve another target model.
@@ -65,6 +77,8 @@ pub struct Inspection {
     pub serving: bool,
     /// The cluster's anchors, as it knows them.
     pub anchors: BTreeMap<AnchorId, Address>,
+    /// `None` if no anchor has been removed since the last revocation of certificates.
+    pub survivors: Option<Survivors>,
     /// Where it tells peers to reach it, once it has joined.
     pub peer_address: Option<Address>,
     /// How many streams are running in the whole cluster.

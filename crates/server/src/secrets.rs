@@ -1,5 +1,6 @@
 //! `draftmesh secrets`: a cluster's certificates, keys and join tokens.
 
+mod recipients;
 pub(crate) mod rotate;
 
 use std::num::NonZeroU32;

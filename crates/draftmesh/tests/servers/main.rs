@@ -6,6 +6,7 @@ mod files;
 mod models;
 mod rig;
 mod setup;
+mod stolen;
 
 use std::fs;
 use std::sync::Arc;

@@ -48,6 +48,7 @@ impl Ledger {
                 }
                 AdminRequest::Resume(anchor) => self.resume(anchor).await?,
                 AdminRequest::Remove(anchor) => {
+                    self.note_removal(anchor, &anchors).await?;
                     return self.remove(anchor, &anchors).await.map(|()| anchors);
                 }
             }

@@ -148,6 +148,9 @@ fn history() -> Vec<Command> {
     cluster.advance(true);
     cluster.run(2 * TICK, &[2, 0, 1]);
     cluster.change(1, AnchorChange::Resume);
+    let listed = (0..3).map(|id| (AnchorId(id), format!("mesh{id}")));
+    cluster.apply(Command::NoteRemoval(AnchorId(0), listed.collect()));
+    cluster.apply(Command::ForgetSurvivors(cluster.state.roster.survivors().unwrap()));
     cluster.change(0, AnchorChange::Forget);
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::HandOver);
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::Leave);

@@ -12,6 +12,7 @@ use protocol::maintenance::Request;
 use secrets::{Authority, Certificates, Folder};
 use tokio::time::sleep;
 
+use super::recipients;
 use crate::maintenance::{Session, known_anchors, links};
 
 /// How long to wait for nodes to notice new certificates. They read their folders five times a
@@ -30,6 +31,10 @@ pub(crate) struct Flags {
     /// Also revoke every earlier certificate. Remove a stolen server's anchor first
     #[arg(long)]
     revoke_old: bool,
+    /// The --listen address of every anchor that is to get the new certificates. Any other is shut
+    /// out [default: all of them, unless one has joined since a removal]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..", requires = "revoke_old")]
+    recipients: Vec<Address>,
     /// The --listen address of any anchor [default: those that the folder lists, if it lists any]
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
@@ -68,6 +73,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
         flags.install(&authority, revoking, &recipients).await?;
         sleep(TIME_TO_NOTICE).await;
         println!("Every earlier certificate is revoked.");
+        recipients::note_revocation(&links(&flags.dir)?, &recipients).await;
     }
     println!("The gateways' certificate names: {}", authority.hosts().join(", "));
     if authority.hosts() != earlier_hosts {
@@ -86,8 +92,13 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 impl Flags {
     /// A folder that knows of no anchor can be given new certificates, but it can revoke nothing.
     async fn open_recipients(&self) -> Result<Vec<Session>> {
+        let links = links(&self.dir)?;
+        if !self.recipients.is_empty() {
+            return recipients::named(&links, &self.recipients).await;
+        }
         match known_anchors(&self.anchors, &self.dir) {
-            Ok(known) => Session::open_all(&links(&self.dir)?, &known).await,
+            Ok(known) if self.revoke_old => recipients::undoubted(&links, &known).await,
+            Ok(known) => Session::open_all(&links, &known).await,
             Err(error) if self.revoke_old => Err(error.context("nothing was revoked")),
             Err(_) => Ok(Vec::new()),
         }

@@ -1,0 +1,88 @@
+//! The runbook for a stolen server, with a thief who keeps the old certificate and keeps dialling.
+
+use std::fs;
+use std::time::Duration;
+
+use crate::rig::{Server, cluster, until};
+
+const REVOKE: &str = "secrets rotate DIR --revoke-old";
+
+/// Starts the stolen server's anchor on an empty disk, asking to join under this number.
+async fn join_as(stolen: &mut Server, id: u32, through: &Server) {
+    if let Some(mut anchor) = stolen.anchor.take() {
+        anchor.kill().await.ok();
+    }
+    fs::remove_dir_all(stolen.path("/var/lib/draftmesh")).ok();
+    let (own, through) = (stolen.address(), through.address());
+    let anchor = format!("anchor --id {id} --join {through} --address {own}");
+    stolen.anchor = stolen.command(&anchor).spawn().ok();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_runbook_for_a_stolen_server_shuts_out_a_thief_who_keeps_dialling() {
+    let [mut first, second, mut stolen] = cluster("--stand-in").await;
+    let old_operator_key = stolen.read("operator-key");
+    let (thief, certificate) = (stolen.copy_of_secrets(), stolen.read("secrets/anchor.pem"));
+    let targets = [&first, &second].map(Server::address).join(",");
+    let dialling = async {
+        loop {
+            thief.try_run(&format!("anchors list --secrets DIR --anchors {targets}")).await;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let runbook = async {
+        first.run("anchors remove 2").await;
+        join_as(&mut stolen, 7, &first).await;
+        until(async || first.run("anchors list").await.contains(&stolen.name)).await;
+        until(async || stolen.metric("draftmesh_serving").await == 1.0).await;
+
+        let refusal = first.refusal(REVOKE).await;
+        assert!(refusal.contains(&format!("anchor-7 at {}", stolen.address())), "{refusal}");
+        assert!(first.read("secrets/anchor.pem") == certificate);
+        let said = first.run(&format!("{REVOKE} --recipients {targets}")).await;
+        for (id, server) in [&first, &second].into_iter().enumerate() {
+            assert!(said.contains(&format!("to anchor-{id} at {}", server.address())), "{said}");
+            until(async || !thief.is_accepted_by(server).await).await;
+        }
+        assert!(said.contains("anchors remove 7"), "{said}");
+        first.run("anchors remove 7").await;
+
+        let operator = first.run("secrets add DIR operator-key second").await;
+        first.run("secrets revoke DIR operator").await;
+        for server in [&first, &second] {
+            let status = async |key| server.http("GET /operator/keys", key, "").await.0;
+            until(async || status(&operator).await == 200).await;
+            until(async || status(&old_operator_key).await == 401).await;
+        }
+
+        join_as(&mut stolen, 8, &second).await;
+        let mut replacement = [Server::bare()];
+        first.invite(&format!("invite {}", replacement[0].name), &mut replacement).await;
+        until(async || first.http("GET /health", "", "").await.1["anchors_serving"] == 3).await;
+        assert!(!first.run("anchors list").await.contains(&stolen.name));
+        assert!(!stolen.is_accepted_by(&replacement[0]).await);
+        assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+    };
+    tokio::select! {
+        () = runbook => {}
+        () = dialling => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_anchor_that_joined_after_a_removal_gets_certificates_once_it_is_confirmed() {
+    let [mut first, second, mut lost] = cluster("--stand-in").await;
+    lost.stop().await;
+    first.run("anchors remove 2").await;
+    let mut replacement = [Server::bare()];
+    first.invite(&format!("invite {}", replacement[0].name), &mut replacement).await;
+    let [replacement] = replacement;
+
+    let refusal = first.refusal(REVOKE).await;
+    assert!(refusal.contains(&format!("at {}", replacement.address())), "{refusal}");
+    let all = [&first, &second, &replacement].map(Server::address).join(",");
+    first.run(&format!("{REVOKE} --recipients {all}")).await;
+    assert!(replacement.read("secrets/anchor.pem") == first.read("secrets/anchor.pem"));
+    // The removed server has no good certificate now, so the next revocation need not ask.
+    until(async || first.try_run(REVOKE).await.status.success()).await;
+}

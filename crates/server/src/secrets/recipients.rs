@@ -1,0 +1,107 @@
+//! Which anchors get the certificates that outlast a revocation.
+//!
+//! Until the revocation, a thief's certificate is as good as any. With it the thief can join the
+//! cluster, or answer with a list of anchors of its own. So one anchor's doubt is enough to stop the
+//! command, and the operator can then name the recipients, which no thief can influence.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use link::Links;
+use protocol::maintenance::{Inspection, Request};
+use protocol::{Address, AnchorId};
+use tokio::time::{sleep, timeout};
+
+use crate::maintenance::Session;
+
+/// How long the ledger may take to commit again after a revocation. It covers several elections.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
+
+/// Opens a session with each of the anchors that the operator has named, and says which others
+/// will be shut out.
+pub(super) async fn named(links: &Links, addresses: &[Address]) -> Result<Vec<Session>> {
+    let sessions = open_each(links, addresses.iter()).await?;
+    for (id, address) in listed_by(sessions.iter()) {
+        if sessions.iter().all(|session| session.found.id != id) {
+            println!(
+                "Shutting out {id} at {address}. Afterwards run: draftmesh anchors remove {}",
+                id.0
+            );
+        }
+    }
+    Ok(sessions)
+}
+
+/// Opens a session with every anchor of the cluster, unless one of them may be a removed server.
+pub(super) async fn undoubted(links: &Links, known: &[Address]) -> Result<Vec<Session>> {
+    let open_some = async |addresses: BTreeSet<Address>| {
+        let answers = join_all(addresses.iter().map(|address| Session::open(links, address))).await;
+        Vec::from_iter(answers.into_iter().flatten())
+    };
+    let mut witnesses = open_some(known.iter().cloned().collect()).await;
+    let further = listed_by(witnesses.iter()).into_iter().map(|(_, address)| address);
+    witnesses.extend(open_some(further.filter(|it| !known.contains(it)).collect()).await);
+    let listed = listed_by(witnesses.iter().filter(|witness| witness.found.serving));
+    ensure!(!listed.is_empty(), "no anchor is serving; `draftmesh status` says why");
+
+    let (doubted, trusted): (Vec<_>, Vec<_>) = listed
+        .into_iter()
+        .partition(|(id, address)| witnesses.iter().any(|it| doubts(&it.found, id, address)));
+    let doubted = Vec::from_iter(doubted.iter().map(|(id, address)| format!("{id} at {address}")));
+    let trusted = Vec::from_iter(trusted.into_iter().map(|(_, address)| address));
+    ensure!(
+        doubted.is_empty(),
+        "nothing was changed, because a stolen server may be among these, which were to be removed \
+         or have joined since a removal: {}. Run this again with --recipients {}, and add to that \
+         list each of those that you know to be yours. The rest will be shut out",
+        doubted.join(", "),
+        trusted.join(",")
+    );
+    open_each(links, trusted.iter()).await
+}
+
+/// Tells the ledger that the servers which were removed have no good certificate any more. If this
+/// fails, the only harm is that the next revocation asks for its recipients.
+pub(super) async fn note_revocation(links: &Links, recipients: &[Session]) {
+    let records = recipients.iter().filter_map(|session| session.found.survivors.clone());
+    let Some(seen) = records.max_by_key(|survivors| survivors.revision) else { return };
+    let request = Request::ForgetSurvivors(seen);
+    let telling = async {
+        for Session { address, .. } in recipients.iter().cycle() {
+            if let Ok(mut session) = Session::open(links, address).await
+                && session.ask(&request).await.is_ok()
+            {
+                return;
+            }
+            sleep(BETWEEN_ATTEMPTS).await;
+        }
+    };
+    if timeout(COMMIT_TIMEOUT, telling).await.is_err() {
+        println!("The remaining anchors have no quorum; `draftmesh status` says what they await.");
+    }
+}
+
+fn listed_by<'a>(sessions: impl Iterator<Item = &'a Session>) -> BTreeSet<(AnchorId, Address)> {
+    sessions.flat_map(|session| session.found.anchors.clone()).collect()
+}
+
+/// An anchor that has no ledger yet lists no one, and doubts no one.
+fn doubts(witness: &Inspection, id: &AnchorId, address: &Address) -> bool {
+    let members = Some(&witness.anchors).filter(|anchors| !anchors.is_empty());
+    let survivors = witness.survivors.as_ref().map(|survivors| &survivors.anchors);
+    members.into_iter().chain(survivors).any(|anchors| anchors.get(id) != Some(address))
+}
+
+async fn open_each(
+    links: &Links,
+    addresses: impl Iterator<Item = &Address>,
+) -> Result<Vec<Session>> {
+    let sessions = try_join_all(addresses.map(|address| Session::open(links, address))).await;
+    sessions.context(
+        "nothing was changed; start that anchor, run `draftmesh anchors remove`, or leave it out of \
+         --recipients",
+    )
+}
