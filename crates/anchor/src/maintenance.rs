@@ -78,6 +78,10 @@ impl Maintenance {
                     Err("a change to another model is under way, and must finish first".into())
                 }
             },
+            Request::Invite { address, taken } => {
+                let id = self.ledger.invite(address, taken).await?;
+                Ok(Some(Inspection { id, ..self.inspect().await }))
+            }
             Request::ForgetSurvivors(seen) => {
                 Ok(self.ledger.forget_survivors(seen).await.map(|()| None)?)
             }
@@ -156,6 +160,7 @@ impl Maintenance {
             }
             Request::Inspect
             | Request::Discard(_)
+            | Request::Invite { .. }
             | Request::ForgetSurvivors(_)
             | Request::TryModel
             | Request::ChangeModel(_) => {}

@@ -37,6 +37,8 @@ pub(crate) enum Command {
     /// Says how many peers an anchor wants to admit with each limited join token. Replaces all of
     /// that anchor's earlier claims.
     ClaimTerminals(AnchorId, Vec<TerminalClaim>),
+    /// Chooses the number of a new anchor at this address, which is to be above these.
+    Invite(Address, Vec<AnchorId>),
     /// Notes that an operator has ordered an anchor's removal, and which anchors were then listed.
     NoteRemoval(AnchorId, BTreeMap<AnchorId, Address>),
     /// Notes that the certificates of the anchors that were removed have been revoked.
@@ -62,6 +64,8 @@ pub(crate) enum Outcome {
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
     AnchorChanged(Result<(), AdminError>),
+    /// The new anchor's number.
+    Invited(AnchorId),
     /// Whether the cluster serves the model that was ordered, or is changing to it.
     ModelOrdered(bool),
     /// The proposer may join only with this model.

@@ -259,6 +259,9 @@ impl State {
             Command::ChangeKeys(change) => {
                 Outcome::KeysChanged(Arc::make_mut(&mut self.grants).apply(&change))
             }
+            Command::Invite(address, taken) => {
+                Outcome::Invited(self.roster.invite(address, &taken))
+            }
             Command::NoteRemoval(anchor, listed) => {
                 self.roster.note_removal(anchor, listed);
                 Outcome::Recorded

@@ -17,6 +17,14 @@ pub enum Request {
     Discard(String),
     /// Write the cluster's id in the secrets folder.
     RecordCluster(ClusterId),
+    /// Have the ledger choose a number for a new anchor. Answered by an inspection that has the
+    /// number as its `id`.
+    Invite {
+        /// Where the new anchor will listen.
+        address: Address,
+        /// The numbers in the inviter's settings, which may be older than the ledger.
+        taken: Vec<AnchorId>,
+    },
     /// Put these certificates and keys, in PEM, in the secrets folder.
     InstallCertificates {
         /// The authority's certificate, which lists the gateways' names.

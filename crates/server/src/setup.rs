@@ -256,11 +256,18 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let name = installation::own_name(&own).context("the settings do not name this server")?;
     let links = links(&here.secrets_path())?;
     let address = format!("{server}:{LINK_PORT}");
-    let listed = Session::open(&links, &format!("{name}:{LINK_PORT}")).await?.found.anchors;
+    let mut session = Session::open(&links, &format!("{name}:{LINK_PORT}")).await?;
+    let listed = session.found.anchors.clone();
     ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
     let known = listed.iter().find(|(_, listed)| **listed == address);
-    let fresh = || AnchorId(listed.keys().last().map_or(0, |last| last.0 + 1));
-    let id = known.map_or_else(fresh, |(id, _)| *id);
+    let id = match known {
+        Some((id, _)) => *id,
+        None => {
+            let (address, taken) = (address.clone(), installation::founder_ids(&own));
+            let answer = session.ask(&Request::Invite { address, taken }).await?;
+            answer.context("the ledger gave it no number")?.id
+        }
+    };
     let anchors = Vec::from_iter(listed.values().cloned());
     let settings = installation::settings_for(&own, &server, id, &anchors);
     let mut rotation = rotate::Flags::default();
@@ -274,7 +281,6 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let lacks_name = needs_name && (is_address || rotate::run(rotation).await.is_err());
     invitation::hand_out(&here, inviting.listen, &name, vec![Invitation { server, settings }])
         .await?;
-    // Until the cluster lists it, another `invite` would give its number to a second server.
     println!(
         "Waiting for it to load the model. `journalctl -u draftmesh-anchor` there shows how far it is."
     );

@@ -4,6 +4,7 @@
 mod certificates;
 mod files;
 mod models;
+mod replacing;
 mod rig;
 mod setup;
 mod stolen;

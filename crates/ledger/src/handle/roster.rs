@@ -1,13 +1,26 @@
 //! The ledger's record of the anchors that have been invited or removed.
 
-use protocol::AnchorId;
 use protocol::maintenance::Survivors;
 use protocol::operating::{AdminError, AnchorInfo};
+use protocol::{Address, AnchorId};
 
 use super::Ledger;
-use crate::command::Command;
+use crate::command::{Command, Outcome};
 
 impl Ledger {
+    /// A number for a new anchor at `address`, which is above those of the members and of `taken`.
+    pub async fn invite(
+        &self,
+        address: Address,
+        mut taken: Vec<AnchorId>,
+    ) -> Result<AnchorId, AdminError> {
+        taken.extend(self.listings().borrow().keys());
+        match self.try_commit(Command::Invite(address, taken)).await {
+            Some(Outcome::Invited(id)) => Ok(id),
+            _ => Err(AdminError::Unavailable),
+        }
+    }
+
     /// The anchors that predate every removal since certificates were last revoked, if there has
     /// been such a removal.
     pub fn survivors(&self) -> Option<Survivors> {

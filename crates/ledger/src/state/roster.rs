@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Roster {
+    /// No anchor has been invited or removed under this number, or any above it.
+    next_id: AnchorId,
+    /// The number that was given to each server that has been invited, until it is removed.
+    invited: BTreeMap<Address, AnchorId>,
     /// How many orders to remove an anchor have been applied.
     removals: u64,
     /// See [`Survivors`].
@@ -19,9 +23,23 @@ impl Roster {
         self.survivors.clone().map(|anchors| Survivors { anchors, revision: self.removals })
     }
 
+    /// The number for a new anchor at `address`. It is above all of `taken`, and no other server has
+    /// had it. A server that is invited twice before it joins gets the same number both times.
+    pub(super) fn invite(&mut self, address: Address, taken: &[AnchorId]) -> AnchorId {
+        if let Some(&id) = self.invited.get(&address).filter(|id| !taken.contains(id)) {
+            return id;
+        }
+        let id = taken.iter().copied().map(after).fold(self.next_id, Ord::max);
+        self.next_id = after(id);
+        self.invited.insert(address, id);
+        id
+    }
+
     /// Notes an order to remove `anchor` from a cluster that has `listed`.
     pub(super) fn note_removal(&mut self, anchor: AnchorId, listed: BTreeMap<AnchorId, Address>) {
+        self.invited.retain(|_, id| *id != anchor);
         if listed.contains_key(&anchor) {
+            self.next_id = self.next_id.max(after(anchor));
             self.removals += 1;
             self.survivors.get_or_insert(listed).remove(&anchor);
         }
@@ -34,12 +52,26 @@ impl Roster {
     }
 }
 
+fn after(id: AnchorId) -> AnchorId {
+    AnchorId(id.0.saturating_add(1))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn listing(ids: &[u32]) -> BTreeMap<AnchorId, Address> {
         ids.iter().map(|&id| (AnchorId(id), format!("mesh{id}"))).collect()
+    }
+
+    #[test]
+    fn no_number_is_given_to_two_servers_or_to_one_that_was_removed_under_it() {
+        let (mut roster, present) = (Roster::default(), [AnchorId(0), AnchorId(1)]);
+        roster.note_removal(AnchorId(2), listing(&[0, 1, 2]));
+        let ids = ["mesh2", "mesh4", "mesh2"].map(|name| roster.invite(name.into(), &present).0);
+        assert_eq!(ids, [3, 4, 3]);
+        roster.note_removal(AnchorId(3), listing(&[0, 1, 3]));
+        assert_eq!(roster.invite("mesh2".into(), &present), AnchorId(5));
     }
 
     #[test]

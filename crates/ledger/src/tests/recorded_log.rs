@@ -148,6 +148,7 @@ fn history() -> Vec<Command> {
     cluster.advance(true);
     cluster.run(2 * TICK, &[2, 0, 1]);
     cluster.change(1, AnchorChange::Resume);
+    cluster.apply(Command::Invite("mesh3".into(), vec![AnchorId(2)]));
     let listed = (0..3).map(|id| (AnchorId(id), format!("mesh{id}")));
     cluster.apply(Command::NoteRemoval(AnchorId(0), listed.collect()));
     cluster.apply(Command::ForgetSurvivors(cluster.state.roster.survivors().unwrap()));

@@ -199,6 +199,12 @@ pub(super) fn has_patrons_names(settings: &Table) -> bool {
     hosts.is_some_and(|hosts| !hosts.is_empty())
 }
 
+/// The numbers of the cluster's first anchors, if these `settings` name them.
+pub(super) fn founder_ids(settings: &Table) -> Vec<AnchorId> {
+    let founders = settings.get("anchor").and_then(Value::as_table).into_iter().flat_map(founders);
+    founders.filter_map(|founder| founder.split_once('=')?.0.parse().ok()).map(AnchorId).collect()
+}
+
 fn founders(anchor: &Table) -> impl Iterator<Item = &str> {
     anchor.get("anchors").and_then(Value::as_array).into_iter().flatten().filter_map(Value::as_str)
 }
