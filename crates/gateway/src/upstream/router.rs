@@ -27,7 +27,9 @@ pub(super) struct AnchorRouter {
     ledger: Option<LedgerId>,
     /// Places in `connections` that are not in use.
     vacant: Vec<ConnectionId>,
-    /// For each connection in the settings, the anchor that last answered on it.
+    /// The addresses in the settings, which are always dialled.
+    configured_addresses: BTreeSet<Address>,
+    /// For each connection in the settings, the anchor that last served on it.
     configured: Vec<Option<AnchorId>>,
     /// The cluster's anchors, as one of them last listed them.
     listed: BTreeMap<AnchorId, Address>,
@@ -78,6 +80,7 @@ impl AnchorRouter {
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),
+            configured_addresses: settings.anchors.iter().cloned().collect(),
             configured: vec![None; anchors],
             listed: BTreeMap::new(),
             discovered: watch::Sender::default(),
@@ -335,10 +338,10 @@ impl AnchorRouter {
             if status.serving || self.model.borrow().is_none() {
                 self.model.send_replace(Some(status.model.clone()));
             }
-            // Trust an anchor's id only if it has a ledger. One with none may be a retired machine,
+            // Trust an anchor's id only if it serves. One that does not may be a retired machine,
             // whose id now belongs to another.
             if let Some(configured) = self.configured.get_mut(connection.0) {
-                *configured = status.ledger.map(|_| status.anchor).or(*configured);
+                *configured = status.serving.then_some(status.anchor).or(*configured);
             }
         }
         self.update_discovered();
@@ -385,8 +388,9 @@ impl AnchorRouter {
     /// them. A configured address is used where there is one, since this gateway may be unable to
     /// reach the other.
     fn update_discovered(&mut self) {
-        let discovered =
-            self.listed.iter().filter(|(id, _)| !self.configured.contains(&Some(**id)));
+        let discovered = self.listed.iter().filter(|(id, address)| {
+            !self.configured.contains(&Some(**id)) && !self.configured_addresses.contains(*address)
+        });
         let discovered = discovered.map(|(_, address)| address.clone()).collect();
         self.discovered.send_if_modified(|old| std::mem::replace(old, discovered) != *old);
     }

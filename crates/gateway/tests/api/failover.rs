@@ -225,6 +225,29 @@ async fn a_removed_anchor_that_serves_again_from_an_old_disk_is_not_believed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_number() {
+    // The gateway's settings name the old server. Its replacement is found through the listing.
+    let old_server = 1;
+    let rig = Rig::with(|settings| settings.anchors.truncate(2)).await;
+    let listing = [0, 2].map(|id| (AnchorId(id), format!("anchor-{id}")));
+    rig.say(0, ToGateway::Anchors(listing.into()));
+    let booting = Status {
+        anchor: AnchorId(2),
+        model: "stand-in".into(),
+        serving: false,
+        full: false,
+        ledger: Some(LedgerId::default()),
+        awaited: None,
+    };
+    rig.say(old_server, ToGateway::Status(booting));
+    settle().await;
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 2);
+    rig.set_health(old_server, Health::Killed);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_request_waits_out_an_election() {
     let mut rig = Rig::start().await;
     (0..3).for_each(|anchor| rig.set_serving(anchor, false));
