@@ -55,9 +55,21 @@ pub async fn found(
     addresses: &[Address],
     wait: Duration,
 ) -> Result<ClusterId, Refusal> {
+    found_again(links, addresses, &[], wait).await
+}
+
+/// Like [`found`], for anchors whose last cluster ended with its members at `former`. Their settings
+/// may name servers that had been replaced by then, and lack the replacements. So every former
+/// member must answer, and an anchor that only the settings name is taken only if it is a new one.
+pub async fn found_again(
+    links: &Links,
+    addresses: &[Address],
+    former: &[Address],
+    wait: Duration,
+) -> Result<ClusterId, Refusal> {
     let started = Instant::now();
     loop {
-        match try_to_found(links, addresses).await {
+        match try_to_found(links, addresses, former).await {
             Err(
                 Refusal::NoAnswer(..) | Refusal::Missing(_) | Refusal::TooFew | Refusal::NotServing,
             ) if started.elapsed() < wait => {}
@@ -67,8 +79,17 @@ pub async fn found(
     }
 }
 
-async fn try_to_found(links: &Links, addresses: &[Address]) -> Result<ClusterId, Refusal> {
-    let answers = ask_everyone(links, addresses).await?;
+async fn try_to_found(
+    links: &Links,
+    addresses: &[Address],
+    former: &[Address],
+) -> Result<ClusterId, Refusal> {
+    let named = [former, addresses].concat();
+    let mut answers = ask_everyone(links, &named).await?;
+    if !former.is_empty() {
+        let is_new = |report: &Report| report.summary.lineage.is_none() && report.cluster.is_none();
+        answers.retain(|answer| named.contains(&answer.address) || is_new(&answer.report));
+    }
     let reports = || answers.iter().map(|answer| &answer.report);
     if reports().any(|report| report.summary.lineage.is_some()) {
         let serving = reports().find_map(|it| it.summary.ledger().filter(|_| it.serving));
@@ -77,14 +98,16 @@ async fn try_to_found(links: &Links, addresses: &[Address]) -> Result<ClusterId,
     if let Some((id, cluster)) = reports().find_map(|it| Some((it.id, it.cluster?))) {
         return Err(Refusal::Founded(id, cluster));
     }
-    let mut anchors = BTreeMap::new();
-    for (id, address) in reports().flat_map(|report| &report.anchors) {
-        anchors.entry(*id).or_insert_with(|| address.clone());
+    if let Some(silent) = former.iter().find(|at| answers.iter().all(|it| it.address != **at)) {
+        let advice = "it was a member last time; start it, or delete its line from the file \
+            `anchors` in the secrets folder";
+        return Err(Refusal::NoAnswer(silent.clone(), advice.into()));
     }
-    if anchors.len() < 2 {
-        return Err(Refusal::TooFew);
-    }
-    let members = founders(&anchors);
+    let members = match former {
+        [] => members_in_settings(&answers),
+        _ => members_that_answer(&answers),
+    };
+    let members = members.ok_or(Refusal::TooFew)?;
     require(members.voter_ids(), &answers)?;
     // Choose the founding anchor by a fixed rule, so that two operators who run this at once found
     // one cluster. Avoid an anchor whose model differs from most others': it will be refused, and
@@ -94,6 +117,30 @@ async fn try_to_found(links: &Links, addresses: &[Address]) -> Result<ClusterId,
         answers.iter().max_by_key(|it| (alike(&it.report), std::cmp::Reverse(it.report.id)));
     order(links, founder.expect("some anchor answered"), 0, members).await;
     Err(Refusal::NotServing)
+}
+
+/// `None` if there are fewer than two.
+fn members_in_settings(answers: &[Answer]) -> Option<Membership<AnchorId, Member>> {
+    let mut anchors = BTreeMap::new();
+    for (id, address) in answers.iter().flat_map(|answer| &answer.report.anchors) {
+        anchors.entry(*id).or_insert_with(|| address.clone());
+    }
+    (anchors.len() > 1).then(|| founders(&anchors))
+}
+
+/// `None` if there are fewer than two.
+fn members_that_answer(answers: &[Answer]) -> Option<Membership<AnchorId, Member>> {
+    let anchors = BTreeMap::from_iter(answers.iter().map(|it| (it.report.id, it.address.clone())));
+    let all = (anchors.len() > 1).then(|| founders(&anchors))?;
+    let mut members = BTreeMap::from_iter(all.nodes().map(|(id, member)| (*id, member.clone())));
+    // The settings of an anchor that once joined name only itself. It is not marked as a founder,
+    // or the others would dial the address that their own settings have for its number.
+    for Answer { report, .. } in answers.iter().filter(|it| it.report.anchors.len() == 1) {
+        let address = report.anchors[&report.id].clone();
+        members
+            .insert(report.id, Member { address, founder: false, ..members[&report.id].clone() });
+    }
+    Some(Membership::new(vec![all.voter_ids().collect()], members).expect("voters are members"))
 }
 
 /// What a forced recovery would do.

@@ -38,7 +38,8 @@ pub(crate) struct Flags {
 
 #[derive(Clone, Copy, clap::Subcommand)]
 enum Verb {
-    /// Found a new cluster of these anchors and those in their own --anchors. Do this once
+    /// Found a new cluster of these anchors and those in their own --anchors. Do this once.
+    /// If --secrets lists the members of an earlier cluster, it is founded with those
     Found,
     /// Show every anchor, and who votes
     List,

@@ -42,10 +42,16 @@ pub(super) async fn found(
              afresh, delete cluster-id from every secrets folder and restart every node"
         );
     }
-    let cluster = match operator::found(links, anchors, wait.min(QUIET_WAIT)).await {
+    // The folder's list says nothing about anchors of which it has never heard.
+    let mut former = secrets.anchors();
+    if !anchors.iter().any(|address| former.contains(address)) {
+        former.clear();
+    }
+    let found = |wait| operator::found_again(links, anchors, &former, wait);
+    let cluster = match found(wait.min(QUIET_WAIT)).await {
         Err(obstacle) if wait > QUIET_WAIT && !matches!(obstacle, Refusal::Founded(..)) => {
             eprintln!("Still waiting: {obstacle}");
-            operator::found(links, anchors, wait - QUIET_WAIT).await?
+            found(wait - QUIET_WAIT).await?
         }
         outcome => outcome?,
     };
