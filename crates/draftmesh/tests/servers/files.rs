@@ -1,6 +1,8 @@
-//! The files that `init` and `join` leave on a server.
+//! A server's files: how they are written, and who can read them.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::Stdio;
 
 use crate::rig::{Server, until};
 
@@ -31,11 +33,39 @@ async fn a_pilots_init_that_was_cut_short_can_be_run_again() {
     }
 
     let root = pilot.root.path().display();
-    let mut again = pilot.command(&format!("{init} --root {root}")).spawn().unwrap();
+    let mut again = pilot.command(&format!("{init} --root {root}"));
+    let mut again = again.stdout(Stdio::null()).spawn().unwrap();
     let settings = pilot.path("/etc/draftmesh/draftmesh.toml");
     until(async || settings.exists() || again.try_wait().unwrap().is_some()).await;
     pilot.start();
     assert!(again.wait().await.unwrap().success());
     let operator = pilot.read("operator-key");
     until(async || pilot.http("GET /operator/keys", &operator, "").await.0 == 200).await;
+}
+
+#[tokio::test]
+async fn only_their_owner_can_read_the_ledgers_files_even_those_of_an_earlier_release() {
+    let mut pilot = Server::bare();
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    let data = pilot.path("/var/lib/draftmesh");
+    let paths = || {
+        let files = data.read_dir().unwrap().map(|file| file.unwrap().path());
+        Vec::from_iter(files.chain([data.clone()]))
+    };
+    let assert_private = || {
+        assert!(paths().len() > 1);
+        for path in paths() {
+            assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{}", path.display());
+        }
+    };
+    pilot.stop().await;
+    assert_private();
+
+    for path in paths() {
+        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+    }
+    pilot.start();
+    until(async || pilot.metric("draftmesh_serving").await == 1.0).await;
+    pilot.stop().await;
+    assert_private();
 }

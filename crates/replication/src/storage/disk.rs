@@ -1,13 +1,16 @@
 //! Where a replica keeps its files.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use redb::StorageBackend;
 use redb::backends::FileBackend;
+
+const OWNER_ONLY: u32 = 0o600;
 
 /// A flat set of named files. A change of names is durable once it returns.
 pub trait Disk: Send + Sync + 'static {
@@ -74,6 +77,7 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 }
 
 /// A folder on a real disk. It is created when first listed, and then locked until it is dropped.
+/// Its files hold patrons' text, so only their owner can read them.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
@@ -90,6 +94,8 @@ impl Folder {
     fn claim(&self) -> io::Result<File> {
         fs::create_dir_all(&self.path)?;
         let folder = File::open(&self.path)?;
+        // This also hides the files of an earlier release. It fails if the folder is another user's.
+        folder.set_permissions(Permissions::from_mode(0o700)).ok();
         for _ in 0..100 {
             match folder.try_lock() {
                 Ok(()) => return Ok(folder),
@@ -108,7 +114,10 @@ impl Folder {
 impl Disk for Folder {
     fn open(&self, name: &str) -> io::Result<Box<dyn StorageBackend>> {
         let mut options = OpenOptions::new();
-        let file = options.read(true).write(true).create(true).open(self.path.join(name))?;
+        options.read(true).write(true).create(true).mode(OWNER_ONLY);
+        let file = options.open(self.path.join(name))?;
+        // An earlier release may have made the file. Some file systems have no permissions to set.
+        file.set_permissions(Permissions::from_mode(OWNER_ONLY)).ok();
         self.sync_names()?;
         Ok(Box::new(FileBackend::new(file)))
     }
