@@ -32,8 +32,24 @@ services:
   gateway:
     <<: *node
     command: [gateway, --config, /etc/draftmesh/draftmesh.toml]
+    # Not the anchor's user, who alone can read anchor.pem, but in the secrets folder's group.
+    user: "65532:0"
+    depends_on: [permissions]
     # Longer than --drain, in which running replies finish.
     stop_grace_period: 40s
+    volumes:
+      - settings:/etc/draftmesh
+
+  # Opens a secrets folder of an earlier release to the gateway's group. It does so only once, because a
+  # gateway that can write in the folder could give the anchor's key the name of its own.
+  permissions:
+    <<: *node
+    restart: "no"
+    entrypoint: [sh, -c]
+    command:
+      - >-
+        cd /etc/draftmesh/secrets && find . -maxdepth 0 ! -perm -g+w -exec chmod g+r gateway.pem ';'
+        -exec chmod g+rwx . ';' || true
     volumes:
       - settings:/etc/draftmesh
 

@@ -8,6 +8,7 @@ use std::path::Path;
 use crate::Error;
 
 pub(crate) const OWNER_ONLY: u32 = 0o600;
+pub(crate) const OWNER_AND_GROUP: u32 = 0o640;
 /// For files with no secret in them.
 pub(crate) const EVERYONE: u32 = 0o644;
 
@@ -30,6 +31,16 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o755);
     builder.recursive(true).create(path)?;
     missing.into_iter().try_for_each(sync_name)
+}
+
+/// Whether the members of a folder's group can write in it.
+pub(crate) fn is_shared_with_group(folder: &Path) -> bool {
+    #[cfg(unix)]
+    return folder
+        .metadata()
+        .is_ok_and(|it| std::os::unix::fs::MetadataExt::mode(&it) & 0o020 != 0);
+    #[cfg(not(unix))]
+    return false;
 }
 
 pub(crate) fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
@@ -60,9 +71,10 @@ fn sync_name(path: &Path) -> io::Result<()> {
 fn create(options: &mut OpenOptions, path: &Path, mode: u32) -> io::Result<File> {
     use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
     let file = options.mode(mode).open(path)?;
-    // When root writes here, the nodes' own user must still be able to read it.
+    // When root writes here, the nodes' own user and group must still be able to read it.
     let folder = path.with_file_name(".").metadata()?;
     fchown(&file, Some(folder.uid()), None).ok();
+    fchown(&file, None, Some(folder.gid())).ok();
     // Set the mode again, since the user's umask may have removed permissions that are needed.
     file.set_permissions(fs::Permissions::from_mode(mode)).map(|()| file)
 }

@@ -9,7 +9,7 @@ use link::{Generation, Identity};
 use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 
-use crate::durable::{self, EVERYONE, OWNER_ONLY, create_folder, write_private};
+use crate::durable::{self, EVERYONE, OWNER_AND_GROUP, OWNER_ONLY, create_folder, write_private};
 use crate::{
     Authority, Certificates, Error, Grant, Grants, KeyLimits, Keyring, Kind, Role, new_secret,
 };
@@ -65,10 +65,10 @@ impl Folder {
 
     fn finish(&self, authority: &Authority) -> Result<(), Error> {
         let certificates = authority.issue(Generation::default())?;
-        self.write(certificate_file(Role::Anchor), &certificates.anchor, OWNER_ONLY)?;
-        self.write(certificate_file(Role::Gateway), &certificates.gateway, OWNER_ONLY)?;
+        self.write(certificate_file(Role::Anchor), &certificates.anchor)?;
+        self.write(certificate_file(Role::Gateway), &certificates.gateway)?;
         self.write_grants(&Grants::default())?;
-        self.write(AUTHORITY, &certificates.authority, EVERYONE)
+        self.write(AUTHORITY, &certificates.authority)
     }
 
     /// Where the authority's key is usually kept: beside the folder and not in it, so that copying
@@ -93,10 +93,7 @@ impl Folder {
     /// another machine, check first that a folder [`holds`](Self::holds) each.
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
         create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
-        files.iter().try_for_each(|(name, text)| {
-            let is_public = [AUTHORITY, GRANTS, CLUSTER, ANCHORS].contains(&name.as_str());
-            self.write(name, text, if is_public { EVERYONE } else { OWNER_ONLY })
-        })
+        files.iter().try_for_each(|(name, text)| self.write(name, text))
     }
 
     /// The generation of its certificates.
@@ -121,9 +118,9 @@ impl Folder {
                 return Err(Error::Refused("others that are as late are installed already".into()));
             }
         }
-        self.write(certificate_file(Role::Gateway), gateway, OWNER_ONLY)?;
-        self.write(certificate_file(Role::Anchor), anchor, OWNER_ONLY)?;
-        self.write(AUTHORITY, authority, EVERYONE)
+        self.write(certificate_file(Role::Gateway), gateway)?;
+        self.write(certificate_file(Role::Anchor), anchor)?;
+        self.write(AUTHORITY, authority)
     }
 
     /// A node's identity, which picks up new certificates from this folder for as long as the
@@ -162,7 +159,7 @@ impl Folder {
 
     /// Records which cluster was founded with these secrets.
     pub fn set_cluster(&self, cluster: ClusterId) -> Result<(), Error> {
-        self.write(CLUSTER, &format!("{cluster}\n"), EVERYONE)
+        self.write(CLUSTER, &format!("{cluster}\n"))
     }
 
     /// Where the cluster's anchors were when one that uses this folder last served. Empty if none has.
@@ -173,7 +170,7 @@ impl Folder {
     /// Records where they are.
     pub fn set_anchors(&self, anchors: &[Address]) -> Result<(), Error> {
         let _turn = self.lock()?;
-        self.write(ANCHORS, &(anchors.join("\n") + "\n"), EVERYONE)
+        self.write(ANCHORS, &(anchors.join("\n") + "\n"))
     }
 
     /// The last membership under which an anchor that uses this folder served, if any has.
@@ -270,7 +267,7 @@ impl Folder {
 
     fn write_grants(&self, grants: &Grants) -> Result<(), Error> {
         let json = serde_json::to_string_pretty(grants).expect("grants are plain data");
-        self.write(GRANTS, &(json + "\n"), EVERYONE)
+        self.write(GRANTS, &(json + "\n"))
     }
 
     fn read(&self, name: &str) -> Result<String, Error> {
@@ -278,7 +275,15 @@ impl Folder {
         fs::read_to_string(&path).map_err(|reason| Error::Read(path, reason))
     }
 
-    fn write(&self, name: &str, text: &str, mode: u32) -> Result<(), Error> {
+    /// A gateway runs as another user than the anchor, so that it cannot read the anchor's key. It
+    /// is in the folder's group, which is given the gateway's key if it may write here anyway.
+    fn write(&self, name: &str, text: &str) -> Result<(), Error> {
+        let is_gateways = name == certificate_file(Role::Gateway);
+        let mode = match name {
+            _ if is_gateways && durable::is_shared_with_group(&self.0) => OWNER_AND_GROUP,
+            _ if is_gateways || name == certificate_file(Role::Anchor) => OWNER_ONLY,
+            _ => EVERYONE,
+        };
         durable::write(&self.0.join(name), text, mode)
     }
 

@@ -102,6 +102,7 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     flags.check()?;
     here.prepare()?;
     here.add_models(&models::files(flags.model.as_deref(), flags.draft_model.as_deref())?)?;
+    here.prepare_secrets()?;
     flags.make_secrets()?;
     secrets.set_anchors(&anchors)?;
     let settings = installation::first_settings(servers, &flags.host, !flags.no_patrons);

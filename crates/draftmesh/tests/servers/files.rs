@@ -2,9 +2,10 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::process::Stdio;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
 
-use crate::rig::{Server, until};
+use crate::rig::{Server, cluster, until};
 
 /// A file that is written in place is empty on the disk for a while. A second name for the old file
 /// shows whether it was.
@@ -68,4 +69,47 @@ async fn only_their_owner_can_read_the_ledgers_files_even_those_of_an_earlier_re
     until(async || pilot.metric("draftmesh_serving").await == 1.0).await;
     pilot.stop().await;
     assert_private();
+}
+
+/// Whether a user who is in the secrets folder's group, and is not its owner, passes `test FLAG` on
+/// a file there. Only root can become such a user, so anyone else judges by the permissions.
+fn gateway_may(flag: &str, server: &Server, name: &str) -> bool {
+    let secrets = server.path("/etc/draftmesh/secrets");
+    let (folder, file) = (secrets.metadata().unwrap(), secrets.join(name).metadata().unwrap());
+    if folder.uid() != 0 {
+        let bit = if flag == "-r" { 0o040 } else { 0o020 };
+        return file.gid() == folder.gid() && file.mode() & bit != 0;
+    }
+    // The folder is passed as standard input, since the folders above it are the test's own.
+    let mut test = Command::new("/bin/sh");
+    test.args(["-c", &format!("test {flag} /dev/stdin/{name}")]);
+    test.stdin(fs::File::open(secrets).unwrap()).uid(65532).gid(folder.gid());
+    test.status().unwrap().success()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_can_read_its_own_key_and_not_the_anchors_before_and_after_a_rotation() {
+    let setting = |file: &'static str, key| file.lines().find_map(|it| it.trim().strip_prefix(key));
+    let anchor = include_str!("../../../../deploy/debian/draftmesh-anchor.service");
+    let gateway = include_str!("../../../../deploy/debian/draftmesh-gateway.service");
+    assert_ne!(setting(gateway, "User=").unwrap(), setting(anchor, "User=").unwrap());
+    assert_eq!(setting(gateway, "Group="), setting(anchor, "User="));
+    let compose = include_str!("../../../../deploy/container/compose.yml");
+    let (anchor, gateway) = compose.split_once("\n  gateway:").unwrap();
+    assert_eq!(
+        (setting(anchor, "user: "), setting(gateway, "user: ")),
+        (None, Some("\"65532:0\""))
+    );
+
+    let servers = cluster("--stand-in").await;
+    for _ in 0..2 {
+        for server in &servers {
+            assert!(!gateway_may("-r", server, "anchor.pem"));
+            for needed in ["gateway.pem", "authority.pem", "grants.json", "anchors", "cluster-id"] {
+                assert!(gateway_may("-r", server, needed), "{needed}");
+            }
+            assert!(gateway_may("-w", server, "."));
+        }
+        servers[0].run("secrets rotate DIR").await;
+    }
 }

@@ -1,6 +1,7 @@
 //! Where a server keeps its settings, secrets and models, as the package's units expect them.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -66,6 +67,15 @@ impl Installation {
              services, give --no-systemd"
         );
         Ok(())
+    }
+
+    /// Makes the secrets folder, and lets its group write in it. The gateway runs as a user of its
+    /// own in that group, and records revoked keys there.
+    pub(super) fn prepare_secrets(&self) -> Result<()> {
+        let path = self.secrets_path();
+        let shared = Permissions::from_mode(0o775);
+        let made = create_folder(&path).and_then(|()| fs::set_permissions(&path, shared));
+        made.with_context(|| format!("cannot make {}", path.display()))
     }
 
     /// Copies files, each under the name beside it, to where the services can read them.

@@ -172,6 +172,7 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
         })?;
     }
     here.models().switch_to(&staged.keep())?;
+    here.prepare_secrets()?;
     here.secrets().fill(&bundle.secrets)?;
     if let Some(key) = &bundle.operator_key {
         write_private(&here.file(OPERATOR_KEY), key)?;
