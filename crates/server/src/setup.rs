@@ -26,6 +26,9 @@ use crate::secrets::rotate;
 pub(crate) const NO_STANDBY: &str = "one server has no standby: while it is down nothing is served, \
     and if its disk is lost, so are replies that patrons have seen";
 
+/// How long `invite` waits for the ledger. It covers several elections.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// The flags of `draftmesh init`.
 #[derive(clap::Args)]
 pub(crate) struct Init {
@@ -248,6 +251,23 @@ fn check_resolves(server: &str) -> Result<()> {
     found.with_context(|| format!("cannot resolve {server}; correct the name, or add it to DNS"))
 }
 
+/// Has the ledger choose the number of a new anchor. Asking again gives the same answer.
+async fn new_id(
+    session: &mut Session,
+    address: &Address,
+    taken: Vec<AnchorId>,
+) -> Result<AnchorId> {
+    let request = Request::Invite { address: address.clone(), taken };
+    let deadline = Instant::now() + QUORUM_TIMEOUT;
+    loop {
+        match session.ask(&request).await {
+            Ok(answer) => return Ok(answer.context("the ledger chose no number")?.id),
+            Err(error) if Instant::now() > deadline => return Err(error),
+            Err(_) => sleep(Duration::from_millis(200)).await,
+        }
+    }
+}
+
 /// Hands this server's settings, secrets and models to one more.
 pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     check_host(&server)?;
@@ -263,11 +283,7 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let known = listed.iter().find(|(_, listed)| **listed == address);
     let id = match known {
         Some((id, _)) => *id,
-        None => {
-            let (address, taken) = (address.clone(), installation::founder_ids(&own));
-            let answer = session.ask(&Request::Invite { address, taken }).await?;
-            answer.context("the ledger gave it no number")?.id
-        }
+        None => new_id(&mut session, &address, installation::founder_ids(&own)).await?,
     };
     let anchors = Vec::from_iter(listed.values().cloned());
     let settings = installation::settings_for(&own, &server, id, &anchors);
