@@ -182,7 +182,7 @@ impl Folder {
     pub fn set_membership(&self, membership: MembershipId) -> Result<(), Error> {
         let _turn = self.lock()?;
         let text = serde_json::to_string(&membership).expect("it holds only numbers");
-        self.write(MEMBERSHIP, &(text + "\n"), EVERYONE)
+        self.write(MEMBERSHIP, &(text + "\n"))
     }
 
     /// Every key and token that this folder has heard of.
