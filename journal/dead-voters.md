@@ -23,7 +23,7 @@ anchor does not serve until they are committed, so an operator who waits for `se
 |---|---|---|---|---|
 | three voters, to two, and back | 2 | 1 | 0.9 million | yes |
 | | 1 | 2 | 0.2 million | yes |
-| | 2 | 2 | 5.1 million | `--ignored` |
+| | 2 | 2 | 5.1 million | yes |
 | trusted disks, which may be emptied and are never old | 3 | 2 | 1.1 million | yes |
 
 None has a violation. The tests also insist that the checker catches a vote given back before its holder is consulted, and a disk

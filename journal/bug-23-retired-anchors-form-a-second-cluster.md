@@ -1,0 +1,27 @@
+# Bug 23: retired anchors, most of them erased, formed a second cluster
+
+## How it showed
+An independent check removed anchor 0 while it was dead, replaced anchors 1 and 2, and erased their data folders. When the three old
+machines booted, they served from anchor 0's ledger, and gave out a reply that the real cluster had erased.
+
+## Cause
+A voter with an empty disk takes the newest log that the other voters have. That is right when two disks have been lost, and nothing
+outside the data folder told the two cases apart.
+
+## Fix
+While an anchor serves, it keeps the id of the latest committed membership in `membership.json` in its secrets folder. It names that
+membership in its reports. No voter resumes while it, or a voter that it hears, has served under a later membership than the newest log holds.
+
+A mark made at the removal would have missed an anchor that is removed while dead. This record does not, because the cluster can move on from
+a list of voters only once most of them have stored the next list. Asking for `anchors recover` whenever most voters are empty would
+have worked too, but two members that lose their disks would then no longer return by themselves.
+
+The record is no help if the secrets folders of most retired voters are restored from earlier copies too, or cannot be written.
+
+## Test
+`erased_retired_anchors_do_not_serve_from_the_disk_of_one_that_was_removed_while_dead`, and
+`two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date` for what must go on working.
+
+## Cost
+The secrets folder has one more file, and a report one more field. If every surviving copy of the ledger is from before the last change of
+membership, service now waits for `anchors recover`, where it used to go back in time silently.
