@@ -363,7 +363,6 @@ fn a_voter_that_is_taken_for_dead_loses_its_vote_and_regains_it_with_nothing_los
 }
 
 #[test]
-#[ignore = "five million states; journal/dead-voters.md has the result"]
 fn a_voter_that_is_taken_for_dead_loses_nothing_over_two_campaigns_and_two_restarts() {
     is_safe(Rule { restarts: 2, ..DEAD_AND_BACK });
 }
