@@ -14,8 +14,9 @@ A request to remove an anchor names the membership under which it was made, and 
 for example in a paused anchor, cannot mark the anchor again afterwards.
 
 ## Test
-`resuming_an_anchor_calls_off_a_removal_that_could_not_finish`, with real processes, and
-`a_removal_that_is_called_off_does_not_go_ahead_once_it_could`.
+`resuming_an_anchor_calls_off_a_removal_that_could_not_finish`, with real processes,
+`a_removal_that_is_called_off_does_not_go_ahead_once_it_could` and
+`a_request_to_remove_an_anchor_that_is_held_up_does_not_overrule_a_later_one_to_keep_it`.
 
 ## Cost
 Replicas have one new request. Each `resume` commits one more entry.

@@ -63,6 +63,8 @@ pub(crate) enum Action {
     Propose(Command),
     TransferLeadership,
     Remove(usize),
+    /// As an operator would who gives up after the first try.
+    RemoveOnce(usize),
     Keep(usize),
 }
 
@@ -441,6 +443,7 @@ async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<Re
                         sleep(ms(20)).await;
                     }
                 }
+                Action::RemoveOnce(other) => _ = replica.remove(AnchorId(other as u32)).await,
                 Action::Keep(other) => {
                     while replica.keep(AnchorId(other as u32)).await.is_err() {
                         sleep(ms(20)).await;

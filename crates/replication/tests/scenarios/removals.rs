@@ -119,6 +119,19 @@ fn a_removal_that_is_called_off_does_not_go_ahead_once_it_could() {
 }
 
 #[test]
+fn a_request_to_remove_an_anchor_that_is_held_up_does_not_overrule_a_later_one_to_keep_it() {
+    let mut cluster = Cluster::serving(3, 7);
+    let [leader, leaver, asker] = cluster.roles();
+    cluster.hold(asker);
+    for (anchor, action) in [(asker, Action::RemoveOnce(leaver)), (leader, Action::Keep(leaver))] {
+        cluster.tell(anchor, action);
+        cluster.run(ms(100));
+    }
+    cluster.heal();
+    cluster.always(ms(3_000), |cluster| cluster.members(leader)[0] == [0, 1, 2]);
+}
+
+#[test]
 fn a_lone_anchor_restarts_without_a_newcomer_that_it_never_reached_and_can_remove_it() {
     let mut cluster = founded(1, 1, 6);
     cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
