@@ -16,7 +16,7 @@ pub struct LedgerId {
 }
 
 impl LedgerId {
-    /// Whether a forced recovery has replaced `other` by this one.
+    /// Whether this one was begun by a later forced recovery than `other`.
     pub fn supersedes(self, other: Self) -> bool {
         self.cluster == other.cluster && self.generation > other.generation
     }
@@ -51,6 +51,8 @@ pub enum Awaited {
     Voters(Vec<AnchorId>),
     /// No voter has the ledger any more, only a learner, so an operator must force a recovery.
     Recovery,
+    /// These anchors went on with the ledger apart from this one, so an operator must choose a side.
+    Choice(Vec<AnchorId>),
 }
 
 impl fmt::Display for Awaited {
@@ -79,6 +81,12 @@ impl fmt::Display for Awaited {
             Self::Recovery => "waiting for `draftmesh anchors recover`, since every voter has \
                 lost its disk and another anchor still has a copy"
                 .into(),
+            Self::Choice(rivals) => format!(
+                "the ledger has split: this anchor and {} may each have committed what the other \
+                 lacks, so both keep their disks; choose the side to give up, usually the one that \
+                 does not serve, stop all its anchors, empty their --data, and start them again",
+                names(rivals)
+            ),
         };
         formatter.write_str(&sentence)
     }

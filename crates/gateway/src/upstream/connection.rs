@@ -28,6 +28,8 @@ pub(super) struct ConnectionId(pub(super) usize);
 pub(super) struct AnchorConnection {
     pub(super) outbox: Option<mpsc::Sender<FromGateway>>,
     pub(super) status: Option<Status>,
+    /// The last status instead, if that was of a ledger which the gateway does not follow.
+    pub(super) disowned: Option<Status>,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<Page>,
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
@@ -49,15 +51,17 @@ impl AnchorConnection {
         self.status.is_some() && !self.is_removed
     }
 
-    /// If this anchor holds a different ledger from `ours`, forgets its status, so that no request
-    /// is sent to it.
+    /// If this anchor holds a different ledger from `ours`, sets its status aside, so that no
+    /// request is sent to it.
     pub(super) fn disown_unless_of(&mut self, ours: Option<LedgerId>) {
         let is_foreign = |status: &mut Status| {
             status.ledger.zip(ours).is_some_and(|(its, ours)| its != ours && !its.supersedes(ours))
         };
-        if let Some(Status { anchor, serving: true, .. }) = self.status.take_if(is_foreign) {
+        let Some(status) = self.status.take_if(is_foreign) else { return };
+        if let Status { anchor, serving: true, .. } = status {
             tracing::warn!(%anchor, "ignoring an anchor that serves another cluster's ledger");
         }
+        self.disowned = Some(status);
     }
 
     /// Queues a message without waiting. If the queue is full the link is closed, and its requests

@@ -331,6 +331,7 @@ impl AnchorRouter {
             self.ledger = Some(newer);
         }
         self.connections[connection.0].status = Some(status);
+        self.connections[connection.0].disowned = None;
         for connection in &mut self.connections {
             connection.disown_unless_of(self.ledger);
         }
@@ -348,6 +349,28 @@ impl AnchorRouter {
         self.mark_removed();
         self.update_page();
         self.reroute();
+        self.follow_serving_side();
+    }
+
+    /// If the ledger has split and this gateway's side says that it cannot serve, goes over to the
+    /// side that does, even though its generation is earlier.
+    fn follow_serving_side(&mut self) {
+        let (Some(Awaited::Choice(rivals)), Some(ours), 0) =
+            (self.awaited(), self.ledger, self.anchors_serving())
+        else {
+            return;
+        };
+        let disowned = self.connections.iter().filter_map(|it| it.disowned.as_ref());
+        let serving = disowned.filter(|it| it.serving && rivals.contains(&it.anchor));
+        let mut ledgers = serving.filter_map(|status| status.ledger);
+        let Some(other) = ledgers.find(|its| its.cluster == ours.cluster) else { return };
+        self.ledger = Some(other);
+        for index in 0..self.connections.len() {
+            let is_that_side = |status: &mut Status| status.ledger == Some(other);
+            if let Some(status) = self.connections[index].disowned.take_if(is_that_side) {
+                self.handle_status(ConnectionId(index), status);
+            }
+        }
     }
 
     /// Takes the latest settings that a serving anchor has, and keeps them while none serves.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::cluster::LedgerId;
+use protocol::cluster::{Awaited, LedgerId};
 use protocol::serving::{End, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{AnchorId, ClusterId, Epoch, Position};
 use serde_json::json;
@@ -200,6 +200,26 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
         rig.deliver(2, stream, 0, &["ours"], FINISHED);
         assert_eq!(tokens(&response.events().await), [(1, "ours")]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_the_ledger_has_split_the_side_that_serves_is_followed() {
+    let status = |anchor, generation, awaited: Option<Awaited>| {
+        let (anchor, model) = (AnchorId(anchor), "stand-in".into());
+        let ledger = Some(LedgerId { generation, ..LedgerId::default() });
+        let serving = awaited.is_none();
+        ToGateway::Status(Status { anchor, model, serving, full: false, ledger, awaited })
+    };
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    rig.say(2, status(2, 1, None));
+    rig.all_heard().await;
+    rig.say(2, status(2, 1, Some(Awaited::Choice(vec![AnchorId(0), AnchorId(1)]))));
+    let heard = rig.all_heard().await;
+    let follow = FromGateway::Follow { stream, from: Position(0) };
+    let (anchor, _) = heard.iter().find(|(_, message)| *message == follow).expect("it is followed");
+    rig.deliver(*anchor, stream, 0, &["kept"], FINISHED);
+    assert_eq!(tokens(&response.events().await), [(1, "kept")]);
 }
 
 #[tokio::test(start_paused = true)]
