@@ -102,6 +102,7 @@ impl Settings {
             last_membership: self.last_membership,
             found: self.found,
             trust_disk: self.trust_disk,
+            started: self.started,
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

@@ -7,6 +7,7 @@ use rand::rngs::SmallRng;
 use tokio::time::{sleep, timeout};
 
 use crate::applier::Raft;
+use crate::membership::bootstrap::complete_recovery;
 use crate::node::Node;
 use crate::raft;
 
@@ -14,6 +15,8 @@ use crate::raft;
 /// do not all write their snapshots at once. The first is short, since a snapshot may be overdue
 /// from the previous run.
 pub(crate) async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> Infallible {
+    // A snapshot could not be undone if a pending recovery were cancelled.
+    complete_recovery(node).await;
     let mut share = 0.1..0.4;
     loop {
         let wait = node.settings.compact_every.mul_f64(random.random_range(share));

@@ -79,11 +79,12 @@ pub enum Error {
         /// Where the digests were compared.
         index: u64,
     },
-    /// An operator has forced a recovery. The replica must restart, since the recovery cannot be
-    /// applied while Raft is running.
-    #[error("an operator has forced the ledger to resume")]
+    /// The replica must begin or follow another branch of the ledger, usually because an operator
+    /// has forced a recovery. It must restart, since that cannot be done while Raft is running.
+    #[error("the ledger has been forced to resume, or has gone on without this anchor")]
     Recovering,
-    /// The disk may have had entries that a forced recovery gave up. It has been emptied.
+    /// The snapshot had entries that a forced recovery gave up, so the disk was of no use. Its
+    /// files have been set aside, until the replica has copied the others' ledger.
     #[error("the ledger was forced to resume without this anchor, whose own copy is discarded")]
     Forked,
     /// A command or a snapshot passed its checksum, but this release cannot decode it.

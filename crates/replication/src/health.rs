@@ -69,6 +69,9 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.stalled.store(stalled, Ordering::Relaxed);
         let term = metrics.current_term;
         let awaited = match leader {
+            None if !node.rivals.borrow().is_empty() => {
+                Awaited::Choice(node.rivals.borrow().clone())
+            }
             None => Awaited::Quorum(metrics.membership_config.voter_ids().collect()),
             Some(_) if stalled => Awaited::Commit,
             Some(_) => Awaited::CatchUp,

@@ -9,18 +9,21 @@
 //!   messages are held back until the disk has what they promise.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
 //! - `membership` says who votes, and when a restarted replica may vote again.
+//! - `lineage` says which of two logs gives way, when a forced recovery has parted them.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
 //! - `divergence` checks that the machines are in the same state.
 //! - [`operator`] founds a cluster, and forces one to resume.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
 mod applier;
+mod clock;
 mod compaction;
 mod divergence;
 mod elections;
 mod error;
 mod health;
 mod lifecycle;
+mod lineage;
 mod machine;
 mod membership;
 mod metrics;

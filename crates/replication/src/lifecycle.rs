@@ -14,11 +14,12 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
+use crate::clock::Clock;
 use crate::compaction::compact;
 use crate::error::FatalError;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
-use crate::membership::{controller, rejoin, silence};
+use crate::membership::{branches, controller, rejoin, silence};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::raft::{self, Runtime};
@@ -38,7 +39,8 @@ pub(crate) async fn start(
     settings.check()?;
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
-    let Recovered { log, writer, snapshots, data } = storage::recover(disk.clone()).await?;
+    let clock = Clock::starting_at(settings.started);
+    let Recovered { log, writer, snapshots, data } = storage::recover(disk.clone(), clock).await?;
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
@@ -68,6 +70,7 @@ pub(crate) async fn start(
         stalled: Default::default(),
         was_member: Default::default(),
         awaited: Default::default(),
+        rivals: Default::default(),
         crashed: Default::default(),
         checkpoint: Default::default(),
         failure: FatalError::default(),
@@ -90,16 +93,18 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
-        error = writer.run(node.metrics.sync_seconds.clone()) => Some(error),
+        error = writer.run(node.settings.trust_disk, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, data) => Some(error),
+        Err(error) = branches::watch_aside(&node, &disk) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
     };
     node.stop.cancel();
     node.change_status(|old| Status { term: old.term, ..Status::default() });
     if let Some(error) = error {
-        let discarded = if error.voids_disk() { storage::discard(&disk).await } else { Ok(()) };
+        let discarded =
+            if error.voids_disk() { storage::discard(&disk, &error).await } else { Ok(()) };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
     }
     if let Some(raft) = node.raft.get() {
@@ -112,8 +117,8 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
     rejoin::prepare(node).await?;
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
-    // disk from another cluster.
-    if let Some((meta, data)) = data {
+    // disk from another cluster, nor that of a log which has been cleared.
+    if let Some((meta, data)) = data.filter(|_| node.log.last().is_some()) {
         node.applier.restore(meta, data.into()).await?;
     }
     let (connections, log, applier) =
@@ -133,6 +138,7 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
         error = health::watch(node, raft) => Err(error),
         refused = campaigning => refused,
         removed = rejoin::await_removal(node) => Err(removed),
+        overtaken = branches::watch_callers(node) => Err(overtaken),
         diverged = divergence::compare(node, raft, began_empty) => Err(diverged),
         never = divergence::log_checkpoints(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),

@@ -2,10 +2,11 @@
 //!
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
 //! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `bootstrap`
-//! begins a ledger, and `requests` answers those who ask to join or to leave. `silence` decides
-//! when a voter is gone.
+//! begins a ledger, and `branches` moves a replica from one ledger to another. `requests` answers
+//! those who ask to join or to leave, and `silence` decides when a voter is gone.
 
 pub(crate) mod bootstrap;
+pub(crate) mod branches;
 pub(crate) mod controller;
 pub(crate) mod floor;
 pub(crate) mod policy;

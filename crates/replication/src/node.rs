@@ -54,6 +54,8 @@ pub(crate) struct Node {
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
+    /// The replicas that have lately called this one, and whose logs are rivals of its own.
+    pub(crate) rivals: watch::Sender<Vec<AnchorId>>,
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
     pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
     /// The membership as of the last entry in the log. Until Raft runs, as the others report it.

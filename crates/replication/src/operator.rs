@@ -7,11 +7,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use link::Links;
 use openraft::{LogIdOptionExt, Membership};
-use protocol::cluster::{LedgerId, names};
+use protocol::cluster::names;
 use protocol::{Address, AnchorId, ClusterId};
 use tokio::time::{Instant, sleep};
 
+use crate::lineage::{Lineage, LogSummary};
 use crate::membership::bootstrap::founders;
+use crate::membership::branches::best_of;
 use crate::membership::policy::{Member, voters_among};
 use crate::rpc::channel::{call_once, introduce};
 use crate::rpc::messages::{Bootstrap, Report, Request};
@@ -42,6 +44,13 @@ pub enum Refusal {
     /// An anchor is serving, so no recovery is needed.
     #[error("{0} is serving, so the cluster has a quorum; use `draftmesh anchors remove` instead")]
     Serving(AnchorId),
+    /// The anchors that answer have gone on apart, so a recovery would give up one side's commits.
+    #[error(
+        "the ledger has split: {} and {} may each have committed what the other lacks; choose the \
+         side to give up, stop its anchors, empty their --data, and start them again",
+        names(.0), names(.1)
+    )]
+    Split(Vec<AnchorId>, Vec<AnchorId>),
     /// The anchors have a ledger, and none serves yet.
     #[error("the anchors have a ledger and do not serve yet; `draftmesh status` says why")]
     NotServing,
@@ -157,7 +166,7 @@ pub struct Recovery {
     pub survivors: Vec<AnchorId>,
     /// The anchors that do not answer, voters or not. Whatever only they have will be lost.
     pub missing: Vec<AnchorId>,
-    ledger: LedgerId,
+    lineage: Lineage,
 }
 
 /// Works out what a forced recovery would do, from the anchors that answer. Changes nothing.
@@ -193,7 +202,8 @@ async fn try_to_recover(
     // Every planned survivor must still answer. The operator has agreed to lose only the anchors
     // that were missing.
     require(agreed.survivors.iter().copied(), &answers)?;
-    if now.ledger == agreed.ledger {
+    // If the source is on a later branch than was agreed, it has taken the order already.
+    if now.lineage.leads_to(&agreed.lineage) {
         let ballots = answers.iter().filter_map(|answer| answer.report.summary.ballot);
         let term = ballots.map(|ballot| ballot.term + 1).max().unwrap_or(1);
         let voters = now.survivors.iter().copied().take(voters_among(now.survivors.len()));
@@ -214,14 +224,25 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, &Answer), Refusal> {
     if let Some(answer) = answers.iter().find(|answer| answer.report.serving) {
         return Err(Refusal::Serving(answer.report.id));
     }
+    let reports = || answers.iter().map(|answer| &answer.report);
+    let best = best_of(&LogSummary::default(), reports()).ok_or(Refusal::NoLedger)?;
+    let newest = &best.summary;
+    let lineage = newest.lineage.clone().ok_or(Refusal::NoLedger)?;
+    let (rivals, rest): (Vec<_>, _) = reports().partition(|it| it.summary.is_rival_of(newest));
+    if !rivals.is_empty() {
+        let ids = |side: Vec<&Report>| side.iter().map(|report| report.id).collect();
+        return Err(Refusal::Split(ids(rest), ids(rivals)));
+    }
     let mut ranked = Vec::from_iter(answers);
-    ranked.sort_by_key(|answer| std::cmp::Reverse(answer.report.summary.recency()));
-    let (source, newest) = (ranked[0], &ranked[0].report.summary);
-    let ledger = newest.ledger().ok_or(Refusal::NoLedger)?;
+    ranked.sort_by_key(|Answer { report, .. }| {
+        let is_on_branch = report.summary.branch() == newest.branch();
+        std::cmp::Reverse((report.id == best.id, is_on_branch, report.summary.last))
+    });
+    let source = ranked[0];
     ranked.retain(|Answer { report, .. }| {
         let member = newest.members.get_node(&report.id);
         member.is_some_and(|it| it.founder || it.address == report.anchors[&report.id])
-            && report.summary.ledger().is_none_or(|its| its.cluster == ledger.cluster)
+            && report.summary.ledger().is_none_or(|its| its.cluster == lineage.cluster)
     });
     let survivors = Vec::from_iter(ranked.iter().map(|answer| answer.report.id));
     let members = newest.members.nodes().map(|(&id, _)| id);
@@ -230,7 +251,7 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, &Answer), Refusal> {
         entries: newest.last.next_index(),
         missing: members.filter(|id| !survivors.contains(id)).collect(),
         survivors,
-        ledger,
+        lineage,
     };
     // An anchor that has been removed may hold the entry that says so, and no later one.
     let is_member = recovery.survivors.first() == Some(&recovery.source);
@@ -277,7 +298,8 @@ fn require(needed: impl Iterator<Item = AnchorId>, answers: &[Answer]) -> Result
 /// Sends an anchor the order to begin a ledger. The caller learns whether it arrived from that
 /// anchor's next report.
 async fn order(links: &Links, to: &Answer, term: u64, members: Membership<AnchorId, Member>) {
-    let (boot_id, parent) = (to.report.boot_id, to.report.summary.ledger());
-    let order = Bootstrap { boot_id, parent, term, members };
+    let Report { boot_id, ref summary, .. } = to.report;
+    let order =
+        Bootstrap { boot_id, parent: summary.branch(), ordered: summary.taken, term, members };
     _ = call_once(links, &to.address, Request::Bootstrap(Box::new(order))).await;
 }

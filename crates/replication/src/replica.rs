@@ -91,7 +91,7 @@ impl<M: Machine> Replica<M> {
 
     /// The ledger that this replica holds, if any. It does not change once the replica has served.
     pub fn ledger(&self) -> Option<LedgerId> {
-        self.node.log.ledger()
+        self.node.log.branch().map(|branch| branch.ledger)
     }
 
     /// The latest committed membership, while this replica serves.

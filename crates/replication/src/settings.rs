@@ -1,7 +1,7 @@
 //! How a replica is set up.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
@@ -37,6 +37,9 @@ pub struct Settings {
     pub compact_every: Duration,
     /// The log is also compacted whenever it has grown by this much, since it is held in memory.
     pub compact_after_bytes: usize,
+    /// The time of day at this start. It tells the commands that were logged before a forced
+    /// recovery was ordered from those that were logged after.
+    pub started: SystemTime,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
 }
@@ -56,6 +59,7 @@ impl Settings {
             model,
             compact_every: Duration::from_secs(300),
             compact_after_bytes: 128 << 20,
+            started: SystemTime::UNIX_EPOCH,
             seed: 0,
         }
     }

@@ -4,6 +4,7 @@
 //! one consistent state to the next. Every snapshot starts a fresh log file, and the old files are
 //! deleted: that way erased data does not linger in a database's free pages.
 
+mod aside;
 pub(crate) mod disk;
 #[cfg(feature = "simulation")]
 pub(crate) mod inspect_simulated;
@@ -19,10 +20,11 @@ use std::sync::Arc;
 use tokio::sync::Mutex;
 
 use self::disk::{Disk, on_disk};
-pub(crate) use self::log::{Lineage, Log, LogSummary, Writer};
+pub(crate) use self::log::{Log, Writer};
 use self::log_file::{Contents, Header, LogFile};
 use self::snapshot_file::SnapshotFile;
 use crate::Error;
+use crate::clock::Clock;
 use crate::machine::Encoder;
 use crate::raft::SnapshotMeta;
 
@@ -55,9 +57,10 @@ pub(crate) struct Recovered {
 }
 
 /// Reads a disk. A corrupt one is emptied, since the other replicas have all that it held.
-pub(crate) async fn recover(disk: Arc<dyn Disk>) -> Result<Recovered, Error> {
-    let (file, contents, data) = on_disk(&disk, |disk| match read(disk) {
-        Ok(Some(found)) => Ok(found),
+pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recovered, Error> {
+    let (file, contents, data) = on_disk(&disk, |disk| match choose_and_read(disk) {
+        // The last run may have stopped before it repeated its last commit.
+        Ok(Some(found)) => Ok(found.0.repeat_commit().map(|()| found)?),
         Ok(None) => Ok(start_afresh(disk)?),
         Err(Unread::Corrupt(reason)) => {
             tracing::warn!(reason, "the disk is corrupt; emptying it");
@@ -67,17 +70,46 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>) -> Result<Recovered, Error> {
     })
     .await?;
     let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
-    let (log, writer) = Log::new(contents, file, disk.clone());
+    let (log, writer) = Log::new(contents, file, disk.clone(), clock);
     let snapshots = Snapshots { disk, log: log.clone(), turn: Arc::default() };
     Ok(Recovered { log, writer, snapshots, data: meta.zip(data) })
 }
 
-/// Gives up all that a disk holds. The next start finds no log, and deletes the rest.
-pub(crate) async fn discard(disk: &Arc<dyn Disk>) -> io::Result<()> {
-    on_disk(disk, |disk| disk.remove(log_file::NAME)).await
+/// Gives up all that a disk holds, because of `error`. The next start finds no log, and deletes
+/// whatever has not been set aside.
+pub(crate) async fn discard(disk: &Arc<dyn Disk>, error: &Error) -> io::Result<()> {
+    match error {
+        Error::Forked => on_disk(disk, aside::put).await,
+        _ => {
+            on_disk(disk, |disk| aside::delete(disk).and_then(|()| disk.remove(log_file::NAME)))
+                .await
+        }
+    }
+}
+
+/// Whether the disk has a log that was set aside.
+pub(crate) async fn has_aside(disk: &Arc<dyn Disk>) -> io::Result<bool> {
+    on_disk(disk, aside::exists).await
+}
+
+pub(crate) async fn delete_aside(disk: &Arc<dyn Disk>) -> io::Result<()> {
+    on_disk(disk, aside::delete).await
 }
 
 type Found = (LogFile, Contents, Option<Vec<u8>>);
+
+/// Reads the log, or the one that was set aside if its successor never got as far as the fork.
+fn choose_and_read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
+    aside::settle(disk)?;
+    let found = read(disk)?;
+    if found.as_ref().is_none_or(|(_, log, _)| log.has_passed_forks()) || !aside::exists(disk)? {
+        return Ok(found);
+    }
+    drop(found);
+    tracing::warn!("taking back the ledger that was set aside, since no other has replaced it");
+    aside::take_back(disk)?;
+    read(disk)
+}
 
 fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
     if !disk.list()?.iter().any(|name| name == log_file::NAME) {
@@ -159,9 +191,10 @@ mod tests {
     /// disk takes `delay`.
     async fn in_mid_write(delay: Duration) -> JoinHandle<Error> {
         let disk = MemoryDisk::new();
-        let Recovered { log, writer, .. } = recover(Arc::new(disk.clone())).await.unwrap();
+        let clock = Clock::starting_at(std::time::UNIX_EPOCH);
+        let Recovered { log, writer, .. } = recover(Arc::new(disk.clone()), clock).await.unwrap();
         disk.set_delay(delay);
-        let writing = tokio::spawn(writer.run(Histogram::new([1.0])));
+        let writing = tokio::spawn(writer.run(false, Histogram::new([1.0])));
         log.set_caught_up();
         sleep(Duration::from_secs(1)).await;
         writing

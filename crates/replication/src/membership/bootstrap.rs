@@ -3,20 +3,20 @@
 //! The replicas cannot safely decide either of these, because there is no quorum to ask. Empty
 //! disks may be those of retired machines, and a voter that does not answer may hold entries that
 //! the others lack. So an operator decides (see `crate::operator`), and has one replica write a
-//! membership entry under a new [`LedgerId`]. The others find that entry as they rejoin.
+//! membership entry on a new branch. The others find that entry as they rejoin.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
-use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId, ClusterId};
 
 use crate::Error;
+use crate::clock::WallTime;
+use crate::lineage::{Fork, Lineage, Origin};
 use crate::membership::policy::{Member, voters_among};
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, LogId};
 use crate::rpc::messages::Bootstrap;
-use crate::storage::{Lineage, LogSummary};
 
 /// The cluster id of every lone anchor. It is fixed because a lone anchor founds a new ledger
 /// whenever its disk is empty, and its gateways must still accept it afterwards.
@@ -44,7 +44,7 @@ pub(crate) fn founders(anchors: &BTreeMap<AnchorId, Address>) -> Membership<Anch
 
 /// Takes an order, which [`wait_for_order`] then carries out.
 pub(crate) fn accept(node: &Node, order: Bootstrap) {
-    let own = node.log.summary().ledger();
+    let own = node.log.summary().branch();
     if order.boot_id != node.settings.seed || order.parent != own {
         return;
     }
@@ -62,56 +62,53 @@ pub(crate) fn accept(node: &Node, order: Bootstrap) {
 pub(crate) async fn wait_for_order(node: &Node) {
     let settings = &node.settings;
     let own = node.log.summary();
-    if settings.is_lone() && own.last.is_none() {
-        return begin(
-            node,
-            settings.cluster.unwrap_or(LONE_CLUSTER),
-            0,
-            founders(&settings.anchors),
-        );
+    if settings.is_lone() && own.last.is_none() && node.log.lead().is_none() {
+        let cluster = settings.cluster.unwrap_or(LONE_CLUSTER);
+        return begin(node, cluster, 0, own.taken, founders(&settings.anchors));
     }
     let mut orders = node.bootstrap.subscribe();
-    let applies = |order: &Bootstrap| order.parent == node.log.summary().ledger();
+    let applies = |order: &Bootstrap| order.parent == node.log.summary().branch();
     let order = orders.wait_for(|order| order.as_ref().is_some_and(applies)).await;
     let order = order.ok().and_then(|order| order.clone()).expect("the node keeps the sender");
-    begin(node, ClusterId(settings.seed), order.term, order.members);
+    begin(node, ClusterId(settings.seed), order.term, order.ordered, order.members);
 }
 
-fn begin(node: &Node, new: ClusterId, term: u64, members: Membership<AnchorId, Member>) {
-    let own = node.log.summary();
-    let id = match own.ledger() {
-        None => LedgerId { cluster: new, generation: 0 },
-        // The low half of the generation is random, so that two operators who recover at once never
-        // begin the same generation.
-        Some(LedgerId { cluster, generation }) => {
-            let count = (generation >> 32) + 1;
-            LedgerId { cluster, generation: count << 32 | u64::from(node.settings.seed as u32) }
+fn begin(
+    node: &Node,
+    new: ClusterId,
+    term: u64,
+    ordered: WallTime,
+    members: Membership<AnchorId, Member>,
+) {
+    let (own, seed) = (node.log.summary(), node.settings.seed);
+    let lineage = match own.lineage.zip(own.last) {
+        None => {
+            let version = node.machine_version;
+            let origin = Origin { number: 0, boot_id: seed };
+            Lineage { cluster: new, origin, forks: Vec::new(), completed: 0, version }
+        }
+        Some((mut lineage, kept)) => {
+            // Gateways follow the highest generation that serves, so its high half is the time of
+            // the order. The low half is random, so that two operators who recover at once never
+            // begin the same generation.
+            let previous = lineage.branch().ledger.generation >> 32;
+            let generation = ordered.as_secs().max(previous + 1) << 32 | u64::from(seed as u32);
+            lineage.forks.push(Fork { generation, kept, ordered });
+            lineage
         }
     };
     let term = own.ballot.map_or(term, |ballot| term.max(ballot.term + 1));
     let log_id = LogId::new(Ballot { term, node_id: node.settings.id }, own.last.next_index());
-    let lineage = Lineage { id, fork: own.ledger().zip(own.last), version: node.machine_version };
+    let id = lineage.branch().ledger;
     tracing::info!(cluster = %id.cluster, generation = id.generation, "beginning a ledger");
     node.log.begin(lineage, Entry { log_id, payload: EntryPayload::Membership(members) });
 }
 
-/// Moves this replica to the generation of `best`, if a forced recovery has made that a later one.
-///
-/// The *fork* is the last entry that the recovery kept. If this log was not ahead of it, Raft's own
-/// argument for elections shows that the log has no committed entry that the new generation lacks,
-/// so it is kept. Any other log is thrown away.
-pub(crate) fn follow_recovery(node: &Node, best: &LogSummary) -> Result<(), Error> {
-    let own = node.log.summary();
-    let Some((ledger, later)) = own.ledger().zip(best.lineage) else { return Ok(()) };
-    if !later.id.supersedes(ledger) {
-        return Ok(());
-    }
-    match later.fork {
-        _ if node.raft.get().is_some() => Err(Error::Recovering),
-        Some((parent, fork)) if parent == ledger && own.last <= Some(fork) => {
-            node.log.set_lineage(later);
-            Ok(())
-        }
-        _ => Err(Error::Forked),
+/// Returns once no recovery is pending, which is when its first entry has been committed.
+pub(crate) async fn complete_recovery(node: &Node) {
+    let Some(kept) = node.log.pending_fork() else { return };
+    node.applier.reaches(kept.index + 1).await;
+    if let Some(lineage) = node.log.summary().lineage {
+        node.log.learn_from(&Lineage { completed: lineage.forks.len(), ..lineage });
     }
 }

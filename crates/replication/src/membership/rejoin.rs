@@ -29,6 +29,7 @@ use openraft::LogIdOptionExt;
 use protocol::cluster::Awaited;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::lineage::{Lineage, Origin};
 use crate::membership::bootstrap;
 use crate::membership::survey::{Admission, Survey};
 use crate::node::Node;
@@ -54,6 +55,11 @@ pub(crate) async fn prepare(node: &Node) -> Result<(), Error> {
         () = bootstrap::wait_for_order(node) => return Ok(()),
         admission = seek_admission(node) => admission?,
     };
+    // A replica that has asked no one may be an old copy, so it goes on under a new origin.
+    if floor.is_none() && node.log.summary().is_of_lone(node.settings.id) {
+        let origin = Origin { number: lineage.origin.number + 1, boot_id: node.settings.seed };
+        node.log.set_lineage(Lineage { origin, ..lineage.clone() });
+    }
     node.log.join(lineage);
     node.log.raise_ballot(ballot);
     node.floor.set(floor);
@@ -131,8 +137,12 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
             record_joining(node, members.log_id().index()).await;
         }
         let trusted = settings.trust_disk && started.elapsed() > TRUST_DISK_AFTER;
-        let admission = if survey.is_voter() {
-            let own_word = node.log.caught_up_in().filter(|_| trusted && !survey.is_outdated());
+        let admission = if !survey.is_on_branch() {
+            None
+        } else if survey.is_voter() {
+            let is_current =
+                |own: &Lineage| Some(own.branch()) == node.log.branch() && !survey.is_outdated();
+            let own_word = node.log.caught_up_in().filter(|own| trusted && is_current(own));
             survey.admission().or(own_word.map(Admission::unconditional))
         } else {
             register(node, &survey, is_new).await?
@@ -157,8 +167,8 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
 /// Asks the leader to confirm that this replica is a learner. Every voter is asked, since any may
 /// lead. `None` if no leader answers.
 async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<Admission>, Error> {
-    let Some(lineage) = survey.best().lineage else { return Ok(None) };
-    node.log.join(lineage);
+    let Some(lineage) = survey.best().lineage.clone() else { return Ok(None) };
+    node.log.join(lineage.clone());
     let id = node.settings.id;
     let address = new.then(|| node.settings.address().clone());
     let asker = Registration { id, address, since: node.log.joining_since() };

@@ -8,13 +8,15 @@ use protocol::AnchorId;
 use protocol::cluster::{Awaited, MembershipId};
 
 use crate::Error;
-use crate::membership::bootstrap::{follow_recovery, founders};
+use crate::clock::WallTime;
+use crate::lineage::{Lineage, LogSummary};
+use crate::membership::bootstrap::founders;
+use crate::membership::branches::{best_of, can_copy, follow, may_interrupt};
 use crate::membership::policy::Member;
 use crate::node::Node;
 use crate::raft::{Ballot, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
-use crate::storage::{Lineage, LogSummary};
 
 /// The ballot and the floor with which a replica may take part.
 pub(super) struct Admission {
@@ -32,8 +34,12 @@ impl Admission {
 /// A survey in progress, which asks the other replicas for reports in rounds.
 pub(super) struct Survey<'a> {
     node: &'a Node,
-    /// The newest log of this cluster that any round has come across.
+    /// The newest log that any round has come across, on the branch that this replica should follow.
     best: LogSummary,
+    /// Whether this replica's log has been moved to that branch.
+    is_following: bool,
+    /// The replicas that answered the latest round with a log that is a rival of `best`.
+    rivals: BTreeSet<AnchorId>,
     /// The other voters' reports in the latest round.
     reports: BTreeMap<AnchorId, Report>,
     /// Whether the same voters answered the round before, and none has restarted since.
@@ -46,7 +52,15 @@ impl<'a> Survey<'a> {
     pub(super) fn new(node: &'a Node) -> Self {
         let (best, reports) = (node.log.summary(), BTreeMap::new());
         let stuck = best.last.is_none() && !node.settings.join.is_empty();
-        Self { node, best, reports, unchanged: false, stuck }
+        Self {
+            node,
+            best,
+            is_following: true,
+            rivals: BTreeSet::new(),
+            reports,
+            unchanged: false,
+            stuck,
+        }
     }
 
     pub(super) fn best(&self) -> &LogSummary {
@@ -91,7 +105,7 @@ impl<'a> Survey<'a> {
                 _ => None,
             }
         });
-        let mut leads = BTreeSet::new();
+        let (mut leads, taken) = (BTreeSet::from_iter(node.log.lead()), node.log.now());
         if self.stuck {
             leads.extend(node.settings.join.iter().cloned());
             let callers = node.callers.addresses().into_iter();
@@ -100,11 +114,10 @@ impl<'a> Survey<'a> {
         let introductions = leads.iter().map(|address| introduce(&node.connections.links, address));
         let (reports, introductions) = join(join_all(calls), join_all(introductions)).await;
         let mut reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
-        for report in reports.values().chain(introductions.iter().flatten()) {
-            if !self.is_foreign(report) && report.summary.recency() > self.best.recency() {
-                self.best = report.summary.clone();
-            }
-        }
+        let answers = reports.values().chain(introductions.iter().flatten());
+        let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
+        self.choose_best(&answers, taken);
+        let can_copy = can_copy(node, &self.best, &answers);
         let voters = self.voters();
         reports.retain(|id, _| voters.contains_key(id));
         let boots = |reports: &BTreeMap<_, Report>| {
@@ -112,9 +125,34 @@ impl<'a> Survey<'a> {
         };
         self.unchanged = boots(&reports) == boots(&self.reports);
         self.reports = reports;
-        self.stuck = self.awaited().is_some();
         self.check_version()?;
-        follow_recovery(node, &self.best)
+        self.is_following = follow(node, &self.best, can_copy)?;
+        self.stuck = self.awaited().is_some();
+        Ok(())
+    }
+
+    /// Takes in the answers to a round that began at `taken`. A log from an earlier round is
+    /// forgotten unless it is on the same branch, since a recovery can be cancelled.
+    fn choose_best(&mut self, answers: &[&Report], taken: WallTime) {
+        let node = self.node;
+        answers.iter().flat_map(|it| &it.summary.lineage).for_each(|its| node.log.learn_from(its));
+        let own = LogSummary { taken, ..node.log.summary() };
+        let candidates = answers.iter().copied().filter(|report| may_interrupt(node, report));
+        let latest = best_of(&own, candidates).map_or(&own, |report| &report.summary);
+        let is_same_branch = latest.branch().is_none_or(|its| Some(its) == self.best.branch());
+        if !is_same_branch || latest.last >= self.best.last {
+            self.best = latest.clone();
+        }
+        let rivals = answers.iter().filter(|report| latest.is_rival_of(&report.summary));
+        self.rivals = rivals.map(|report| report.id).collect();
+    }
+
+    /// Whether this replica is on the branch that it should follow, and most of the voters are not
+    /// on a rival one.
+    pub(super) fn is_on_branch(&self) -> bool {
+        let voters = self.voters();
+        let rivals = voters.keys().filter(|id| self.rivals.contains(id)).count();
+        self.is_following && (rivals == 0 || 2 * rivals < voters.len())
     }
 
     fn check_version(&self) -> Result<(), Error> {
@@ -140,12 +178,18 @@ impl<'a> Survey<'a> {
             return false;
         };
         let own = self.node.report();
-        self.reports.values().chain([&own]).any(|report| match report.last_membership {
+        let is_served =
+            self.reports.values().any(|it| it.serving && it.summary.branch() == self.best.branch());
+        let reports = self.reports.values().filter(|report| !self.rivals.contains(&report.id));
+        reports.chain([&own]).any(|report| match report.last_membership {
             Some(MembershipId { ledger: its, term, index }) if its == ledger => {
                 (term, index) > (entry.leader_id.term, entry.index)
             }
-            // If the voter still has its log, `bootstrap` decides between the two generations.
-            Some(last) => last.ledger.supersedes(ledger) && report.summary.last.is_none(),
+            // If the voter still has its log, `lineage` decides between the two generations. If the
+            // earlier one serves, the ledger had split, and the operator has emptied the later side.
+            Some(last) => {
+                last.ledger.supersedes(ledger) && report.summary.last.is_none() && !is_served
+            }
             None => false,
         })
     }
@@ -169,32 +213,56 @@ impl<'a> Survey<'a> {
 
     /// The terms on which this voter may take part. `None` if it needs another round.
     pub(super) fn admission(&self) -> Option<Admission> {
-        let lineage = self.best.lineage.filter(|_| self.unchanged && self.awaited().is_none())?;
+        let is_settled = self.unchanged && self.awaited().is_none();
+        let lineage = self.best.lineage.clone().filter(|_| is_settled)?;
         let summaries = || self.reports.values().map(|report| &report.summary);
-        let ours = || summaries().filter(|it| it.ledger().is_none_or(|its| its == lineage.id));
         // An empty replica cannot tell which of two clusters it belongs to.
         let is_bound =
             self.node.log.summary().last.is_some() || self.node.settings.cluster.is_some();
         let mut clusters = summaries().filter_map(|summary| summary.ledger());
-        if !is_bound && clusters.any(|its| its.cluster != lineage.id.cluster) {
+        if !is_bound && clusters.any(|its| its.cluster != lineage.cluster) {
             return None;
         }
-        let ballot = ours().filter_map(|summary| summary.ballot).max();
-        let floor = ours().filter_map(|summary| summary.last).max();
+        // A replica that has yet to move to this branch may have voted on it before it restarted.
+        let is_related = |it: &&LogSummary| {
+            it.lineage.as_ref().is_none_or(|its| its.shared_forks(&lineage).is_some())
+                && !it.is_rival_of(&self.best)
+        };
+        let ballot = summaries().filter(is_related).filter_map(|summary| summary.ballot).max();
+        // The source of a recovery that is pending still answers for the entries that it kept.
+        let forks = lineage.forks.len();
+        let ours = summaries().filter(|it| {
+            it.lineage.as_ref().is_some_and(|its| lineage.leads_to(its) && its.completed <= forks)
+        });
+        let floor = ours.filter_map(|summary| summary.end_after(forks)).max();
         Some(Admission { lineage, ballot, floor })
     }
 
     /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.
     pub(super) fn awaited(&self) -> Option<Awaited> {
+        let awaited = self.awaited_on_branch();
+        match () {
+            () if awaited.is_none() && self.is_on_branch() => None,
+            () if !self.rivals.is_empty() && !self.is_on_branch() => {
+                Some(Awaited::Choice(self.rivals.iter().copied().collect()))
+            }
+            () => awaited.or(Some(Awaited::CatchUp)),
+        }
+    }
+
+    fn awaited_on_branch(&self) -> Option<Awaited> {
         let (missing, own) = (self.missing(), self.node.log.summary());
         let was_founded = self.best.last.is_some() || self.node.settings.cluster.is_some();
         let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
-        let has_ledger = |it: &LogSummary| it.last.is_some() && it.ledger() == self.best.ledger();
+        let has_ledger = |it: &LogSummary| it.last.is_some() && it.branch() == self.best.branch();
         let some_voter_has_it = summaries.into_iter().any(has_ledger);
-        // The log lists only this replica, but its settings name others. So its disk is an old
-        // copy, from before they joined.
+        // The log lists only this replica, but its settings name others, or it has met them. So
+        // its disk is an old copy, from before they joined.
         let ids = self.best.members.nodes().map(|(id, _)| *id);
-        let is_outgrown = ids.eq([self.node.settings.id]) && !self.node.settings.join.is_empty();
+        let is_outgrown = (ids.eq([self.node.settings.id]) && !self.node.settings.join.is_empty())
+            || (own.last.is_some()
+                && self.best.is_of_lone(self.node.settings.id)
+                && self.node.log.lead().is_some());
         match () {
             () if is_outgrown => Some(Awaited::CatchUp),
             () if was_founded && self.is_voter() && !missing.is_empty() => {

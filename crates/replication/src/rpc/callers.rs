@@ -9,23 +9,38 @@ use tokio::time::Instant;
 
 use crate::lock;
 
-/// The replicas that have called this one: where each listens, and when it last called.
+/// The replicas that have called this one.
 #[derive(Default)]
-pub(crate) struct Callers(Mutex<BTreeMap<AnchorId, (Address, Instant)>>);
+pub(crate) struct Callers(Mutex<BTreeMap<AnchorId, Caller>>);
+
+/// Where a replica listens, and its last call.
+struct Caller {
+    address: Address,
+    called: Instant,
+    /// It was on another branch than this replica.
+    is_apart: bool,
+}
 
 impl Callers {
     pub(crate) fn addresses(&self) -> Vec<(AnchorId, Address)> {
-        lock(&self.0).iter().map(|(id, (address, _))| (*id, address.clone())).collect()
+        lock(&self.0).iter().map(|(id, caller)| (*id, caller.address.clone())).collect()
     }
 
     pub(crate) fn called_within(&self, id: AnchorId, time: Duration) -> bool {
-        lock(&self.0).get(&id).is_some_and(|(_, at)| at.elapsed() < time)
+        lock(&self.0).get(&id).is_some_and(|caller| caller.called.elapsed() < time)
     }
 
-    pub(super) fn record(&self, id: AnchorId, address: Option<Address>) {
+    /// Those whose last call came from another branch, within `time`.
+    pub(crate) fn on_other_branches(&self, time: Duration) -> BTreeMap<AnchorId, Address> {
+        let callers = lock(&self.0);
+        let apart = callers.iter().filter(|(_, it)| it.is_apart && it.called.elapsed() < time);
+        apart.map(|(id, caller)| (*id, caller.address.clone())).collect()
+    }
+
+    pub(super) fn record(&self, id: AnchorId, address: Option<Address>, is_apart: bool) {
         let mut callers = lock(&self.0);
-        let caller = callers.entry(id).or_insert_with(|| (Address::new(), Instant::now()));
-        caller.1 = Instant::now();
-        address.into_iter().for_each(|address| caller.0 = address);
+        let known = callers.remove(&id).map(|caller| caller.address);
+        let address = address.or(known).unwrap_or_default();
+        callers.insert(id, Caller { address, called: Instant::now(), is_apart });
     }
 }

@@ -77,12 +77,13 @@ impl Client {
 
     /// Waits until `entries` are committed, if the receiver is consulted but has no vote. Its log
     /// helps set the floor of voters that restart. If it alone had some entry, no candidate could
-    /// reach that floor.
+    /// reach that floor. A sole voter consults every member.
     async fn withhold_uncommitted(&self, entries: &[Entry]) {
         let to = self.connection.route.to;
         let votes = |members: &Membership<AnchorId, Member>| members.voter_ids().any(|it| it == to);
         let is_in_transition = |members: &Membership<AnchorId, Member>| {
-            members.get_node(&to).is_some_and(|it| it.consulted) && !votes(members)
+            let has_one_voter = members.voter_ids().count() == 1;
+            members.get_node(&to).is_some_and(|it| it.consulted || has_one_voter) && !votes(members)
         };
         let newest = entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => Some(members),

@@ -10,6 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
+use crate::membership::bootstrap::complete_recovery;
 use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
@@ -110,6 +111,8 @@ pub(crate) async fn ask_raft(
             Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
         }
         Request::Propose(command) => {
+            // A pending recovery may still be cancelled, so it must hold no command.
+            timeout(WAIT_FOR_LEADER, complete_recovery(node)).await.ok()?;
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }
         }

@@ -9,14 +9,15 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use protocol::cluster::{LedgerId, MembershipId};
+use protocol::cluster::MembershipId;
 use protocol::{Address, AnchorId, ClusterId};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::WallTime;
+use crate::lineage::{Branch, LogSummary};
 use crate::membership::policy::Member;
 use crate::membership::silence::Silence;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
-use crate::storage::LogSummary;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(crate) const MAX_CALLS: usize = 16_384;
@@ -31,7 +32,7 @@ pub(crate) struct Call {
     /// one address cannot make one replica count twice.
     pub(crate) to: AnchorId,
     pub(crate) model: Fingerprint,
-    pub(crate) ledger: Option<LedgerId>,
+    pub(crate) branch: Option<Branch>,
     /// Who calls, and where it listens. A replica says so in its first call on a link.
     pub(crate) from: Option<(AnchorId, Address)>,
     pub(crate) request: Request,
@@ -125,8 +126,10 @@ pub(crate) struct Bootstrap {
     /// The `boot_id` in the report that the operator saw. If the replica has restarted since, it
     /// ignores the order.
     pub(crate) boot_id: u64,
-    /// The ledger that it then had, if any.
-    pub(crate) parent: Option<LedgerId>,
+    /// The branch that its log was then on, if any.
+    pub(crate) parent: Option<Branch>,
+    /// When it made that report, by its own clock.
+    pub(crate) ordered: WallTime,
     /// A term above that of any ballot that the operator saw.
     pub(crate) term: u64,
     pub(crate) members: Membership<AnchorId, Member>,

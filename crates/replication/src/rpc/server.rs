@@ -8,7 +8,6 @@ use link::{Link, Receiver};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
-use crate::Error;
 use crate::membership::bootstrap;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
@@ -46,7 +45,8 @@ async fn take_calls<'a>(
         let mut call = calls.recv().await?;
         let (id, address) = call.from.take().unzip();
         caller = id.or(caller);
-        caller.inspect(|id| node.callers.record(*id, address));
+        let is_apart = call.branch.is_some() && call.branch != node.log.branch();
+        caller.inspect(|id| node.callers.record(*id, address, is_apart));
         let number = call.number;
         let mut answer =
             reply(node, call, &mut snapshot).map(move |reply| Answer { number, reply }).boxed();
@@ -79,12 +79,7 @@ fn reply<'a>(
     call: Call,
     snapshot: &mut SnapshotChunks,
 ) -> BoxFuture<'a, Option<Reply>> {
-    let own = node.log.ledger();
-    let ours = call.model == node.settings.model && call.ledger == own;
-    let superseded = call.ledger.zip(own).is_some_and(|(its, own)| its.supersedes(own));
-    if superseded && node.raft.get().is_some() {
-        node.fatal.raise(Error::Recovering);
-    }
+    let ours = call.model == node.settings.model && call.branch == node.log.branch();
     let at_once = match call.request {
         Request::Introduction => Some(Reply::Report(Box::new(node.report()))),
         Request::Bootstrap(order) => {

@@ -45,9 +45,7 @@ impl DiskCopy {
         }
         let sizes = memberships.iter().flat_map(|it| it.get_joint_config()).map(|it| it.len());
         let found = contents.header.lineage.zip(sizes.min());
-        Ok(found.map(|(lineage, fewest_voters)| Replayed {
-            cluster: lineage.id.cluster.0,
-            fewest_voters,
-        }))
+        Ok(found
+            .map(|(lineage, fewest_voters)| Replayed { cluster: lineage.cluster.0, fewest_voters }))
     }
 }

@@ -3,6 +3,7 @@
 //! Raft changes the memory and goes on. The writer commits whatever has changed since its last
 //! commit, so a slow disk makes larger batches and no queue.
 
+mod branch;
 mod writer;
 
 use std::collections::VecDeque;
@@ -12,50 +13,19 @@ use std::sync::{Arc, Mutex};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
-use protocol::cluster::LedgerId;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::writer::Writer;
 use super::disk::Disk;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
+use crate::clock::Clock;
+use crate::lineage::{Lineage, LogSummary};
 use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
 
 /// The size of one message of entries. The last entry may take it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
-
-/// Which ledger a log belongs to, and how that began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lineage {
-    pub(crate) id: LedgerId,
-    /// If a forced recovery began it, the ledger before and the last entry that was kept.
-    pub(crate) fork: Option<(LedgerId, LogId)>,
-    /// See [`Machine::VERSION`](crate::Machine::VERSION).
-    pub(crate) version: u32,
-}
-
-/// A summary of a log, including what is not yet durable.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct LogSummary {
-    /// None while the log is empty: until then a replica is bound to no cluster.
-    pub(crate) lineage: Option<Lineage>,
-    pub(crate) ballot: Option<Ballot>,
-    pub(crate) last: Option<LogId>,
-    pub(crate) members: Members,
-}
-
-impl LogSummary {
-    pub(crate) fn ledger(&self) -> Option<LedgerId> {
-        self.lineage.map(|lineage| lineage.id)
-    }
-
-    /// A key that orders the logs of one cluster from oldest to newest.
-    pub(crate) fn recency(&self) -> (Option<u64>, Option<LogId>) {
-        (self.ledger().map(|ledger| ledger.generation), self.last)
-    }
-}
 
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Shared>);
@@ -68,6 +38,7 @@ struct Shared {
 }
 
 struct Memory {
+    clock: Clock,
     header: Header,
     /// The id of the last entry before `entries`. It can be earlier than the snapshot, while a
     /// follower still needs older entries.
@@ -87,8 +58,8 @@ struct Unwritten {
     /// The callback that tells Raft that the latest append is durable. Reporting that one covers
     /// all earlier appends.
     flushed: Option<IOFlushed<Types>>,
-    /// Told once these changes are durable.
-    written: Option<oneshot::Sender<()>>,
+    /// Those who wait for these changes to be durable.
+    waiting: Vec<oneshot::Sender<()>>,
     /// A new file for the writer to switch to, and where to send the old one to be deleted.
     fresh: Option<(LogFile, oneshot::Sender<LogFile>)>,
 }
@@ -123,6 +94,10 @@ impl Memory {
         self.finish_truncation();
         assert_eq!(entry.log_id.index, self.last().next_index(), "the log has no gaps");
         self.rewrite_from(entry.log_id.index);
+        if matches!(entry.payload, EntryPayload::Normal(_)) {
+            self.note_command();
+            self.complete_forks_before(entry.log_id);
+        }
         self.entries.push_back(entry);
     }
 
@@ -140,11 +115,17 @@ impl Memory {
 }
 
 impl Log {
-    pub(super) fn new(contents: Contents, file: LogFile, disk: Arc<dyn Disk>) -> (Self, Writer) {
+    pub(super) fn new(
+        contents: Contents,
+        file: LogFile,
+        disk: Arc<dyn Disk>,
+        clock: Clock,
+    ) -> (Self, Writer) {
         let Contents { header, entries } = contents;
         let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
         let memory = Mutex::new(Memory {
+            clock,
             header,
             purged,
             entries,
@@ -164,33 +145,23 @@ impl Log {
     pub(crate) fn summary(&self) -> LogSummary {
         let memory = lock(&self.0.memory);
         let last = memory.last().max(memory.header.snapshot_end());
-        let (lineage, ballot) = (last.and(memory.header.lineage), memory.header.ballot);
-        LogSummary { lineage, ballot, last, members: memory.members() }
+        let Header { lineage, ballot, commands_until, .. } = &memory.header;
+        LogSummary {
+            lineage: lineage.as_ref().zip(last).map(|(lineage, last)| lineage.up_to(last)),
+            ballot: *ballot,
+            last,
+            members: memory.members(),
+            commands_until: *commands_until,
+            taken: memory.clock.now(),
+        }
     }
 
     pub(crate) fn last(&self) -> Option<LogId> {
         lock(&self.0.memory).last()
     }
 
-    pub(crate) fn ledger(&self) -> Option<LedgerId> {
-        lock(&self.0.memory).header.lineage.map(|lineage| lineage.id)
-    }
-
     pub(super) fn snapshot_end(&self) -> Option<LogId> {
         lock(&self.0.memory).header.snapshot_end()
-    }
-
-    /// Takes `lineage` as this log's own, if it is still empty.
-    pub(crate) fn join(&self, lineage: Lineage) {
-        if self.summary().last.is_none() {
-            self.set_lineage(lineage);
-        }
-    }
-
-    pub(crate) fn set_lineage(&self, lineage: Lineage) {
-        self.change(|memory| {
-            memory.unwritten.header |= memory.header.lineage.replace(lineage) != Some(lineage);
-        });
     }
 
     /// Begins a ledger with `first`. Both become durable together.
@@ -208,6 +179,7 @@ impl Log {
     pub(crate) fn set_caught_up(&self) {
         self.change(|memory| {
             memory.unwritten.header |= !std::mem::replace(&mut memory.header.caught_up, true);
+            memory.unwritten.header |= memory.header.lead.take().is_some();
         });
     }
 
@@ -223,13 +195,11 @@ impl Log {
 
     /// Returns once the change is durable.
     pub(crate) async fn set_joining_since(&self, index: Option<u64>) {
-        let (written, is_written) = oneshot::channel();
         self.change(|memory| {
             memory.header.joining_since = index;
             memory.unwritten.header = true;
-            memory.unwritten.written = Some(written);
         });
-        _ = is_written.await;
+        self.flush().await;
     }
 
     pub(crate) fn raise_ballot(&self, ballot: Option<Ballot>) {
@@ -239,6 +209,17 @@ impl Log {
                 memory.unwritten.header = true;
             }
         });
+    }
+
+    /// Returns once every change so far is durable, or the writer has stopped.
+    pub(crate) async fn flush(&self) {
+        let ((done, flushed), mut writer) = (oneshot::channel(), self.0.durable_ballot.clone());
+        self.change(|memory| memory.unwritten.waiting.push(done));
+        tokio::select! {
+            biased;
+            _ = flushed => {}
+            _ = writer.wait_for(|_| false) => {}
+        }
     }
 
     /// Returns once the present ballot is durable, and with it every earlier change.
@@ -267,7 +248,10 @@ impl Log {
     /// and a crash at that moment would lose them. So the log keeps them until the snapshot
     /// replaces them, in one commit.
     pub(crate) async fn installing<T>(self, install: impl Future<Output = T>) -> T {
-        self.change(|memory| memory.installs += 1);
+        self.change(|memory| {
+            memory.installs += 1;
+            memory.note_command();
+        });
         let outcome = install.await;
         self.change(|memory| {
             memory.installs -= 1;
@@ -290,6 +274,7 @@ impl Log {
             if memory.truncate_from < Some(snapshot.meta.last_log_id.next_index()) {
                 memory.finish_truncation();
             }
+            snapshot.meta.last_log_id.inspect(|last| memory.complete_forks_before(*last));
             memory.header.snapshot = Some(snapshot);
             memory.unwritten.header = true;
             memory.unwritten.fresh = Some((fresh, moved));
@@ -349,11 +334,21 @@ impl RaftLogStorage<Types> for Log {
 
     /// Tells Raft that the log is committed up to the membership before the last. That must be so,
     /// since a membership is logged only once the one before it is committed. Raft assumes it of
-    /// that membership, but would not otherwise know it of the entries before it.
+    /// that membership, but would not otherwise know it of the entries before it. A
+    /// recovery logs its membership without waiting, so one that is pending does not count.
     async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
         let memory = lock(&self.0.memory);
         let is_membership = |entry: &&Entry| matches!(entry.payload, EntryPayload::Membership(_));
-        Ok(memory.entries.iter().rev().filter(is_membership).nth(1).map(|entry| entry.log_id))
+        let pending = memory.header.lineage.as_ref().and_then(|it| it.forks.get(it.completed));
+        let is_settled = |entry: &&Entry| pending.is_none_or(|fork| entry.log_id <= fork.kept);
+        Ok(memory
+            .entries
+            .iter()
+            .rev()
+            .filter(is_settled)
+            .filter(is_membership)
+            .nth(1)
+            .map(|entry| entry.log_id))
     }
 
     async fn get_log_reader(&mut self) -> Self {

@@ -3,16 +3,18 @@
 use std::io;
 
 use openraft::LogIdOptionExt;
-use protocol::{decode, encode};
+use protocol::{Address, decode, encode};
 use redb::{
     BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
 };
 use serde::{Deserialize, Serialize};
 
+use super::Unread;
 use super::disk::Disk;
 use super::snapshot_file::SnapshotFile;
-use super::{Lineage, Unread};
 use crate::Error;
+use crate::clock::WallTime;
+use crate::lineage::Lineage;
 use crate::raft::{Ballot, Entry, LogId};
 
 pub(super) const NAME: &str = "log";
@@ -29,7 +31,12 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Header {
+    /// The branch that the replica follows. The log may not have reached all of its forks yet.
     pub(super) lineage: Option<Lineage>,
+    /// No command has been added to the log after this time.
+    pub(super) commands_until: WallTime,
+    /// Where a ledger was found that this one yields to. It is kept until the log has caught up.
+    pub(super) lead: Option<Address>,
     /// The log has reached a floor since it was last empty, and has lost nothing since.
     pub(super) caught_up: bool,
     /// The index of the membership that was in force when this disk, still empty, first took part.
@@ -48,6 +55,15 @@ impl Header {
 pub(super) struct Contents {
     pub(super) header: Header,
     pub(super) entries: Vec<Entry>,
+}
+
+impl Contents {
+    /// Whether the log has an entry of the branch that it follows.
+    pub(super) fn has_passed_forks(&self) -> bool {
+        let last = self.entries.last().map(|entry| entry.log_id).or(self.header.snapshot_end());
+        let lineage = self.header.lineage.as_ref().zip(last);
+        lineage.is_some_and(|(lineage, last)| lineage.forks_before(last) == lineage.forks.len())
+    }
 }
 
 /// Entries that replace all those from some index on.
@@ -107,6 +123,12 @@ impl LogFile {
             self.named = true;
         }
         Ok(())
+    }
+
+    /// Commits again, with no change. redb takes damage to its newest commit for a write that was
+    /// cut short, and silently opens the commit before. After this, that one holds the same.
+    pub(super) fn repeat_commit(&self) -> io::Result<()> {
+        self.write(None, None).map_err(io::Error::other)
     }
 
     fn write(&self, header: Option<&Header>, tail: Option<&Tail>) -> Result<(), redb::Error> {

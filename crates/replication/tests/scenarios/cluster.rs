@@ -5,12 +5,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Status};
 use link::{Identity, Links, Simulated};
 use model::Fingerprint;
-use protocol::cluster::Awaited;
+use protocol::cluster::{Awaited, LedgerId};
 use protocol::{Address, AnchorId};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -147,6 +148,17 @@ impl Cluster {
 
     pub(crate) fn state(&self, anchor: usize) -> State {
         self.world.borrow().hosts[anchor].notes.state.lock().unwrap().clone()
+    }
+
+    /// The state that all the commands on an anchor's disk would give, committed or not.
+    pub(crate) fn stored(&self, anchor: usize) -> State {
+        let mut notes = Notes::default();
+        self.disk(anchor).copy().replay(&mut notes).unwrap();
+        notes.state.lock().unwrap().clone()
+    }
+
+    pub(crate) fn ledger(&self, anchor: usize) -> Option<LedgerId> {
+        self.world.borrow().hosts[anchor].replica.as_ref()?.ledger()
     }
 
     pub(crate) fn status(&self, anchor: usize) -> Status {
@@ -338,6 +350,11 @@ impl Cluster {
         world.acknowledged.retain(|ack| ack.place < kept);
     }
 
+    /// Stops checking that there is one history, for a test that makes two sides go on apart.
+    pub(crate) fn allow_splits(&self) {
+        self.world.borrow().agreed.may_split.store(true, Relaxed);
+    }
+
     /// Runs for a while, during which `holds` must stay true.
     #[track_caller]
     pub(crate) fn always(&mut self, time: Duration, holds: impl Fn(&Self) -> bool) {
@@ -399,6 +416,7 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         let World { hosts, agreed, acknowledged, .. } = &mut *world.borrow_mut();
         let host = &mut hosts[anchor];
         host.settings.seed += 1;
+        host.settings.started = link::earliest_date() + now();
         // The operator repeats the founding until the cluster has worked.
         host.settings.found = acknowledged.is_empty() && host.settings.join.is_empty();
         host.notes = Notes { agreed: agreed.clone(), ..Notes::default() };
@@ -477,7 +495,7 @@ async fn write(by: usize, replica: Replica<Notes>, world: Rc<RefCell<World>>) {
 
 async fn read(replica: Replica<Notes>, notes: Notes, world: Rc<RefCell<World>>) {
     let newest = world.borrow().acknowledged.last().map(|ack| ack.place);
-    if replica.catch_up().await.is_ok() {
+    if replica.catch_up().await.is_ok() && !notes.agreed.may_split.load(Relaxed) {
         assert!(Some(notes.state.lock().unwrap().notes.len()) > newest, "a stale read");
     }
 }

@@ -1,5 +1,6 @@
 //! Failures, as scenarios in a simulated cluster under load.
 
+mod branches;
 mod cluster;
 mod dead_voters;
 mod disks;
@@ -11,6 +12,7 @@ mod membership;
 mod notes;
 mod partial_failures;
 mod random_faults;
+mod random_recoveries;
 mod recovery;
 mod removals;
 mod sockets;

@@ -1,6 +1,8 @@
 //! A machine that numbers notes, and a record that catches any two replicas disagreeing.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use draftmesh_replication::Machine;
@@ -23,16 +25,23 @@ pub(crate) struct State {
 
 /// What any replica, in any life, has had in each place.
 #[derive(Clone, Default)]
-pub(crate) struct Agreed(Arc<Mutex<BTreeMap<usize, u64>>>);
+pub(crate) struct Agreed {
+    places: Arc<Mutex<BTreeMap<usize, u64>>>,
+    /// The test has made replicas go on apart, so they need not agree.
+    pub(crate) may_split: Arc<AtomicBool>,
+}
 
 impl Agreed {
     pub(crate) fn forget_from(&self, place: usize) {
-        self.0.lock().unwrap().split_off(&place);
+        self.places.lock().unwrap().split_off(&place);
     }
 
     pub(crate) fn check(&self, place: usize, note: u64) {
-        let agreed = *self.0.lock().unwrap().entry(place).or_insert(note);
-        assert_eq!(note, agreed, "replicas disagree about place {place}");
+        let agreed = *self.places.lock().unwrap().entry(place).or_insert(note);
+        assert!(
+            note == agreed || self.may_split.load(Relaxed),
+            "replicas disagree about place {place}"
+        );
     }
 }
 

@@ -1,24 +1,26 @@
 //! Resuming when no rule can do it safely: by an operator's order, or by trusting the disks.
 
 use draftmesh_replication::operator::{Recovery, Refusal, plan_recovery, recover};
-use draftmesh_replication::{Error, MemoryDisk};
+use draftmesh_replication::{Disk, Error, MemoryDisk};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
 
+use crate::branches::keep;
 use crate::cluster::{Cluster, ms};
+use crate::notes::Notes;
 use crate::sockets::Firewall;
 
-fn plan(cluster: &mut Cluster) -> Result<Recovery, Refusal> {
+pub(crate) fn plan(cluster: &mut Cluster) -> Result<Recovery, Refusal> {
     cluster.operate(async |links, addresses| plan_recovery(links, addresses).await)
 }
 
-fn carry_out(cluster: &mut Cluster, plan: Recovery) {
+pub(crate) fn carry_out(cluster: &mut Cluster, plan: Recovery) {
     let outcome = cluster
         .operate(async move |links, addresses| recover(links, addresses, &plan, ms(10_000)).await);
     assert_eq!(outcome, Ok(()));
 }
 
-fn id(anchor: usize) -> AnchorId {
+pub(crate) fn id(anchor: usize) -> AnchorId {
     AnchorId(anchor as u32)
 }
 
@@ -120,6 +122,26 @@ fn a_disk_copied_while_its_anchor_voted_alone_does_not_serve_alone_again() {
 }
 
 #[test]
+fn a_sole_voter_that_loses_power_is_not_held_up_by_entries_that_it_never_synced() {
+    let mut cluster = Cluster::serving(3, 12);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    cluster.run(ms(1_000));
+    let plan = plan(&mut cluster).unwrap();
+    carry_out(&mut cluster, plan);
+    cluster.start(1);
+    cluster.until(|cluster| cluster.status(1).leader.is_some());
+    cluster.disk(0).set_delay(ms(1_000));
+    cluster.set_idle(false);
+    cluster.run(ms(300));
+    cluster.restart_after(0, |disk| disk.set_delay(ms(2)));
+    cluster.start(2);
+    cluster.recovers();
+    cluster.take_restarts();
+}
+
+#[test]
 fn a_survivor_with_an_old_list_of_two_voters_names_both_others_as_missing() {
     let mut cluster = Cluster::serving(3, 10);
     let [leader, survivor, returning] = cluster.roles();
@@ -157,7 +179,7 @@ fn a_cluster_that_serves_is_not_recovered() {
     assert!(matches!(plan(&mut cluster), Err(Refusal::Serving(_))));
 }
 
-fn trusting(seed: u64) -> Cluster {
+pub(crate) fn trusting(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(3, seed);
     cluster.anchors().for_each(|it| {
         cluster.configure(it, |it| (it.trust_disk, it.compact_every) = (true, ms(600_000)))
@@ -174,6 +196,43 @@ fn with_trusted_disks_two_of_three_resume_by_themselves() {
     assert!(cluster.commits_through(&[1, 2]) < ms(3_000));
     cluster.start(0);
     cluster.recovers();
+}
+
+/// The newest commit is the one that a database could mistake for a write that was cut short.
+#[test]
+fn a_trusted_disk_loses_no_commit_to_a_flipped_bit() {
+    const TEXT: &str = "the last entry that this disk synced";
+    let mut cluster = trusting(11);
+    let [leader, damaged, behind] = cluster.roles();
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    cluster.isolate(behind);
+    keep(&mut cluster, leader, TEXT);
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.heal();
+
+    let (disk, sound) = (cluster.disk(damaged), cluster.disk(damaged).copy());
+    let mut bytes = vec![0; disk.open("log").unwrap().len().unwrap() as usize];
+    disk.open("log").unwrap().read(0, &mut bytes).unwrap();
+    let flip = |place: usize, bit: usize| {
+        disk.roll_back(&sound);
+        let log = disk.open("log").unwrap();
+        log.write(place as u64, &[bytes[place] ^ 1 << bit]).unwrap();
+        log.sync_data().unwrap();
+    };
+    // The database's header says which of its last two commits is the newer.
+    for (place, bit) in (0..320).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+        flip(place, bit);
+        let mut notes = Notes::default();
+        let is_readable = disk.copy().replay(&mut notes).is_ok();
+        assert!(!is_readable || notes.state.lock().unwrap().kept == [TEXT], "byte {place}");
+    }
+
+    flip(bytes.windows(TEXT.len()).position(|window| window == TEXT.as_bytes()).unwrap(), 0);
+    [damaged, behind].into_iter().for_each(|anchor| cluster.start(anchor));
+    stays_down(&mut cluster);
+    cluster.start(leader);
+    cluster.until(|cluster| cluster.anchors().all(|anchor| cluster.state(anchor).kept == [TEXT]));
 }
 
 #[test]

@@ -92,7 +92,8 @@ fn describe(plan: &Recovery) -> String {
     if !missing.is_empty() {
         lines.push(format!(
             "No answer from {}. Make sure that no client can still reach it: when it returns, it \
-             discards what the others lack, and rejoins by itself.",
+             discards what the others lack, and rejoins by itself. If it has served since this \
+             order, or after another recovery, it keeps its disk and asks you to choose a side.",
             names(missing)
         ));
     }

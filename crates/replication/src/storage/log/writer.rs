@@ -28,11 +28,13 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Writes until the disk fails.
-    pub(crate) async fn run(mut self, commit_seconds: Histogram) -> Error {
+    /// Writes until the disk fails. A disk that `is_trusted` must never lose a commit unnoticed, so
+    /// each is repeated.
+    pub(crate) async fn run(mut self, is_trusted: bool, commit_seconds: Histogram) -> Error {
         loop {
             self.log.0.changed.notified().await;
-            match within_uptime(COMMIT_TIMEOUT.as_secs(), self.commit(&commit_seconds)).await {
+            let commit = self.commit(is_trusted, &commit_seconds);
+            match within_uptime(COMMIT_TIMEOUT.as_secs(), commit).await {
                 Some(Ok(writer)) => self = writer,
                 Some(Err(error)) => return error.into(),
                 None => return Error::Disk(format!("a write took over {COMMIT_TIMEOUT:?}")),
@@ -40,7 +42,7 @@ impl Writer {
         }
     }
 
-    async fn commit(self, commit_seconds: &Histogram) -> io::Result<Self> {
+    async fn commit(self, is_repeated: bool, commit_seconds: &Histogram) -> io::Result<Self> {
         let Self { log, mut file, disk, durable_ballot } = self;
         let (unwritten, header, tail) = take_changes(&mut lock(&log.0.memory));
         let old =
@@ -49,7 +51,11 @@ impl Writer {
         if header.is_some() || tail.is_some() {
             let started = Instant::now();
             file = on_disk(&disk, move |disk| {
-                file.commit(disk, header.as_ref(), tail.as_ref()).map(|()| file)
+                file.commit(disk, header.as_ref(), tail.as_ref())?;
+                if is_repeated {
+                    file.repeat_commit()?;
+                }
+                io::Result::Ok(file)
             })
             .await?;
             commit_seconds.observe(started.elapsed().as_secs_f64());
@@ -60,9 +66,7 @@ impl Writer {
         if let Some(flushed) = unwritten.flushed {
             flushed.io_completed(Ok(()));
         }
-        if let Some(written) = unwritten.written {
-            _ = written.send(());
-        }
+        unwritten.waiting.into_iter().for_each(|waiting| _ = waiting.send(()));
         if let Some((old, moved)) = old {
             _ = moved.send(old);
         }

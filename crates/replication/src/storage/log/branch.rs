@@ -1,0 +1,124 @@
+//! Which branch of the cluster's history the log follows, and how it moves to another. A log never
+//! moves while Raft is running, unless it is empty.
+
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use protocol::Address;
+
+use super::{Log, Memory};
+use crate::clock::WallTime;
+use crate::lineage::{Branch, Lineage};
+use crate::lock;
+use crate::raft::LogId;
+use crate::storage::log_file::Header;
+
+/// The time of the last command is recorded this far ahead, so that few commits need to write it.
+const RECORD_AHEAD: Duration = Duration::from_millis(100);
+
+impl Memory {
+    pub(super) fn note_command(&mut self) {
+        let now = self.clock.now();
+        if !(now..=now + RECORD_AHEAD).contains(&self.header.commands_until) {
+            self.header.commands_until = now + RECORD_AHEAD;
+            self.unwritten.header = true;
+        }
+    }
+
+    /// Records that an entry has been committed beyond each fork before `entry`.
+    pub(super) fn complete_forks_before(&mut self, entry: LogId) {
+        let pending = self.header.lineage.as_mut().filter(|lineage| lineage.is_pending());
+        if let Some(lineage) = pending.filter(|it| it.forks_before(entry) > it.completed) {
+            lineage.completed = lineage.forks_before(entry);
+            self.unwritten.header = true;
+        }
+    }
+
+    fn set_lineage(&mut self, lineage: Lineage) {
+        self.unwritten.header |= self.header.lineage.as_ref() != Some(&lineage);
+        self.header.lineage = Some(lineage);
+    }
+}
+
+impl Log {
+    pub(crate) fn now(&self) -> WallTime {
+        lock(&self.0.memory).clock.now()
+    }
+
+    /// The branch that this replica follows, whether or not its log has reached it.
+    pub(crate) fn branch(&self) -> Option<Branch> {
+        lock(&self.0.memory).header.lineage.as_ref().map(Lineage::branch)
+    }
+
+    /// The last entry that was kept by the recovery that this replica follows, if that is pending.
+    pub(crate) fn pending_fork(&self) -> Option<LogId> {
+        let memory = lock(&self.0.memory);
+        let pending = memory.header.lineage.as_ref().filter(|lineage| lineage.is_pending())?;
+        pending.forks.last().map(|fork| fork.kept)
+    }
+
+    /// Records that the recoveries which this log has in common with `other` are completed, as far
+    /// as they are in `other`.
+    pub(crate) fn learn_from(&self, other: &Lineage) {
+        self.change(|memory| {
+            let Some(own) = memory.header.lineage.clone() else { return };
+            let known = own.shared_forks(other).unwrap_or(0).min(other.completed);
+            memory.set_lineage(Lineage { completed: own.completed.max(known), ..own });
+        });
+    }
+
+    /// Takes `lineage` as this log's own, if it is still empty.
+    pub(crate) fn join(&self, lineage: Lineage) {
+        if self.summary().last.is_none() {
+            self.set_lineage(lineage);
+        }
+    }
+
+    pub(crate) fn set_lineage(&self, lineage: Lineage) {
+        self.change(|memory| memory.set_lineage(lineage));
+    }
+
+    /// Follows `lineage`, and drops the entries that are newer than `kept`. Returns false, having
+    /// changed nothing, if the snapshot includes some of those.
+    pub(crate) fn move_to_branch(&self, lineage: Lineage, kept: Option<LogId>) -> bool {
+        if self.snapshot_end() > kept {
+            return false;
+        }
+        self.change(|memory| {
+            memory.set_lineage(lineage);
+            if memory.last() > kept {
+                memory.entries.retain(|entry| Some(entry.log_id) <= kept);
+                memory.rewrite_from(memory.last().next_index());
+                memory.header.caught_up = false;
+                memory.unwritten.header = true;
+            }
+        });
+        true
+    }
+
+    /// Empties the log, to follow `lineage` from its start. The old files go when the next snapshot
+    /// is stored.
+    pub(crate) fn clear(&self, lineage: Lineage) {
+        self.change(|memory| {
+            let Header { lead, ballot, joining_since, .. } = std::mem::take(&mut memory.header);
+            let lineage = Some(lineage);
+            memory.header = Header { lineage, lead, ballot, joining_since, ..Header::default() };
+            memory.unwritten.header = true;
+            memory.purged = None;
+            memory.entries.clear();
+            memory.rewrite_from(0);
+        });
+    }
+
+    /// Where a ledger was found that this one yields to, unless this one has caught up since.
+    pub(crate) fn lead(&self) -> Option<Address> {
+        lock(&self.0.memory).header.lead.clone()
+    }
+
+    pub(crate) fn set_lead(&self, lead: Option<Address>) {
+        self.change(|memory| {
+            memory.header.lead = lead;
+            memory.unwritten.header = true;
+        });
+    }
+}

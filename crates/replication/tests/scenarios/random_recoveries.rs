@@ -1,0 +1,178 @@
+//! Forced recoveries drawn from a seed, amid crashes and partitions that make many of them fail.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use draftmesh_replication::MemoryDisk;
+use draftmesh_replication::operator::{Recovery, recover};
+use protocol::cluster::Awaited;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::cluster::{Cluster, ms};
+use crate::random_faults::for_seeds;
+use crate::recovery::{carry_out, plan};
+
+struct Search {
+    cluster: Cluster,
+    random: SmallRng,
+    down: BTreeSet<usize>,
+    /// The notes that an operator has agreed to lose.
+    given_up: BTreeSet<u64>,
+}
+
+impl Search {
+    fn new(size: usize, seed: u64) -> Self {
+        let (mut cluster, mut random) = (Cluster::new(size, seed), SmallRng::seed_from_u64(seed));
+        let replace_after = ms(*[500, 2_000, 10_000].choose(&mut random).unwrap());
+        let compact_every = ms(*[200, 2_000, 600_000].choose(&mut random).unwrap());
+        let trust_disk = random.random_ratio(1, 4);
+        for anchor in cluster.anchors() {
+            cluster.configure(anchor, |it| {
+                (it.replace_after, it.compact_every) = (replace_after, compact_every);
+                it.trust_disk = trust_disk;
+            });
+        }
+        cluster.recovers();
+        Self { cluster, random, down: BTreeSet::new(), given_up: BTreeSet::new() }
+    }
+
+    fn wait(&mut self) {
+        let most = 2 << self.random.random_range(1..11);
+        self.cluster.run(ms(self.random.random_range(1..most)));
+    }
+
+    fn kill(&mut self, anchor: usize) {
+        self.down.insert(anchor);
+        self.cluster.kill(anchor);
+    }
+
+    fn restart(&mut self, anchor: usize) {
+        self.down.remove(&anchor);
+        self.cluster.restart_after(anchor, |_| {});
+    }
+
+    /// Inflicts faults, and orders every recovery that would have `fewest` survivors or more.
+    fn inflict_faults(&mut self, fewest: usize) {
+        for _ in 0..24 {
+            let anchor = self.random.random_range(self.cluster.anchors());
+            let fault = self.random.random_range(0..14);
+            tracing::info!(now = ?self.cluster.now(), fault, anchor, down = ?self.down);
+            match fault {
+                0..3 => self.restart(anchor),
+                3 | 4 => self.kill(anchor),
+                5 => {
+                    // Those that were missing return, and the rest go missing.
+                    let were_down = self.down.clone();
+                    self.cluster.anchors().for_each(|it| self.kill(it));
+                    self.cluster.others(anchor).for_each(|it| {
+                        if were_down.contains(&it) || self.random.random() {
+                            self.restart(it);
+                        }
+                    });
+                }
+                6 => self.cluster.isolate(anchor),
+                7 | 8 => self.cluster.heal(),
+                9 => {
+                    let delay = *[2, 30, 200].choose(&mut self.random).unwrap();
+                    self.cluster.disk(anchor).set_delay(ms(delay));
+                }
+                _ => {
+                    let hidden = self.random.random_ratio(1, 4).then_some(anchor);
+                    self.cluster.hide_from_operators(hidden.as_slice());
+                    if let Ok(plan) = plan(&mut self.cluster)
+                        && plan.survivors.len() >= fewest
+                    {
+                        self.order(plan);
+                    }
+                }
+            }
+            self.wait();
+        }
+    }
+
+    fn order(&mut self, plan: Recovery) {
+        let (source, wait) = (plan.source.0 as usize, ms(1 << self.random.random_range(0..12)));
+        tracing::info!(?plan, ?wait);
+        let survivors = plan.survivors.iter().map(|id| id.0 as usize);
+        let held = BTreeSet::from_iter(survivors.flat_map(|it| self.cluster.stored(it).notes));
+        _ = self.cluster.operate(async move |links, all| recover(links, all, &plan, wait).await);
+        let kept = BTreeSet::from_iter(self.cluster.stored(source).notes);
+        let acknowledged = self.cluster.acknowledged_since(Duration::ZERO).into_iter();
+        let notes = acknowledged.map(|ack| ack.note);
+        self.given_up.extend(notes.filter(|note| !held.contains(note) && !kept.contains(note)));
+        if self.random.random_ratio(1, 3) {
+            self.cluster.run(ms(self.random.random_range(0..200)));
+            self.kill(source);
+        }
+    }
+
+    /// Ends every fault, after which the restarts must end too.
+    fn mend(&mut self) {
+        self.cluster.heal();
+        self.cluster.hide_from_operators(&[]);
+        self.cluster.anchors().for_each(|anchor| self.cluster.disk(anchor).set_delay(ms(2)));
+        self.down.clone().into_iter().for_each(|anchor| self.restart(anchor));
+        self.cluster.run(ms(5_000));
+        self.cluster.take_restarts();
+        self.cluster.run(ms(2_000));
+        assert_eq!(self.cluster.take_restarts(), []);
+    }
+
+    /// If the ledger has split, gives up every side but one, as the operator is told to.
+    fn choose_a_side(&mut self) {
+        let cluster = &mut self.cluster;
+        let chosen = cluster.anchors().max_by_key(|&it| cluster.status(it).serving).unwrap();
+        let is_apart = |&anchor: &usize| cluster.ledger(anchor) != cluster.ledger(chosen);
+        let apart = Vec::from_iter(cluster.anchors().filter(is_apart));
+        if apart.is_empty() {
+            return;
+        }
+        let is_told = |it| matches!(cluster.awaited(it), Some(Awaited::Choice(_)));
+        assert!(
+            cluster.anchors().any(is_told) || apart.iter().any(|&it| cluster.status(it).serving)
+        );
+        apart.into_iter().for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+        cluster.run(ms(2_000));
+        if let Ok(plan) = plan(cluster) {
+            carry_out(cluster, plan);
+        }
+    }
+}
+
+/// Two of three good disks always include every commit, so all the usual checks apply.
+fn with_most_anchors(seed: u64) {
+    let mut search = Search::new(3, seed);
+    search.inflict_faults(2);
+    search.mend();
+    search.choose_a_side();
+    search.cluster.recovers();
+    search.cluster.take_restarts();
+}
+
+fn with_any_anchors(seed: u64) {
+    let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
+    search.cluster.allow_splits();
+    search.inflict_faults(1);
+    search.mend();
+    let Search { cluster, given_up, .. } = &search;
+    let stored = BTreeSet::from_iter(cluster.anchors().flat_map(|it| cluster.stored(it).notes));
+    let acknowledged = cluster.acknowledged_since(Duration::ZERO).into_iter();
+    let mut lost = acknowledged.filter(|ack| !stored.contains(&ack.note));
+    assert_eq!(lost.find(|ack| !given_up.contains(&ack.note)), None);
+    search.choose_a_side();
+    let all = Vec::from_iter(search.cluster.anchors());
+    search.cluster.commits_through(&all);
+    search.cluster.take_restarts();
+}
+
+#[test]
+fn recoveries_on_two_of_three_anchors_lose_nothing_however_they_fail() {
+    for_seeds("0..24", with_most_anchors);
+}
+
+#[test]
+fn recoveries_lose_only_what_the_missing_anchors_alone_held_at_the_order() {
+    for_seeds("0..24", with_any_anchors);
+}
