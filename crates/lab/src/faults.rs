@@ -131,6 +131,7 @@ impl Planner<'_> {
             Kind::DestroyOwner => return self.destroy_owner(),
             Kind::LoseQuorum => return self.lose_quorum(),
             Kind::StaleMajority => return self.stale_majority(),
+            Kind::ForcedRecovery => return self.forced_recovery(),
             Kind::Blackout => {
                 self.begin(Harm::Quorum, "every anchor".into());
                 self.blackout();

@@ -37,6 +37,7 @@ fn every_promise_holds_under_random_faults() {
         "requests turned away with 429",
         "replies seen to break",
         "faults: CorruptDisk",
+        "faults: ForcedRecovery",
         "KV tokens rejected",
     ] {
         assert!(seeds_with(rarer) > outcomes.len() / 20, "too few runs had any {rarer}");

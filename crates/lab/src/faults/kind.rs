@@ -58,6 +58,10 @@ pub enum Kind {
     LoseQuorum,
     /// Kill every anchor at once.
     Blackout,
+    /// Kill every anchor, start all but one, and force a recovery that may fail or be interrupted.
+    /// The last anchor returns late.
+    #[value(skip)]
+    ForcedRecovery,
     /// Drop what one anchor sends to one other.
     CutLinkOneWay,
     /// Drop what is sent to an anchor's ledger port. The connections that it dials still work.
@@ -109,7 +113,8 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Every kind that the simulation can inflict.
+    /// Every kind that the simulation draws at random. It has a turn of its own for
+    /// [`ForcedRecovery`](Self::ForcedRecovery).
     pub fn simulated() -> Vec<Self> {
         use Kind::*;
         let disks = [PowerLoss, SlowDisk, FullDisk, SlowDisks];

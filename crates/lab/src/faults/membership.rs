@@ -1,4 +1,9 @@
-//! The plans of faults that an operator causes or meets: restarts, and changes of membership.
+//! The plans of faults that an operator causes or meets: restarts, recoveries and changes of
+//! membership.
+
+use std::ops::Range;
+
+use rand::RngExt;
 
 use super::Host::Anchor;
 use super::{DiskLoss, Kind, Planner, Step};
@@ -8,6 +13,31 @@ use crate::history::{Harm, Millis};
 const DEAD_FOR: Millis = 15_000;
 
 impl Planner<'_> {
+    /// Only one anchor is missing and every disk is good, so nothing may be lost.
+    pub(super) fn forced_recovery(&mut self) -> Range<Millis> {
+        let anchors = self.hosts(self.anchors);
+        let (missing, survivors) = (anchors[0], &anchors[1..]);
+        self.begin(Harm::Unbounded, format!("without {missing}"));
+        if self.coin() {
+            self.cut_both_ways(survivors[0], &anchors);
+            self.wait(100..1_000);
+        }
+        self.steps.extend(anchors.iter().copied().map(Step::Kill).chain([Step::Heal]));
+        self.steps.extend(survivors.iter().copied().map(Step::Start));
+        if self.rng.random_ratio(1, 3) {
+            self.cut(survivors, survivors);
+        }
+        self.wait(200..500);
+        self.steps.push(Step::Recover(self.rng.random_range(0..2_000)));
+        self.wait(0..600);
+        if self.coin() {
+            self.steps.push(Step::Kill(survivors[self.rng.random_range(0..survivors.len())]));
+        }
+        self.wait(0..3_000);
+        self.steps.extend([Step::Heal, Step::Start(missing)]);
+        2_000..3_000
+    }
+
     pub(super) fn operate(&mut self, kind: Kind) {
         let (anchors, victim) = (self.anchors, self.anchors[0]);
         // Ids only grow, since no anchor is removed before a newer one has been added.

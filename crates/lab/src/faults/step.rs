@@ -68,6 +68,9 @@ pub(crate) enum Step {
     Drain(u32),
     /// Removes it as an operator would, and then switches its machine off.
     Remove(u32),
+    /// Forces a recovery as an operator would, who gives up after this long. The next step does
+    /// not wait for it.
+    Recover(Millis),
     /// It loses power and never returns, though it is still a member.
     Destroy(u32),
 }

@@ -71,6 +71,8 @@ pub(super) struct Cluster {
     pub(super) members: Vec<u32>,
     pub(super) leaving: BTreeMap<u32, Done>,
     pub(super) drained: Vec<(u32, Done)>,
+    /// Whether a recovery has been ordered, after which an anchor may restart itself to follow it.
+    pub(super) was_recovered: bool,
     pub(super) setup: Setup,
     pub(super) users: Arc<Users>,
     /// Whether each client task is done.
@@ -116,6 +118,7 @@ impl Cluster {
             members: (0..setup.anchors).collect(),
             leaving: BTreeMap::new(),
             drained: Vec::new(),
+            was_recovered: false,
             users: Arc::new(users(setup, monitor.clone())),
             clients: Vec::new(),
             disks: Disks::new(monitor.clone()),
@@ -170,6 +173,7 @@ impl Cluster {
         let launch = Launch {
             seed: self.rng.random(),
             anchors: anchors.collect(),
+            started: Duration::from_millis(now()),
             is_first: self.clients.is_empty(),
             ..Launch::default()
         };
@@ -281,8 +285,10 @@ impl Cluster {
             let _node = tracing::error_span!("on", %node).entered();
             let Some(running) = self.running.get_mut(&node) else { continue };
             let Some(exit) = running.process.step() else { continue };
+            let restarts = self.was_recovered && exit.as_ref().is_err_and(follows_a_recovery);
             let excused = match &exit {
                 _ if panics::first().is_some() => return,
+                _ if restarts => true,
                 Err(error) if has_diverged(error) => false,
                 _ if matches!(node, Host::Anchor(id) if !self.members.contains(&id) || self.leaving.contains_key(&id)) => {
                     true
@@ -295,6 +301,9 @@ impl Cluster {
             }
             tracing::info!(?exit, "exited");
             self.remove(node);
+            if restarts {
+                self.start(node);
+            }
         }
     }
 
@@ -323,6 +332,10 @@ fn users(setup: Setup, monitor: Monitor) -> Users {
 
 fn blames_the_disk(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(anchor::Error::Ledger(replication::Error::Disk(_))))
+}
+
+fn follows_a_recovery(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(anchor::Error::Ledger(replication::Error::Recovering)))
 }
 
 fn has_diverged(error: &anyhow::Error) -> bool {

@@ -6,7 +6,7 @@ use protocol::operating::{AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId};
 
 use super::cluster::{Cluster, Done, Stopped, USUAL_LATENCY};
-use super::operator::repeat;
+use super::operator::{force_recovery, repeat};
 use crate::faults::{DiskLoss, Host, Packets, Step};
 use crate::history::Behaviour;
 
@@ -71,6 +71,10 @@ impl Cluster {
                 let request = AdminRequest::Remove(AnchorId(id));
                 let done = self.spawn(repeat(request, self.addresses(), is_gone));
                 self.leaving.insert(id, done);
+            }
+            Step::Recover(wait) => {
+                self.was_recovered = true;
+                self.spawn(force_recovery(self.addresses(), millis(wait)));
             }
             Step::Destroy(id) => {
                 self.cut_power(id);

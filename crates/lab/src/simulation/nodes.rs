@@ -53,6 +53,8 @@ pub(super) struct Launch {
     pub(super) seed: u64,
     /// Every anchor that has ever run. A joining anchor or a gateway is given all their addresses.
     pub(super) anchors: Vec<Host>,
+    /// The simulated time at which it starts.
+    pub(super) started: Duration,
     /// Whether the cluster is yet to be founded.
     pub(super) is_first: bool,
     pub(super) stop: CancellationToken,
@@ -87,6 +89,7 @@ fn anchor_settings(
     };
     let addresses = ids.map(|id| (AnchorId(id), Host::Anchor(id).address())).collect();
     let usual = ledger::Settings::new(AnchorId(id), addresses, CACHE_TOKENS as u64);
+    let usual = ledger::Settings { started: usual.started + launch.started, ..usual };
     let (peer_address, retention) = (node.peer_address(), Duration::from_millis(setup.retention));
     // Any restart may be an upgrade or a downgrade, to a release that places streams differently.
     let placement = if seed % 5 < 2 { ledger::Policy::rival() } else { Default::default() };

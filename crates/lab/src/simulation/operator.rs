@@ -6,10 +6,21 @@ use std::time::Duration;
 use link::{Identity, Links, Purpose, Simulated};
 use protocol::Address;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
+use replication::operator::{plan_recovery, recover};
 use tokio::time::{sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
+
+/// Forces a recovery if the anchors allow one, and gives up after `wait`.
+pub(super) async fn force_recovery(anchors: Vec<Address>, wait: Duration) {
+    let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+    if let Ok(plan) = plan_recovery(&links, &anchors).await
+        && plan.missing.len() <= 1
+    {
+        _ = recover(&links, &anchors, &plan, wait).await;
+    }
+}
 
 /// Makes the request of each anchor in turn, until the list `is_done` or there is nothing to do.
 pub(super) async fn repeat(

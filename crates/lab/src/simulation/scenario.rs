@@ -1,6 +1,7 @@
 //! The scenario that each seed runs. It founds a cluster and takes one anchor away. It may then
 //! inflict one fault at full length. Two bursts of overlapping faults follow, and perhaps a fault
-//! that is never undone. At the end every anchor must still be given streams.
+//! that is never undone or a forced recovery. At the end every anchor must still be given
+//! streams.
 
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -90,6 +91,11 @@ impl Scenario {
         (0..BURSTS).try_for_each(|_| self.burst().and_then(|()| self.recover()))?;
         if self.rng.random_ratio(1, 10) {
             self.inflict_alone(Kind::is_lasting)?;
+        } else if self.cluster.setup.seed.is_multiple_of(3) {
+            let anchors = self.line_up();
+            let hold = self.inflict(Kind::ForcedRecovery, &anchors, false)?;
+            self.cluster.run(hold)?;
+            self.recover()?;
         }
         stop.cancel();
         self.await_idleness()?;
