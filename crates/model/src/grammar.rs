@@ -15,8 +15,8 @@
 //! - [`limits`] says what all of this may cost.
 //!
 //! An answer depends only on the grammar and the text. The limits decide only whether an answer is
-//! given. So a reply that fails for exceeding one has, up to that point, the same tokens on every
-//! anchor.
+//! given, and a reply fails only if a fresh worker cannot give it. So drafts, failovers and workers that
+//! die change neither a reply's tokens nor how it ends.
 
 mod account_queue;
 mod json_schema;
@@ -57,8 +57,14 @@ impl Grammar {
         // With no sandbox, as in a simulation, answers are computed on demand and so are never late.
         if sandbox::is_enabled() {
             self.queue = Some(self.reply.workers.queues.of(account));
-            self.reply.session().account = Some(account);
+            self.reply.session().account = account;
         }
+    }
+
+    /// Lets the grammar fail if it proves costly or finds no worker. This is for a peer, which then
+    /// drafts without it.
+    pub fn make_optional(&self) {
+        self.reply.session().is_optional = true;
     }
 
     /// Asks ahead for the masks after these paths. They are computed together, and in the
@@ -84,13 +90,18 @@ impl Grammar {
 
     /// Ready once the mask for the reply's next token has arrived, or never will.
     pub fn poll_mask(&self, context: &Context) -> Poll<()> {
-        self.reply.session().poll_mask(context)
+        let mask = self.reply.session().poll_mask(context);
+        // The system may have had no thread to spare when the mask was asked for.
+        self.queue.as_ref().filter(|_| mask.is_pending()).inspect(|queue| queue.ensure_a_thread());
+        mask
     }
 
     /// What may follow the reply and then `path`. `None` if that is not known yet, or never will be.
     pub(crate) fn next(&self, path: &[Token]) -> Option<Arc<Next>> {
         self.prefetch([path.to_vec()]);
         while self.queue.is_none() && self.reply.session().awaits(path) {
+            let pause = self.reply.session().pause();
+            std::thread::sleep(pause);
             self.reply.make_call();
         }
         self.reply.session().answer(path)

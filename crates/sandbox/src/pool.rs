@@ -63,6 +63,11 @@ impl<S: Service> Pool<S> {
         idle.map_or_else(|| self.start(account, 0), |worker| Ok(worker.charged_to(account)))
     }
 
+    /// A worker that has made no call, so that what a call costs depends on nothing earlier.
+    pub fn take_new(&self, account: u64) -> Result<Worker<S>, Stopped> {
+        self.start(account, 0)
+    }
+
     /// A new worker with `bytes` of the budget set aside for it, or [`Stopped::Evicted`] if
     /// that is more than the account's fair share just now. This is for work that has been evicted once, which
     /// would otherwise only be evicted again, or evict others like it.
@@ -89,9 +94,11 @@ impl<S: Service> Pool<S> {
             return Ok(Worker::new(Instance::InThisProcess(service.clone())));
         }
         #[cfg(unix)]
-        let process = Arc::new(self.fork()?);
+        let process = self.fork();
         #[cfg(windows)]
-        let process = Arc::new(self.spawn()?);
+        let process = self.spawn();
+        // The idle workers may hold the descriptors that the next attempt needs.
+        let process = Arc::new(process.inspect_err(|_| self.idle().clear())?);
         let share = self.budget.admit(process.clone(), account, bytes);
         Ok(Worker::new(Instance::Process(process, share)))
     }

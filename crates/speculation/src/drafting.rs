@@ -236,7 +236,9 @@ fn sampler(
 ) -> Sampler {
     let Some(processing) = processing else { return sampling.into() };
     let (prompt, reply) = text.split_at(text.len().min(processing.prompt_tokens as usize));
-    Sampler::new(sampling, &processing.processors, vocabulary, prompt, reply)
+    let sampler = Sampler::new(sampling, &processing.processors, vocabulary, prompt, reply);
+    sampler.grammar().inspect(|grammar| grammar.make_optional());
+    sampler
 }
 
 impl Task {

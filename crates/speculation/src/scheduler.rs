@@ -165,8 +165,8 @@ impl Scheduler {
     /// What one more token is worth to a stream. A stream that is nearly out of slack limits the drafts of
     /// every other stream, so it gets the greatest weight until it has earned some back.
     fn weight(&self, stream: &Stream, now: Instant) -> f32 {
-        // A stream that its own sampling settings hold back cannot catch up by drafts.
-        if stream.sampling.bars_drafts() {
+        // A stream that its own sampling settings or grammar hold back cannot catch up by drafts.
+        if stream.sampling.bars_drafts() || stream.sampler.has_missed() {
             return 1.0;
         }
         let slack = slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance);

@@ -3,15 +3,21 @@
 //! Accounts share no queue, thread or worker, so one account's call never waits for another's. They
 //! share only the processors, and an account with many replies gets no more of those than an account
 //! with [`THREADS`] replies.
+//!
+//! Within an account, replies that rebuild often get only some of the threads, and a reply that waits
+//! for a worker holds none. So neither kind delays the account's other replies.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use super::session::Session;
 use super::workers::Reply;
 
 /// The most calls that one account's replies make at once.
 const THREADS: usize = 4;
+/// How many of those calls may be for replies that have overrun lately.
+const COSTLY_CALLS: usize = 2;
 /// A thread ends after it has had nothing to do for this long.
 const IDLE_TIME: Duration = Duration::from_secs(2);
 
@@ -40,32 +46,65 @@ pub(super) struct AccountQueue {
 
 #[derive(Default)]
 struct State {
-    replies: VecDeque<Arc<Reply>>,
+    turns: VecDeque<Turn>,
     threads: usize,
     idle_threads: usize,
+    costly_calls: usize,
+}
+
+/// A reply's next call.
+struct Turn {
+    reply: Arc<Reply>,
+    is_costly: bool,
+    not_before: Instant,
+}
+
+impl Turn {
+    fn new(reply: &Arc<Reply>, session: &Session) -> Self {
+        let not_before = Instant::now() + session.pause();
+        Self { reply: reply.clone(), is_costly: session.is_costly(), not_before }
+    }
+}
+
+impl State {
+    /// Takes the first turn that may begin.
+    fn take_turn(&mut self, now: Instant) -> Option<Turn> {
+        let has_room = |turn: &Turn| !turn.is_costly || self.costly_calls < COSTLY_CALLS;
+        let at = self.turns.iter().position(|turn| turn.not_before <= now && has_room(turn))?;
+        self.turns.remove(at).inspect(|turn| self.costly_calls += usize::from(turn.is_costly))
+    }
 }
 
 impl AccountQueue {
     /// Has the reply's calls made in the background, until it has none left.
     pub(super) fn push(self: &Arc<Self>, reply: &Arc<Reply>) {
-        if std::mem::replace(&mut reply.session().is_queued, true) {
+        let mut session = reply.session();
+        if std::mem::replace(&mut session.is_queued, true) {
             return;
         }
+        let turn = Turn::new(reply, &session);
+        drop(session);
         let mut state = self.state();
-        state.replies.push_back(reply.clone());
-        if state.replies.len() <= state.idle_threads {
-            drop(state);
-            self.has_work.notify_one();
-        } else if state.threads < THREADS {
-            let (queue, thread) =
-                (self.clone(), std::thread::Builder::new().name("grammar".into()));
-            match thread.spawn(move || queue.serve()) {
-                Ok(_) => state.threads += 1,
-                Err(_) if state.threads > 0 => {}
-                // The system has no thread to spare. That ends these replies, and not the node.
-                Err(_) => state.replies.drain(..).for_each(|reply| reply.session().fail()),
-            }
+        state.turns.push_back(turn);
+        if state.turns.len() > state.idle_threads && state.threads < THREADS {
+            self.add_thread(&mut state);
         }
+        drop(state);
+        self.has_work.notify_one();
+    }
+
+    /// Tries again to start a thread, if there are calls to make and none could be started.
+    pub(super) fn ensure_a_thread(self: &Arc<Self>) {
+        let mut state = self.state();
+        if state.threads == 0 && !state.turns.is_empty() {
+            self.add_thread(&mut state);
+        }
+    }
+
+    /// If the system has no thread to spare, the replies stay in the queue.
+    fn add_thread(self: &Arc<Self>, state: &mut State) {
+        let (queue, thread) = (self.clone(), std::thread::Builder::new().name("grammar".into()));
+        state.threads += usize::from(thread.spawn(move || queue.serve()).is_ok());
     }
 
     /// Takes in a reply that has ended. One that has a worker takes a last turn, to clear it. Any other
@@ -74,32 +113,49 @@ impl AccountQueue {
         if reply.session().has_call() {
             self.push(reply);
         } else {
-            self.state().replies.retain(|queued| !Arc::ptr_eq(queued, reply));
+            self.state().turns.retain(|turn| !Arc::ptr_eq(&turn.reply, reply));
         }
     }
 
     fn serve(&self) {
-        let mut unfinished = None;
-        while let Some(reply) = self.next_turn(unfinished) {
+        let mut next = self.next_turn(self.state());
+        while let Some(Turn { reply, is_costly, .. }) = next {
             reply.make_call();
             let mut session = reply.session();
             session.is_queued = session.has_call();
-            unfinished = session.is_queued.then(|| reply.clone());
+            let unfinished = session.is_queued.then(|| Turn::new(&reply, &session));
+            drop(session);
+            drop(reply);
+            let mut state = self.state();
+            state.costly_calls -= usize::from(is_costly);
+            state.turns.extend(unfinished);
+            next = self.next_turn(state);
         }
     }
 
-    /// Puts `unfinished` at the back of the queue, and waits for a reply to be at its front. `None`
-    /// if the thread should end.
-    fn next_turn(&self, unfinished: Option<Arc<Reply>>) -> Option<Arc<Reply>> {
-        let mut state = self.state();
-        state.replies.extend(unfinished);
-        state.idle_threads += 1;
-        let waited = self.has_work.wait_timeout_while(state, IDLE_TIME, |it| it.replies.is_empty());
-        let (mut state, _) = waited.expect("no holder panics");
-        state.idle_threads -= 1;
-        let reply = state.replies.pop_front();
-        state.threads -= usize::from(reply.is_none());
-        reply
+    /// Waits for a turn that may begin. `None` if the thread should end.
+    fn next_turn(&self, mut state: MutexGuard<'_, State>) -> Option<Turn> {
+        let mut is_idle = false;
+        loop {
+            let now = Instant::now();
+            if let Some(turn) = state.take_turn(now) {
+                // The turn that this thread has just put back may be free for an idle one to take.
+                if !state.turns.is_empty() {
+                    self.has_work.notify_one();
+                }
+                return Some(turn);
+            } else if is_idle && state.turns.is_empty() {
+                state.threads -= 1;
+                return None;
+            }
+            let pauses = state.turns.iter().filter(|turn| turn.not_before > now);
+            let wait = pauses.map(|turn| turn.not_before - now).min().unwrap_or(IDLE_TIME);
+            state.idle_threads += 1;
+            let waited;
+            (state, waited) = self.has_work.wait_timeout(state, wait).expect("no holder panics");
+            state.idle_threads -= 1;
+            is_idle = waited.timed_out();
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -143,8 +199,36 @@ mod tests {
         grammar.queue = Some(queue.clone());
         grammar.prefetch([Vec::new()]);
         let reply = Arc::downgrade(&grammar.reply);
-        assert_eq!(queue.state().replies.len(), 1);
+        assert_eq!(queue.state().turns.len(), 1);
         drop(grammar);
         assert!(reply.upgrade().is_none());
+    }
+
+    #[test]
+    fn replies_that_rebuild_or_wait_for_a_worker_leave_threads_for_the_others() {
+        let (grammar, now) = (Grammar::new("start: /a+/", &OneLetter::default()), Instant::now());
+        let turn =
+            |is_costly, not_before| Turn { reply: grammar.reply.clone(), is_costly, not_before };
+        let mut state = State::default();
+        state.turns.extend((0..THREADS).map(|_| turn(true, now)));
+        state.turns.extend([turn(false, now + IDLE_TIME), turn(false, now)]);
+        let begun = std::iter::from_fn(|| state.take_turn(now)).map(|turn| turn.is_costly);
+        assert_eq!(begun.collect::<Vec<_>>(), [true, true, false]);
+    }
+
+    #[test]
+    fn a_reply_for_which_no_thread_could_start_is_served_once_one_can() {
+        let queue = Arc::<AccountQueue>::default();
+        let mut grammar = Grammar::new("start: /a+/", &OneLetter::default());
+        grammar.queue = Some(queue.clone());
+        queue.state().threads = THREADS;
+        grammar.prefetch([Vec::new()]);
+        queue.state().threads = 0;
+        let context = std::task::Context::from_waker(std::task::Waker::noop());
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while grammar.poll_mask(&context).is_pending() && Instant::now() < deadline {
+            std::thread::yield_now();
+        }
+        assert!(grammar.next(&[]).is_some());
     }
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use sandbox::Limits;
 
+use super::service::CACHE_BYTES;
+
 /// How many masks a trial computes.
 pub(super) const TRIAL_MASKS: u32 = 192;
 
@@ -22,8 +24,22 @@ pub(super) struct GrammarLimits {
     pub(super) reply_bytes: usize,
 }
 
+/// What one worker may still spend on its reply.
+pub(super) struct Allowance {
+    /// The heap that it may still take, and the heap that it could take at its start.
+    heap_bytes: usize,
+    most_heap_bytes: usize,
+    /// What it may spend before its priority is lowered.
+    ordinary: Credit,
+    /// What it may spend before it is stopped, unless it is a fresh worker at its first mask.
+    running: Credit,
+    /// What it may spend in its whole life. Only replaying adds to this. A fresh worker has to do at
+    /// once what an old one did bit by bit, and this limit ensures that it has the time.
+    lifetime: Credit,
+}
+
 /// A token bucket of CPU time, to which each of a reply's masks and tokens adds a little.
-pub(super) struct Credit {
+struct Credit {
     left: Duration,
     most: Duration,
     per_step: Duration,
@@ -68,14 +84,46 @@ impl GrammarLimits {
         Limits { cpu_time, priority_time, ..self.trial() }
     }
 
-    /// What a running reply may spend before its worker's priority is lowered.
-    pub(super) fn ordinary_credit(self) -> Credit {
-        Credit::full(self.ordinary_time() / 4, self.mask_time)
+    /// The allowance of a worker that has just compiled a reply's grammar.
+    pub(super) fn allowance(self, is_fresh: bool) -> Allowance {
+        // A used worker's cache of grammars can make its heap seem to grow less than a fresh one's.
+        let margin = if is_fresh { 0 } else { 2 * CACHE_BYTES.unsigned_abs() };
+        let step_time = 10 * self.mask_time;
+        Allowance {
+            heap_bytes: self.reply_bytes - margin,
+            most_heap_bytes: self.reply_bytes - margin,
+            ordinary: Credit::full(self.ordinary_time() / 4, self.mask_time),
+            running: Credit::full(Duration::from_millis(100) + 64 * self.mask_time, step_time),
+            lifetime: Credit::full(self.compile().cpu_time, step_time),
+        }
+    }
+}
+
+impl Allowance {
+    /// The limits for a call of this many `steps`, of which some are `replayed` tokens.
+    pub(super) fn for_call(&mut self, replayed: usize, steps: usize, is_fresh: bool) -> Limits {
+        let (running, lifetime) = (self.running.earn(steps), self.lifetime.earn(replayed));
+        Limits {
+            cpu_time: if is_fresh { lifetime } else { lifetime.min(running) },
+            priority_time: self.ordinary.earn(steps),
+            timeout: None,
+            heap_bytes: self.heap_bytes,
+        }
     }
 
-    /// What a running reply may spend before it is stopped.
-    pub(super) fn total_credit(self) -> Credit {
-        Credit::full(Duration::from_millis(100) + 64 * self.mask_time, 10 * self.mask_time)
+    pub(super) fn spend_heap(&mut self, growth: isize) {
+        self.heap_bytes = self.heap_bytes.saturating_add_signed(-growth);
+    }
+
+    pub(super) fn spend_time(&mut self, time: Duration) {
+        for credit in [&mut self.ordinary, &mut self.running, &mut self.lifetime] {
+            credit.left = credit.left.saturating_sub(time);
+        }
+    }
+
+    /// Whether the worker had better be replaced before it overruns.
+    pub(super) fn is_running_low(&self) -> bool {
+        self.heap_bytes < self.most_heap_bytes / 2 || self.lifetime.left < self.running.most
     }
 }
 
@@ -85,12 +133,8 @@ impl Credit {
     }
 
     /// Adds the time for this many masks or tokens, and returns what may now be spent.
-    pub(super) fn earn(&mut self, steps: usize) -> Duration {
+    fn earn(&mut self, steps: usize) -> Duration {
         self.left = self.most.min(self.left + self.per_step * steps as u32);
         self.left
-    }
-
-    pub(super) fn spend(&mut self, time: Duration) {
-        self.left = self.left.saturating_sub(time);
     }
 }

@@ -16,7 +16,7 @@ const MAX_FORCED_TOKENS: usize = 64;
 /// Applications send the same few schemas again and again, so a worker keeps its latest compiled
 /// grammars: at most this many, and this much in all.
 const CACHED_GRAMMARS: usize = 8;
-const CACHE_BYTES: isize = 512 << 10;
+pub(super) const CACHE_BYTES: isize = 512 << 10;
 
 /// Compiles grammars and computes their masks, for one vocabulary and one reply at a time.
 #[derive(Clone)]

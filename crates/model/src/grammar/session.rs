@@ -3,14 +3,21 @@
 //!
 //! A session holds the grammar and the whole reply, so the worker's state is only a cache. If that
 //! is lost, the session compiles the grammar again and replays the reply.
+//!
+//! What a worker has cost depends on its history: the drafts that it was asked about, and when it was
+//! started. So an *overrun*, in which a worker exceeds a limit, does not end the reply. That is decided
+//! by a *fresh* worker, which is newly forked, replays the reply and computes only its next mask. Any
+//! other worker does at least as much work within limits that are no higher, so a reply fails at the
+//! same token whatever its history.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use sandbox::{Limits, Stopped, Usage};
 
-use super::limits::{Credit, GrammarLimits};
+use super::limits::{Allowance, GrammarLimits};
 use super::service::{Next, Request, Response};
 use crate::Token;
 
@@ -20,21 +27,33 @@ const STEPS_PER_CALL: usize = 32;
 
 /// llguidance keeps every lexer state that a mask has visited, so some ordinary grammars, such as a
 /// string with a large `maxLength`, grow with every token. Compiling again and replaying the reply
-/// frees those states. A reply may have that done once in this many tokens.
+/// frees those states. That is done ahead of an overrun, but at most once in this many tokens.
 const TOKENS_PER_REBUILD: usize = 128;
 /// A reply whose worker is evicted starts again at once if that worker served it for this many
 /// tokens. Otherwise it needs its memory just to go on, and so waits until it can have it.
 const TOKENS_PER_EVICTION: usize = 32;
 
-/// A reply fails once its worker has been unavailable this many times in a row.
-const START_ATTEMPTS: u32 = 50;
+/// After an overrun, a reply has no masks for drafts for this many tokens, times its overruns so far.
+const TOKENS_PER_OVERRUN: usize = 32;
+/// After more overruns than this, the workers that replace those that overran have a low priority.
+const ORDINARY_OVERRUNS: usize = 2;
+/// This many fresh workers must overrun for a reply to fail. One alone may have been unlucky, since
+/// CPU time varies, and a signal from outside can look like a crash.
+const FRESH_ATTEMPTS: u32 = 2;
+
+/// The pause before a reply that could not get a worker asks again. It grows to ten times this.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A peer gives up once its worker has been unavailable this many times in a row.
+const PEER_START_ATTEMPTS: u32 = 10;
 
 pub(super) struct Session {
     /// Whether it is in its account's queue, or one of that queue's threads is serving it.
     pub(super) is_queued: bool,
-    /// The account to which its memory is charged, if its calls are made in the background. Only
-    /// then may it wait for memory to be free, since a caller that blocks may hold that memory itself.
-    pub(super) account: Option<u64>,
+    /// The account to which its memory is charged.
+    pub(super) account: u64,
+    /// It serves a peer, which can draft without masks. So it fails where an anchor's would wait for
+    /// a worker, or rebuild again and again.
+    pub(super) is_optional: bool,
     /// The remaining tokens that the grammar forces, as an earlier answer listed them.
     pub(super) forced: Vec<Token>,
     source: Arc<str>,
@@ -46,7 +65,11 @@ pub(super) struct Session {
     cursor: Option<CursorState>,
     /// The memory that must be free before it gets its next worker, if the last one was evicted.
     room: Option<usize>,
+    /// How many times in a row it could not get a worker, or its worker died.
     failed_starts: u32,
+    overruns: usize,
+    /// The length of the reply from which drafts get masks again, after an overrun.
+    drafts_from: usize,
     standing: Standing,
     waker: Option<Waker>,
 }
@@ -58,33 +81,40 @@ enum Answer {
     Impossible,
 }
 
-/// Whether a session has exceeded a limit. A draft can lead into a costly part of a grammar that
-/// the reply itself never enters, and a peer must not be able to end a stream that way. So a
-/// session that exceeds a limit is first tried again without drafts.
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
     Good,
-    WithoutDrafts,
+    /// A worker has overrun, and no fresh worker has given the next mask yet.
+    InDoubt {
+        fresh_overruns: u32,
+    },
     Failed,
     /// The reply has ended.
     Closed,
 }
 
 struct CursorState {
-    heap_bytes: usize,
     /// The length of the reply when it was compiled.
     opened_at: usize,
     /// How much of the reply it has been sent.
     consumed: usize,
-    ordinary_credit: Credit,
-    total_credit: Credit,
+    allowance: Allowance,
+}
+
+/// The kind of worker that a call needs, if the reply has none.
+#[derive(Clone, Copy)]
+pub(super) enum Start {
+    /// One that has served another reply will do.
+    Any,
+    Fresh,
+    /// A fresh one, with this much memory set aside.
+    WithRoom(usize),
 }
 
 /// What a session must remember of a call to make sense of its response.
 pub(super) struct Call {
     pub(super) limits: Limits,
-    /// The memory to set aside, if the call needs a new worker.
-    pub(super) room: Option<usize>,
+    pub(super) start: Start,
     /// The length of the reply that the paths follow.
     position: usize,
     paths: Vec<Vec<Token>>,
@@ -94,7 +124,8 @@ impl Session {
     pub(super) fn new(source: &str, limits: GrammarLimits) -> Self {
         Self {
             is_queued: false,
-            account: None,
+            account: 0,
+            is_optional: false,
             forced: Vec::new(),
             source: source.into(),
             limits,
@@ -103,6 +134,8 @@ impl Session {
             cursor: None,
             room: None,
             failed_starts: 0,
+            overruns: 0,
+            drafts_from: 0,
             standing: Standing::Good,
             waker: None,
         }
@@ -127,8 +160,7 @@ impl Session {
         let known = self.answers.len();
         for path in paths {
             let is_allowed = match self.standing {
-                Standing::Good => true,
-                Standing::WithoutDrafts => path.is_empty(),
+                Standing::Good | Standing::InDoubt { .. } => path.is_empty() || !self.is_costly(),
                 Standing::Failed | Standing::Closed => false,
             };
             if is_allowed {
@@ -174,10 +206,30 @@ impl Session {
         }
     }
 
+    /// Whether it has overrun lately. Its calls may then be long ones, and drafts get no masks.
+    pub(super) fn is_costly(&self) -> bool {
+        self.is_in_doubt() || self.reply.len() < self.drafts_from
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        matches!(self.standing, Standing::InDoubt { .. })
+    }
+
+    /// How long to wait before its next call, because its last one found no worker.
+    pub(super) fn pause(&self) -> Duration {
+        RETRY_PAUSE * self.failed_starts.min(10)
+    }
+
     /// The next step: compiling, replaying some of the reply, computing masks, or closing.
     pub(super) fn next_call(&mut self) -> Option<(Request, Call)> {
-        let (limits, room, position) = (self.limits, self.room, self.reply.len());
-        let call = |limits, paths| Call { limits, room, position, paths };
+        let (limits, position, is_fresh) = (self.limits, self.reply.len(), self.is_in_doubt());
+        let any_or_fresh = if is_fresh { Start::Fresh } else { Start::Any };
+        let start = self.room.map_or(any_or_fresh, Start::WithRoom);
+        let gives_way = is_fresh && self.overruns > ORDINARY_OVERRUNS;
+        let call = |limits: Limits, paths| {
+            let priority_time = if gives_way { Duration::ZERO } else { limits.priority_time };
+            Call { limits: Limits { priority_time, ..limits }, start, position, paths }
+        };
         if !self.has_call() {
             return None;
         } else if self.standing == Standing::Closed {
@@ -191,17 +243,12 @@ impl Session {
         };
         let consumed = position.min(cursor.consumed + STEPS_PER_CALL);
         let tokens = self.reply[cursor.consumed..consumed].to_vec();
+        let replayed = consumed.min(cursor.opened_at).saturating_sub(cursor.consumed);
         cursor.consumed = consumed;
         if consumed < position {
             paths.clear();
         }
-        let steps = tokens.len() + paths.len();
-        let limits = Limits {
-            cpu_time: cursor.total_credit.earn(steps),
-            priority_time: cursor.ordinary_credit.earn(steps),
-            timeout: None,
-            heap_bytes: limits.reply_bytes.saturating_sub(cursor.heap_bytes),
-        };
+        let limits = cursor.allowance.for_call(replayed, tokens.len() + paths.len(), is_fresh);
         Some((Request::Advance { tokens, paths: paths.clone() }, call(limits, paths)))
     }
 
@@ -218,28 +265,29 @@ impl Session {
                 if let Response::Answers(answers) = response
                     && !self.take_answers(&call, answers)
                 {
-                    self.demote();
+                    self.overrun();
                 } else if !self.needs_rebuild() {
                     return true;
                 }
             }
-            Err(stopped @ Stopped::Unavailable(_)) => self.settle_failed_start(&stopped),
-            // Asking for twice as much bounds how often a growing grammar starts again.
-            Err(Stopped::Evicted) if self.account.is_some() => {
-                let room = self.limits.reply_bytes.min(2 * charged_bytes);
-                self.room = (self.cursor_age() < TOKENS_PER_EVICTION).then_some(room);
-            }
+            Err(Stopped::Unavailable(_)) => self.settle_failed_start(),
             Err(Stopped::Evicted) if self.cursor_age() >= TOKENS_PER_EVICTION => {}
-            Ok(_) | Err(_) => self.demote(),
+            // Asking for twice as much bounds how often a growing grammar starts again. A peer must
+            // not wait for memory, since its other jobs may hold it, and they share its thread.
+            Err(Stopped::Evicted) if !self.is_optional => {
+                self.room = Some(self.limits.reply_bytes.min(2 * charged_bytes));
+            }
+            Ok(_) | Err(_) => self.overrun(),
         }
         self.cursor = None;
         false
     }
 
-    /// Takes in why it could not get a worker. Waiting for memory is not a failure.
-    pub(super) fn settle_failed_start(&mut self, stopped: &Stopped) {
-        self.failed_starts += u32::from(*stopped != Stopped::Evicted);
-        if self.failed_starts > START_ATTEMPTS {
+    /// Records that it could not get a worker, or that its worker died. The machine is at fault and
+    /// not the request, so the reply waits.
+    pub(super) fn settle_failed_start(&mut self) {
+        self.failed_starts = self.failed_starts.saturating_add(1);
+        if self.is_optional && self.failed_starts >= PEER_START_ATTEMPTS {
             self.fail();
         }
     }
@@ -247,19 +295,18 @@ impl Session {
     /// Records what a call cost, and says whether that was within its limit. The worker checks the
     /// time only now and then, so a call can exceed its limit and still return.
     fn record(&mut self, call: &Call, response: &Response, usage: Usage) -> bool {
+        let is_fresh = self.is_in_doubt();
         let cursor = self.cursor.get_or_insert_with(|| CursorState {
-            heap_bytes: 0,
             opened_at: call.position,
             consumed: 0,
-            ordinary_credit: self.limits.ordinary_credit(),
-            total_credit: self.limits.total_credit(),
+            allowance: self.limits.allowance(is_fresh),
         });
-        cursor.heap_bytes = cursor.heap_bytes.saturating_add_signed(usage.heap_growth);
+        cursor.allowance.spend_heap(usage.heap_growth);
         if let Response::Answers(_) = response {
-            cursor.ordinary_credit.spend(usage.cpu_time);
-            cursor.total_credit.spend(usage.cpu_time);
+            cursor.allowance.spend_time(usage.cpu_time);
+            self.failed_starts = 0;
         }
-        (self.room, self.failed_starts) = (None, 0);
+        self.room = None;
         usage.cpu_time <= call.limits.cpu_time
     }
 
@@ -276,6 +323,9 @@ impl Session {
             };
             self.answers.insert(path.to_vec(), answer);
         }
+        if self.is_in_doubt() && !call.paths.is_empty() {
+            self.standing = Standing::Good;
+        }
         self.waker.take().inspect(|waker| waker.wake_by_ref());
         true
     }
@@ -286,21 +336,27 @@ impl Session {
     }
 
     fn needs_rebuild(&self) -> bool {
-        let is_large = |cursor: &CursorState| cursor.heap_bytes > self.limits.reply_bytes / 2;
-        self.cursor.as_ref().is_some_and(is_large) && self.cursor_age() >= TOKENS_PER_REBUILD
+        let is_low = |cursor: &CursorState| cursor.allowance.is_running_low();
+        self.cursor.as_ref().is_some_and(is_low) && self.cursor_age() >= TOKENS_PER_REBUILD
     }
 
-    /// Records that the session has exceeded a limit. The first time it goes on without drafts, and
-    /// the second time it fails.
-    fn demote(&mut self) {
-        if self.standing != Standing::Good {
+    /// Records that its worker has exceeded a limit, so that a fresh one must try.
+    fn overrun(&mut self) {
+        let fresh_overruns = match self.standing {
+            Standing::Good => 0,
+            Standing::InDoubt { fresh_overruns } => fresh_overruns + 1,
+            Standing::Failed | Standing::Closed => return,
+        };
+        self.overruns += 1;
+        if fresh_overruns == FRESH_ATTEMPTS || self.is_optional && self.overruns > 1 {
             return self.fail();
         }
-        self.standing = Standing::WithoutDrafts;
+        self.standing = Standing::InDoubt { fresh_overruns };
+        self.drafts_from = self.reply.len() + TOKENS_PER_OVERRUN * self.overruns;
         self.answers.retain(|path, _| path.is_empty());
     }
 
-    pub(super) fn fail(&mut self) {
+    fn fail(&mut self) {
         self.standing = Standing::Failed;
         self.answers.retain(|_, answer| !matches!(answer, Answer::Wanted));
         self.waker.take().inspect(|waker| waker.wake_by_ref());

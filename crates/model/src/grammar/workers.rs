@@ -1,19 +1,15 @@
 //! A vocabulary's worker processes, and the calls that one reply makes to its own.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
 
-use sandbox::{Pool, Stopped, Worker};
+use sandbox::{Pool, Worker};
 
 use super::account_queue::AccountQueues;
 use super::limits::{GrammarLimits, SETUP};
 use super::service::{GrammarService, Request, Spellings};
-use super::session::Session;
+use super::session::{Session, Start};
 use super::trial::Trials;
 use crate::Vocabulary;
-
-/// The pause before a reply that could not get a worker asks again.
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// One vocabulary's worker processes, which start when they are first needed.
 #[derive(Default)]
@@ -64,26 +60,20 @@ impl Reply {
         let mut slot = self.worker.lock().expect("no holder panics");
         let Some((request, call)) = self.session().next_call() else { return };
         let (pool, is_last) = (&self.workers.pool, matches!(request, Request::Close));
-        let account = self.session().account.unwrap_or_default();
-        let new_worker = || match call.room {
-            Some(bytes) => pool.take_with_room(account, bytes),
-            None => pool.take(account),
+        let account = self.session().account;
+        let new_worker = || match call.start {
+            Start::Any => pool.take(account),
+            Start::Fresh => pool.take_new(account),
+            Start::WithRoom(bytes) => pool.take_with_room(account, bytes),
         };
-        let mut worker = match slot.take().map_or_else(new_worker, Ok) {
-            Ok(worker) => worker,
-            Err(stopped) => {
-                self.session().settle_failed_start(&stopped);
-                return std::thread::sleep(RETRY_PAUSE);
-            }
+        let Ok(mut worker) = slot.take().map_or_else(new_worker, Ok) else {
+            return self.session().settle_failed_start();
         };
         let outcome = worker.call(request, call.limits);
-        let has_died = matches!(outcome, Err(Stopped::Unavailable(_)));
         if is_last {
             pool.put_back(worker);
         } else if self.session().settle(call, outcome, worker.charged_bytes()) {
             *slot = Some(worker);
-        } else if has_died {
-            std::thread::sleep(RETRY_PAUSE);
         }
     }
 }
