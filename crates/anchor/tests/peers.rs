@@ -317,6 +317,12 @@ async fn floods_of_drafts_pings_or_bytes_are_read_at_a_bounded_rate() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pongs_that_answer_no_ping_are_read_equally_slowly_whatever_they_hold() {
+    let taken = async |byte| messages_taken(1, Message::Pong(vec![byte; 8].into())).await[0];
+    assert_eq!(taken(0).await, taken(9).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn drafts_that_were_not_asked_for_never_reach_the_pass_loop_and_are_hardly_read() {
     let mut anchor = Anchor::new(1);
     let (socket, _outbox) = anchor.join().await;

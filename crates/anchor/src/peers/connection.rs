@@ -61,6 +61,16 @@ impl Asked {
         let left = self.steps.load(Relaxed).checked_sub(draft.steps.len().max(1));
         left.inspect(|&left| self.steps.store(left, Relaxed)).is_some()
     }
+
+    /// Whether this is the first answer to the last ping.
+    fn takes_pong(&self, echo: &[u8]) -> bool {
+        let ping = self.ping.load(Relaxed);
+        let is_answer = ping != ANSWERED && echo == ping.to_le_bytes();
+        if is_answer {
+            self.ping.store(ANSWERED, Relaxed);
+        }
+        is_answer
+    }
 }
 
 pub(super) async fn hold(
@@ -154,10 +164,7 @@ async fn listen(
                     continue;
                 }
             }
-            Message::Pong(echo) if *echo == asked.ping.load(Relaxed).to_le_bytes() => {
-                asked.ping.store(ANSWERED, Relaxed);
-                continue;
-            }
+            Message::Pong(echo) if asked.takes_pong(&echo) => continue,
             Message::Ping(_) | Message::Pong(_) => {}
             Message::Close(_) => return Err(CloseReason::Closed),
             Message::Text(_) | Message::Frame(_) => return Err(CloseReason::Malformed),
