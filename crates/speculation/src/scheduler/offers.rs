@@ -14,7 +14,7 @@ use crate::tree::{NodeId, Tree};
 pub(super) struct Offer {
     /// The chance that it is right, if its parent is.
     pub(super) chance: f32,
-    /// Who offered it first.
+    /// Who offered it first. A forced token is always the anchor's.
     pub(super) source: Option<DraftSource>,
     /// The anchor's own draft model has drafted the token after it.
     pub(super) is_extended_by_anchor: bool,
@@ -33,6 +33,8 @@ pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) ->
     for token in stream.sampler.forced().into_iter().take(MAX_DEPTH) {
         overrule(&mut tree, place, [(token, 1.0)].into_iter());
         place = tree.grow(place, token);
+        // Peers' tokens are verified less deeply, so a peer must not make this one its own by echoing it.
+        tree[place].source = Some(DraftSource::Anchor);
     }
     let Some(own) = own else { return tree };
     for (path, choices) in own.steps(stream) {
@@ -60,10 +62,12 @@ fn overrule(tree: &mut Tree<Offer>, place: NodeId, children: impl Iterator<Item 
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use protocol::StreamId;
 
     use super::*;
-    use crate::fixtures::{assert_near, tokens};
+    use crate::fixtures::{assert_near, owned, spell, tokens};
     use crate::peers::scene::Scene;
 
     /// A peer offers "a" or "b", and then "c" after "a". The anchor has drafted `choices` after `path`.
@@ -98,6 +102,21 @@ mod tests {
     fn the_chances_of_one_places_tokens_never_add_up_to_more_than_one() {
         let offer = offers("", &[('x', 1.0), ('y', 1.0), ('a', 1.0)]);
         assert_near(["x", "y", "a", "b"].map(|it| offer(it).unwrap().chance).iter().sum(), 1.0);
+    }
+
+    #[test]
+    fn forced_tokens_stay_the_anchors_when_a_peer_echoes_them() {
+        let (mut scene, mut stream) = (Scene::new(0), owned(0, 20));
+        Arc::make_mut(&mut stream.request).processors.grammar = Some(r#"start: "~^~^~^""#.into());
+        scene.add_stream(stream);
+        let peer = scene.hire(0);
+        scene.draft(peer, &[("", "~"), ("~", "^")]);
+        let stream = &scene.streams[&StreamId(0)];
+        assert!(stream.sampler.lend(|sampler| sampler.can_sample()));
+        assert!(spell(&stream.sampler.forced()).starts_with("~^"));
+        let tree = gather(stream, &scene.peers, None);
+        let source = |path| tree[tree.find(&tokens(path)).unwrap()].source;
+        assert_eq!(["~", "~^"].map(source), [Some(DraftSource::Anchor); 2]);
     }
 
     #[test]
