@@ -183,6 +183,7 @@ impl ChatTemplate {
         options: &PromptOptions,
         add_generation_prompt: bool,
     ) -> Result<Vec<Piece>, Error> {
+        variables::check_arguments(messages)?;
         let variables = self.variables(messages, options, add_generation_prompt);
         Ok(self.marks.split(&self.jinja.render(&variables, options.date.0)?))
     }

@@ -3,11 +3,14 @@
 use model::{Message, PromptOptions, Role, Tool, ToolCall};
 use serde_json::{Value, json};
 
-use crate::ChatTemplate;
 use crate::control_tokens::without_marks;
+use crate::{ChatTemplate, Error};
 
 /// Mistral's templates refuse a call whose id has any other length.
 const SHORT_ID_LENGTH: usize = 9;
+/// The most JSON values in all the arguments of a chat's calls. They are parsed outside the sandbox,
+/// where each can take hundreds of bytes.
+const MAX_ARGUMENT_VALUES: usize = 32 << 10;
 
 impl ChatTemplate {
     /// The variables that `transformers` sets. Nothing in them can become a control token.
@@ -64,6 +67,29 @@ impl ChatTemplate {
     }
 }
 
+/// Refuses a chat whose calls' arguments would take too much memory to parse.
+pub(crate) fn check_arguments(messages: &[Message]) -> Result<(), Error> {
+    let calls = messages.iter().flat_map(|message| &message.tool_calls);
+    if calls.map(|call| count_values(&call.arguments)).sum::<usize>() > MAX_ARGUMENT_VALUES {
+        return Err(Error::Refused("the arguments of its calls hold too many values".into()));
+    }
+    Ok(())
+}
+
+/// About how many values a JSON text holds, judging by the brackets and commas outside its strings.
+fn count_values(json: &str) -> usize {
+    let (mut bytes, mut is_in_string, mut values) = (json.bytes(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b'[' | b'{' | b',' if !is_in_string => values += 1,
+            _ => {}
+        }
+    }
+    values
+}
+
 fn role(role: Role) -> &'static str {
     match role {
         Role::System => "system",
@@ -81,5 +107,21 @@ fn remove_marks(json: Value) -> Value {
             members.into_iter().map(|(key, it)| (without_marks(&key), remove_marks(it))).collect()
         }
         other => other,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arguments_are_refused_for_holding_many_values_but_not_for_a_long_string() {
+        let check = |arguments: Value| {
+            let (id, name) = Default::default();
+            let tool_calls = vec![ToolCall { id, name, arguments: arguments.to_string() }; 2];
+            check_arguments(&[Message { tool_calls, ..Message::new(Role::Assistant, "") }])
+        };
+        assert!(check(json!({"rows": vec![json!([]); 10_000]})).is_err());
+        assert!(check(json!({"text": "\"[],".repeat(50_000)})).is_ok());
     }
 }

@@ -83,8 +83,6 @@ impl StreamRequest {
         let chat = &callers_chat(opening);
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
-        let salted = (caller, &opening.cache_salt);
-        let scope = u128::from_le_bytes(digest("draftmesh cache scope", &salted));
         let origins =
             usize::from(generation.origins) * generation.max_tokens as usize * size_of::<Origin>();
         let most_bytes = STREAM_BYTES
@@ -97,7 +95,7 @@ impl StreamRequest {
             at_once: opening.at_once,
             body: BodyDigest::of(opening, chat),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
-            cache_scope: CacheScope { id: scope, common_tokens },
+            cache_scope: CacheScope { id: Self::scope_of(opening), common_tokens },
             privacy,
             resuming,
             background,
@@ -119,6 +117,11 @@ impl StreamRequest {
 
     pub(crate) fn lookup(&self) -> Lookup {
         Lookup { stream: self.stream, body: self.body, resuming: self.resuming }
+    }
+
+    /// The id of a request's [`CacheScope`].
+    pub fn scope_of(opening: &OpenStream) -> u128 {
+        u128::from_le_bytes(digest("draftmesh cache scope", &(opening.caller, &opening.cache_salt)))
     }
 
     pub(crate) fn prompt_tokens(&self) -> u64 {

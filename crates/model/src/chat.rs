@@ -81,7 +81,7 @@ impl Chat {
         fallback_seed: i64,
     ) -> Result<Request, Unservable> {
         let request = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
-        request.try_grammar(self, 0, tokenizer)?;
+        request.try_grammar(self, 0, 0, tokenizer)?;
         Ok(request)
     }
 
@@ -125,6 +125,7 @@ impl Chat {
         &self,
         tokenizer: &dyn Tokenizer,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
+        grammar::source::check_length(self.json_schema.as_deref(), &self.tools)?;
         if !self.raw {
             let options = PromptOptions {
                 tools: &self.tools.offered,

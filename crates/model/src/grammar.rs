@@ -53,18 +53,22 @@ impl Grammar {
         Self { reply: Arc::new(Reply::new(source, workers)), queue: None }
     }
 
-    pub(crate) fn never_wait(&mut self, account: u64) {
+    pub(crate) fn never_wait(&mut self, account: u64, scope: u128) {
         // With no sandbox, as in a simulation, answers are computed on demand and so are never late.
         if sandbox::is_enabled() {
             self.queue = Some(self.reply.workers.queues.of(account));
-            self.reply.session().account = account;
+            let mut session = self.reply.session();
+            (session.account, session.scope) = (account, Some(scope));
         }
     }
 
     /// Lets the grammar fail if it proves costly or finds no worker. This is for a peer, which then
     /// drafts without it.
     pub fn make_optional(&self) {
-        self.reply.session().is_optional = true;
+        let mut session = self.reply.session();
+        session.is_optional = true;
+        // A peer is not told whose reply this is. In a simulation, compiling takes no time to observe.
+        session.scope.take_if(|_| sandbox::is_enabled());
     }
 
     /// Asks ahead for the masks after these paths. They are computed together, and in the

@@ -173,10 +173,10 @@ impl Sampler {
     }
 
     /// Makes the grammar return at once where it would wait for a mask, and says which account
-    /// the reply belongs to. Call it before any other method.
-    pub fn never_wait(&mut self, account: u64) {
+    /// and cache scope the reply belongs to. Call it before any other method.
+    pub fn never_wait(&mut self, account: u64, scope: u128) {
         if let Some(grammar) = self.state.as_mut().and_then(|state| state.grammar.as_mut()) {
-            grammar.never_wait(account);
+            grammar.never_wait(account, scope);
         }
     }
 

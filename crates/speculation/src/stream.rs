@@ -104,7 +104,7 @@ impl Stream {
         let OwnedStream {
             stream, epoch, account, cache_scope, privacy, request, reply, pause, ..
         } = owned;
-        let sampler = StreamSampler::new(&request, &*tokenizer, &reply, account);
+        let sampler = StreamSampler::new(&request, &*tokenizer, &reply, account, cache_scope);
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use model::{DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
-use protocol::AccountId;
+use protocol::{AccountId, CacheScope};
 
 /// A handle on one stream's sampler. The engine and the pass never use it at the same time, so no
 /// one waits for the lock.
@@ -33,9 +33,10 @@ impl StreamSampler {
         tokenizer: &dyn Tokenizer,
         reply: &[Token],
         account: AccountId,
+        scope: CacheScope,
     ) -> Self {
         let mut sampler = request.sampler(tokenizer, reply);
-        sampler.never_wait(account.0);
+        sampler.never_wait(account.0, scope.id);
         // Ask for the first mask now, so that compiling the grammar, and replaying a moved stream's
         // reply, overlap with the prefill.
         sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));

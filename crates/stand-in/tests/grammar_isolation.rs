@@ -51,7 +51,7 @@ fn new_replies_get_their_masks_while_forty_other_accounts_have_calls_that_never_
     let request = chat.prepare_untried(&*tokenizer, 8192, 1).unwrap();
     let reply = |account| {
         let mut sampler = request.sampler(&*tokenizer, &[]);
-        sampler.never_wait(account);
+        sampler.never_wait(account, 0);
         sampler
     };
     let stuck: Vec<_> = (1..=40).map(reply).collect();

@@ -35,7 +35,7 @@ fn a_reply_outlasts_a_shortage_of_descriptors_and_a_peer_goes_on_without_its_gra
     let descriptors: Vec<_> = std::iter::from_fn(|| File::open("/dev/null").ok()).collect();
 
     let mut reply = request.sampler(&*tokenizer, &[]);
-    reply.never_wait(1);
+    reply.never_wait(1, 0);
     assert!(!reply.can_sample());
     // Each of these makes as many attempts as a peer ever does, while the reply makes its own.
     for _ in 0..2 {

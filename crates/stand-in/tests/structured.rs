@@ -162,6 +162,19 @@ fn an_unsupported_schema_is_refused_with_its_reason() {
 }
 
 #[test]
+fn schemas_that_are_too_long_are_refused_before_anything_parses_them() {
+    let tokenizer = Weights::built_in().tokenizer();
+    // Parsing this would find the other fault first.
+    let long = json!({"type": "array", "const": u64::MAX, "examples": vec![json!([]); 30_000]});
+    let mut with_tool = with_tools("Hello", ToolChoice::Auto, true);
+    with_tool.tools.offered[1].parameters = long.to_string();
+    for chat in [with_schema(&long), with_tool] {
+        assert!(prepare(&chat, 1).unwrap_err().message.contains("65536 bytes"));
+        assert!(chat.prompt(&*tokenizer).is_err());
+    }
+}
+
+#[test]
 fn a_number_below_zero_is_never_negative_zero() {
     let schema = json!({"type": "number", "exclusiveMinimum": -0.5, "exclusiveMaximum": 0});
     for seed in 0..40 {

@@ -78,8 +78,9 @@ impl RequestTokenizer {
         let opening = Arc::new(opening);
         let tokenized = queue.run(opening.account, self.tokenize(opening.clone())).await;
         let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
+        let scope = StreamRequest::scope_of(&opening);
         let is_untried = match self.tokenizing {
-            Tokenizing::OnThreads => request.needs_trial(&*self.tokenizer),
+            Tokenizing::OnThreads => request.needs_trial(scope, &*self.tokenizer),
             // Simulations in one process share the cache of verdicts, so their order of events must
             // not depend on what it holds.
             Tokenizing::Inline => request.processors.grammar.is_some(),
@@ -95,7 +96,7 @@ impl RequestTokenizer {
                 // Another request's trial may have passed the same grammar meanwhile.
                 Err(_)
                     if self.tokenizing == Tokenizing::OnThreads
-                        && !request.needs_trial(&*self.tokenizer) => {}
+                        && !request.needs_trial(scope, &*self.tokenizer) => {}
                 Err(_) => return Err(UNTRIED),
             }
         }
@@ -121,7 +122,8 @@ impl RequestTokenizer {
         deadline: Instant,
     ) -> Result<(), Refusal> {
         let (account, tokenizer) = (opening.account, self.tokenizer.clone());
-        let trial = move || Ok(request.try_grammar(&opening.chat, account.0, &*tokenizer));
+        let scope = StreamRequest::scope_of(&opening);
+        let trial = move || Ok(request.try_grammar(&opening.chat, account.0, scope, &*tokenizer));
         // A trial that no one waits for any longer is not begun, so a flood builds no backlog.
         let in_time = async {
             if Instant::now() < deadline { self.perform(trial).await } else { Err(UNTRIED) }
@@ -316,6 +318,22 @@ mod tests {
     async fn a_new_schema_does_not_wait_for_the_trials_of_a_hundred_other_accounts() {
         let tokenizer = &new_tokenizer(Tokenizing::Inline);
         assert_eq!(ask_during_slow_trials(tokenizer, (2..102).map(CallerId)).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_schema_that_has_passed_its_trial_is_new_to_another_caller_or_salt() {
+        let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
+        let chat = Chat {
+            json_schema: Some(r#"{"const": "Ann Onymous"}"#.into()),
+            ..Chat::new(vec![Message::new(Role::User, "Who has the atlas?")])
+        };
+        let opening = |caller| OpenStream::new(StreamId(0), CallerId(caller), chat.clone());
+        let (request, _) = tokenizer.tokenize(opening(1).into()).await.unwrap();
+        let deadline = Instant::now() + Duration::from_secs(3600);
+        tokenizer.try_grammar(opening(1).into(), request.clone(), deadline).await.unwrap();
+        let salted = OpenStream { cache_salt: Some("salt".into()), ..opening(1) };
+        let is_new = |it| request.needs_trial(StreamRequest::scope_of(&it), tokenizer.vocabulary());
+        assert_eq!([opening(1), opening(2), salted].map(is_new), [false, true, true]);
     }
 
     #[test]

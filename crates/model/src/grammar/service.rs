@@ -40,8 +40,9 @@ pub struct Spellings {
 pub enum Request {
     /// Tries a grammar. If it is unsupported, tries each of its `parts` to find the one at fault.
     Try { source: String, parts: Vec<String> },
-    /// Compiles a grammar, for a reply that is empty so far.
-    Open { source: Arc<str> },
+    /// Compiles a grammar, for a reply that is empty so far. Only a reply in the same cache `scope`
+    /// may reuse the result, so that no caller can tell from the time what another has sent.
+    Open { source: Arc<str>, scope: Option<u128> },
     /// Adds `tokens` to the reply, and then says what may follow each of the `paths`.
     Advance { tokens: Vec<Token>, paths: Vec<Vec<Token>> },
     /// Forgets the reply.
@@ -76,6 +77,7 @@ pub struct Next {
 
 /// A grammar that has not been advanced.
 struct Compiled {
+    scope: u128,
     source: Arc<str>,
     matcher: Matcher,
     heap_bytes: isize,
@@ -158,8 +160,11 @@ impl sandbox::Service for GrammarService {
                     return Response::Unsupported(Unsupported { part, reason });
                 }
             }
-            Request::Open { source } => {
-                let matcher = self.compile_or_copy(source);
+            Request::Open { source, scope } => {
+                let matcher = match scope {
+                    Some(scope) => self.compile_or_copy(source, scope),
+                    None => self.compile(&source),
+                };
                 self.cursor = Some(Cursor { matcher, has_ended: false });
             }
             Request::Advance { tokens, paths } => {
@@ -181,13 +186,13 @@ impl GrammarService {
         Matcher::new(self.factory.create_parser(TopLevelGrammar::from_lark(source.into())))
     }
 
-    fn compile_or_copy(&self, source: Arc<str>) -> Matcher {
+    fn compile_or_copy(&self, source: Arc<str>, scope: u128) -> Matcher {
         let mut cache = self.compiled.lock().expect("no holder panics");
-        let cached = cache.iter().position(|it| it.source == source);
+        let cached = cache.iter().position(|it| it.scope == scope && it.source == source);
         let compiled = cached.and_then(|at| cache.remove(at)).unwrap_or_else(|| {
             let heap_before = sandbox::heap_bytes();
             let matcher = self.compile(&source);
-            Compiled { source, matcher, heap_bytes: sandbox::heap_bytes() - heap_before }
+            Compiled { scope, source, matcher, heap_bytes: sandbox::heap_bytes() - heap_before }
         });
         if compiled.heap_bytes > CACHE_BYTES {
             return compiled.matcher;
@@ -271,5 +276,23 @@ impl Next {
         let words = (0..).zip(&self.mask).filter(|&(_, &word)| word != 0);
         let candidates = words.flat_map(|(word, _)| word * 32..(word + 1) * 32).map(Token);
         candidates.filter(|&token| self.allows(token))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sandbox::Service;
+
+    use super::*;
+
+    #[test]
+    fn a_compiled_grammar_is_reused_only_within_its_cache_scope() {
+        let tokens = vec![b"\xff<end>".to_vec(), b"a".to_vec()];
+        let mut service = GrammarService::new(&Spellings { tokens, end_of_reply: Token(0) });
+        let cached_after = |scope| {
+            service.handle(Request::Open { source: "start: /a+/".into(), scope });
+            service.compiled.lock().unwrap().len()
+        };
+        assert_eq!([None, Some(1), Some(1), Some(2)].map(cached_after), [0, 1, 1, 2]);
     }
 }

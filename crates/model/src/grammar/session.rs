@@ -51,6 +51,8 @@ pub(super) struct Session {
     pub(super) is_queued: bool,
     /// The account to which its memory is charged.
     pub(super) account: u64,
+    /// The cache scope within which its compiled grammar may be reused, if it may be.
+    pub(super) scope: Option<u128>,
     /// It serves a peer, which can draft without masks. So it fails where an anchor's would wait for
     /// a worker, or rebuild again and again.
     pub(super) is_optional: bool,
@@ -125,6 +127,7 @@ impl Session {
         Self {
             is_queued: false,
             account: 0,
+            scope: Some(0),
             is_optional: false,
             forced: Vec::new(),
             source: source.into(),
@@ -238,7 +241,7 @@ impl Session {
         }
         let mut paths: Vec<_> = self.questions().take(STEPS_PER_CALL).cloned().collect();
         let Some(cursor) = &mut self.cursor else {
-            let request = Request::Open { source: self.source.clone() };
+            let request = Request::Open { source: self.source.clone(), scope: self.scope };
             return Some((request, call(limits.compile(), Vec::new())));
         };
         let consumed = position.min(cursor.consumed + STEPS_PER_CALL);

@@ -29,6 +29,13 @@ impl<'a> Schema<'a> {
         json_schema.map(Self::Answer).into_iter().chain(of_tools).collect()
     }
 
+    fn text(&self) -> &'a str {
+        match self {
+            Self::Answer(schema) => schema,
+            Self::Arguments(tool) => &tool.parameters,
+        }
+    }
+
     /// The grammar of this schema alone.
     pub(super) fn grammar(&self) -> String {
         match self {
@@ -48,11 +55,8 @@ impl<'a> Schema<'a> {
 
     /// Refuses schemas that llguidance would accept but enforce wrongly.
     fn check(&self) -> Result<(), Unservable> {
-        let (text, is_arguments) = match self {
-            Self::Answer(schema) => (*schema, false),
-            Self::Arguments(tool) => (&*tool.parameters, true),
-        };
-        let schema: Value = serde_json::from_str(text).unwrap_or_default();
+        let is_arguments = matches!(self, Self::Arguments(_));
+        let schema: Value = serde_json::from_str(self.text()).unwrap_or_default();
         if is_arguments && schema["type"].as_str().is_some_and(|it| it != "object") {
             Err(self.refuse("a tool's parameters must be an object"))
         } else if lists_inexact_number(&schema) {
@@ -84,6 +88,21 @@ fn lists_inexact_number(schema: &Value) -> bool {
         || members.chain(schema.as_array().into_iter().flatten()).any(lists_inexact_number)
 }
 
+/// Refuses schemas that are too long. This must come before anything parses them, since parsed JSON
+/// can take over a hundred times the memory of its text.
+pub(crate) fn check_length(json_schema: Option<&str>, tools: &Tools) -> Result<(), Unservable> {
+    let schemas = Schema::all(json_schema, tools);
+    check_bytes(&schemas, schemas.iter().map(|schema| schema.text().len()).sum())
+}
+
+fn check_bytes(schemas: &[Schema], bytes: usize) -> Result<(), Unservable> {
+    if bytes <= MAX_SOURCE_BYTES {
+        return Ok(());
+    }
+    let reason = format!("a request's schemas may take {MAX_SOURCE_BYTES} bytes in all");
+    Err(refuse_all(schemas, reason))
+}
+
 /// The reply's grammar, if it needs one. Writing it takes time in proportion to the schemas' size.
 pub(crate) fn for_reply(
     json_schema: Option<&str>,
@@ -96,10 +115,7 @@ pub(crate) fn for_reply(
     let schemas = Schema::all(json_schema, tools);
     schemas.iter().try_for_each(Schema::check)?;
     let source = write(json_schema, tools, format);
-    if source.len() > MAX_SOURCE_BYTES {
-        let reason = format!("a request's schemas may take {MAX_SOURCE_BYTES} bytes in all");
-        return Err(refuse_all(&schemas, reason));
-    }
+    check_bytes(&schemas, source.len())?;
     Ok(Some(source))
 }
 

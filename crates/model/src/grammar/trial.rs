@@ -26,7 +26,7 @@ type Verdict = Result<Option<Unsupported>, Stopped>;
 /// One vocabulary's trials.
 #[derive(Default)]
 pub(super) struct Trials {
-    /// The results of earlier trials, by the digest of the grammar.
+    /// The results of earlier trials, by [`digest`].
     verdicts: Mutex<BTreeMap<[u8; 32], Verdict>>,
     with_priority: AtomicUsize,
 }
@@ -50,12 +50,12 @@ impl From<TrialError> for Unservable {
 }
 
 impl Request {
-    /// False if the request has no grammar, or one that has passed a trial already.
-    pub fn needs_trial(&self, vocabulary: &dyn Vocabulary) -> bool {
+    /// False if the request has no grammar, or one that has passed a trial in this cache `scope`.
+    pub fn needs_trial(&self, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
         self.processors.grammar.as_ref().is_some_and(|source| {
-            let digest = blake3::hash(source.as_bytes());
+            let digest = digest(source, scope);
             let verdicts = GrammarWorkers::of(vocabulary).trials.verdicts();
-            !matches!(verdicts.get(digest.as_bytes()), Some(Ok(None)))
+            !matches!(verdicts.get(&digest), Some(Ok(None)))
         })
     }
 
@@ -65,12 +65,13 @@ impl Request {
         &self,
         chat: &Chat,
         account: u64,
+        scope: u128,
         vocabulary: &dyn Vocabulary,
     ) -> Result<(), TrialError> {
         let Some(source) = &self.processors.grammar else { return Ok(()) };
         let schemas = Schema::all(chat.json_schema.as_deref(), &chat.tools);
         let of_all = |reason: &dyn Display| source::refuse_all(&schemas, reason);
-        Err(match verdict(source, &schemas, account, GrammarWorkers::of(vocabulary)) {
+        Err(match verdict(source, &schemas, account, scope, GrammarWorkers::of(vocabulary)) {
             Ok(None) => return Ok(()),
             Ok(Some(Unsupported { part, reason })) => match part.and_then(|at| schemas.get(at)) {
                 Some(schema) => TrialError::Refused(schema.refuse(reason)),
@@ -91,9 +92,21 @@ impl Trials {
     }
 }
 
+/// Names a verdict. It includes the cache scope, since a caller can tell from the time that its request
+/// takes whether a verdict was cached.
+fn digest(source: &str, scope: u128) -> [u8; 32] {
+    blake3::Hasher::new().update(&scope.to_le_bytes()).update(source.as_bytes()).finalize().into()
+}
+
 /// The cached result for this grammar, or else that of a new trial.
-fn verdict(source: &str, schemas: &[Schema], account: u64, workers: &Workers) -> Verdict {
-    let digest: [u8; 32] = blake3::hash(source.as_bytes()).into();
+fn verdict(
+    source: &str,
+    schemas: &[Schema],
+    account: u64,
+    scope: u128,
+    workers: &Workers,
+) -> Verdict {
+    let digest = digest(source, scope);
     if let Some(verdict) = workers.trials.verdicts().get(&digest) {
         return verdict.clone();
     }
