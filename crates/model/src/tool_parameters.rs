@@ -132,12 +132,14 @@ fn with_definitions(schema: &Value, root: &Value) -> Option<Map<String, Value>> 
     Some(whole)
 }
 
-/// A `$ref` to anything else would change its meaning once a property is taken out of its schema.
+/// A `$ref` to anything else would change its meaning once a property is taken out of its schema, and so
+/// would one within a nested `$id`.
 fn refers_only_to_definitions(schema: &Value) -> bool {
     let is_definition =
         |target: &str| DEFINITIONS.iter().any(|it| target.starts_with(&format!("#/{it}/")));
     let members = schema.as_object().into_iter().flat_map(Map::values);
     schema["$ref"].as_str().is_none_or(is_definition)
+        && !(schema["$id"].is_string() && DEFINITIONS.iter().any(|it| schema.get(it).is_some()))
         && members.chain(schema.as_array().into_iter().flatten()).all(refers_only_to_definitions)
 }
 

@@ -1,4 +1,4 @@
-//! What runs inside a worker process. This is the only file that calls llguidance.
+//! What runs inside a worker process. This is the only file that has llguidance compile or run a grammar.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

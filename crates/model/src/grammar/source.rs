@@ -6,7 +6,7 @@ use std::fmt::Display;
 
 use serde_json::{Map, Value, json};
 
-use super::json_schema::{EXACT_IN_JSON, forbid_other_properties, literal, schema_rule};
+use super::json_schema::{self, forbid_other_properties, literal, schema_rule};
 use super::tagged_arguments::tagged_arguments_rule;
 use crate::{
     CallFormat, CallId, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tool, ToolChoice, Tools,
@@ -15,7 +15,7 @@ use crate::{
 
 /// The largest grammar. It is limited because a grammar is stored in the ledger and sent to every
 /// peer that drafts for its stream.
-const MAX_SOURCE_BYTES: usize = 64 << 10;
+pub(super) const MAX_SOURCE_BYTES: usize = 64 << 10;
 
 /// One of a request's schemas.
 pub(super) enum Schema<'a> {
@@ -57,13 +57,15 @@ impl<'a> Schema<'a> {
     fn check(&self) -> Result<(), Unservable> {
         let is_arguments = matches!(self, Self::Arguments(_));
         let schema: Value = serde_json::from_str(self.text()).unwrap_or_default();
-        if is_arguments && schema["type"].as_str().is_some_and(|it| it != "object") {
-            Err(self.refuse("a tool's parameters must be an object"))
-        } else if lists_inexact_number(&schema) {
-            Err(self.refuse("a listed number must be under 2^53; write a larger one as a string"))
-        } else {
-            Ok(())
+        let allows_objects = match &schema["type"] {
+            Value::String(only) => only == "object",
+            Value::Array(types) => types.iter().any(|it| it == "object"),
+            _ => true,
+        };
+        if is_arguments && !allows_objects {
+            return Err(self.refuse("a tool's parameters must be an object"));
         }
+        json_schema::fault(schema).map_or(Ok(()), |reason| Err(self.refuse(reason)))
     }
 }
 
@@ -77,15 +79,6 @@ pub(super) fn refuse_all(schemas: &[Schema], reason: impl Display) -> Unservable
 
 fn refusal(field: &'static str, subject: &str, reason: impl Display) -> Unservable {
     Unservable::new(field, format!("{subject} is unsupported or too costly: {reason}"))
-}
-
-/// Whether the schema lists an integer that a double cannot hold exactly. It looks at every object,
-/// since a `$ref` can make a schema of any of them.
-fn lists_inexact_number(schema: &Value) -> bool {
-    let listed = schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]);
-    let members = schema.as_object().into_iter().flat_map(Map::values);
-    listed.filter_map(Value::as_f64).any(|number| number.abs() > EXACT_IN_JSON as f64)
-        || members.chain(schema.as_array().into_iter().flatten()).any(lists_inexact_number)
 }
 
 /// Refuses schemas that are too long. This must come before anything parses them, since parsed JSON

@@ -1,0 +1,84 @@
+//! Adjusting the bounds on a number. llguidance holds them as doubles, which round a large integer.
+
+use serde_json::{Map, Value, json};
+
+/// A double holds every integer up to this one exactly.
+const EXACT: i64 = (1 << 53) - 1;
+/// llguidance overflows a 64-bit integer a little beyond this.
+const LARGEST: f64 = 9e18;
+
+/// The keywords for each side of a range, and the sign of the way into the range from that side.
+const SIDES: [(&str, &str, f64); 2] =
+    [("minimum", "exclusiveMinimum", 1.0), ("maximum", "exclusiveMaximum", -1.0)];
+
+/// Why the schema's numbers cannot be enforced, if they cannot.
+pub(super) fn fault(schema: &Map<String, Value>) -> Option<String> {
+    let lists_inexact = |keyword: &&str| schema.get(*keyword).is_some_and(holds_inexact_number);
+    if let Some(keyword) = ["const", "enum"].into_iter().find(lists_inexact) {
+        return Some(format!(
+            "a number in `{keyword}` must be under 2^53; write a larger one as a string"
+        ));
+    }
+    let range = bounds(schema).map(|(_, bound, inward)| inward * move_inward(bound, inward));
+    let is_empty = |(_, bound, inward): &(&str, f64, f64)| {
+        let near = inward * move_inward(*bound, *inward);
+        let mut others = bounds(schema).zip(range.clone()).filter(|(it, _)| it.2 != *inward);
+        near > EXACT as f64 && (near > LARGEST || others.any(|(_, far)| near > -far))
+    };
+    let (keyword, ..) = bounds(schema).find(is_empty)?;
+    Some(format!(
+        "`{keyword}` is beyond 2^53, where it is rounded; write such a number as a string"
+    ))
+}
+
+fn holds_inexact_number(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.iter().any(holds_inexact_number),
+        Value::Object(members) => members.values().any(holds_inexact_number),
+        _ => value.as_f64().is_some_and(|number| number.abs() > EXACT as f64),
+    }
+}
+
+/// Each bound's keyword and value, and the sign of the way into the range.
+fn bounds(schema: &Map<String, Value>) -> impl Iterator<Item = (&'static str, f64, f64)> + Clone {
+    let keywords = SIDES.into_iter().flat_map(|(a, b, inward)| [(a, inward), (b, inward)]);
+    keywords.filter_map(|(keyword, inward)| Some((keyword, schema.get(keyword)?.as_f64()?, inward)))
+}
+
+/// A large bound is rounded once when it is read, and again when llguidance spells it. Two steps
+/// make up for both.
+fn move_inward(bound: f64, inward: f64) -> f64 {
+    if bound.abs() <= EXACT as f64 { bound } else { inward * (inward * bound).next_up().next_up() }
+}
+
+/// Narrows the schema's range until llguidance allows nothing outside it.
+pub(super) fn narrow(schema: &mut Map<String, Value>) {
+    for (inclusive, exclusive, inward) in SIDES {
+        // Draft 4 makes a bound exclusive with a flag, which llguidance misses if `enum` or the like
+        // stands between the two.
+        if schema.get(exclusive) == Some(&Value::Bool(true)) && schema.contains_key(inclusive) {
+            schema[exclusive] = schema[inclusive].clone();
+        }
+        // If the bound that is nearer to zero is a whole number, and the range is shorter than one,
+        // llguidance allows that number even if it is excluded.
+        let is_missed = |bound: &f64| inward * bound >= 0.0 && bound.fract() == 0.0;
+        if let Some(bound) = schema.get(exclusive).and_then(Value::as_f64).filter(is_missed) {
+            schema[exclusive] = json!(bound + inward * (bound.abs() * 1e-14).clamp(1e-12, 0.25));
+        }
+    }
+    let is_all_large = bounds(schema).any(|(_, bound, inward)| inward * bound >= EXACT as f64);
+    let large: Vec<_> = bounds(schema).filter(|it| it.1.abs() > EXACT as f64).collect();
+    for (keyword, bound, inward) in large {
+        // Schemas that are generated from 64-bit types often have a huge range around zero.
+        schema[keyword] = match is_all_large {
+            true => json!(move_inward(bound, inward).clamp(-LARGEST, LARGEST)),
+            false => json!(-inward as i64 * EXACT),
+        };
+    }
+    // llguidance overflows on a range that begins with a large number and has no end.
+    for (inclusive, _, inward) in SIDES {
+        if bounds(schema).any(|(_, bound, other)| other != inward && other * bound >= 1e18) {
+            schema.entry(inclusive).or_insert(json!(-inward * LARGEST));
+        }
+    }
+}

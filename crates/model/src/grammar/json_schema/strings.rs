@@ -1,0 +1,123 @@
+//! Adjusting patterns and formats, where llguidance would allow strings that they do not.
+
+use std::ops::Range;
+
+use regex_syntax::ast::parse::Parser;
+use regex_syntax::ast::{Ast, ClassSet, ClassSetBinaryOpKind, ClassSetItem, Visitor, visit};
+use serde_json::{Map, Value, json};
+
+/// When llguidance writes a class as JSON, and the class holds every control character, it adds `\"`
+/// and `\\` whether or not the class holds those. Leaving out this control character, which no one
+/// wants in a reply, prevents that.
+const LEFT_OUT: char = '\x17';
+
+/// Matches a date unless it is the 29th of February in a common year.
+const REAL_DAY: &str = "^(.{5}(1|0[^2]|02-([01]|2[0-8]))|..(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)";
+/// Matches a date unless it is in the year 0, which many libraries refuse.
+const REAL_YEAR: &str = "^0{0,3}[1-9]";
+
+/// Narrows the schema's patterns and format until llguidance allows no string outside them.
+pub(super) fn narrow(schema: &mut Map<String, Value>) {
+    if let Some(Value::String(pattern)) = schema.get_mut("pattern") {
+        *pattern = narrow_classes(pattern);
+    }
+    if let Some(Value::Object(patterns)) = schema.get_mut("patternProperties") {
+        let narrowed = std::mem::take(patterns).into_iter();
+        *patterns = narrowed.map(|(pattern, schema)| (narrow_classes(&pattern), schema)).collect();
+    }
+    // A reference may lead through one of those patterns.
+    if let Some(Value::String(reference)) = schema.get_mut("$ref") {
+        let mut is_pattern = false;
+        let segments = reference.split('/').map(|segment| {
+            let was_pattern = std::mem::replace(&mut is_pattern, segment == "patternProperties");
+            if was_pattern { narrow_classes(segment) } else { segment.into() }
+        });
+        *reference = segments.collect::<Vec<_>>().join("/");
+    }
+    // A sixtieth second is valid only at the end of a day in UTC, so it is left out altogether.
+    let pattern = |pattern| json!({"pattern": pattern});
+    let further = match schema.get("format").and_then(Value::as_str) {
+        Some("date") => [REAL_DAY, REAL_YEAR].map(pattern).to_vec(),
+        Some("date-time") => [REAL_DAY, REAL_YEAR, "^.{17}[0-5]"].map(pattern).to_vec(),
+        Some("time") => vec![pattern("^.{6}[0-5]")],
+        Some("hostname") => vec![json!({"maxLength": 253})],
+        _ => return,
+    };
+    if let Value::Array(parts) = schema.entry("allOf").or_insert(json!([])) {
+        parts.extend(further);
+    }
+}
+
+/// Takes [`LEFT_OUT`] from each class that llguidance would widen. This only reads the pattern's
+/// syntax, which takes time in proportion to its length.
+fn narrow_classes(pattern: &str) -> String {
+    let mut narrowed = llguidance::regex_to_lark(pattern, "dw");
+    let syntax = Parser::new().parse(&narrowed).ok();
+    let classes = syntax.and_then(|it| visit(&it, WidenedClasses::default()).ok());
+    let Some(classes) = classes.filter(|classes| !classes.is_empty()) else {
+        return pattern.into();
+    };
+    for class in classes.into_iter().rev() {
+        narrowed.insert_str(class.end, &format!(r"--\x{:02x}]", LEFT_OUT as u8));
+        narrowed.insert(class.start, '[');
+    }
+    narrowed
+}
+
+/// Where a pattern can match [`LEFT_OUT`], but perhaps not both a quote and a backslash. A literal
+/// counts too, since it could be merged with a class that is its alternative.
+#[derive(Default)]
+struct WidenedClasses(Vec<Range<usize>>);
+
+impl Visitor for WidenedClasses {
+    type Output = Vec<Range<usize>>;
+    type Err = ();
+
+    fn visit_pre(&mut self, syntax: &Ast) -> Result<(), ()> {
+        let is_widened = match syntax {
+            Ast::Literal(literal) => literal.c == LEFT_OUT,
+            Ast::ClassUnicode(_) => true,
+            Ast::ClassBracketed(class) => {
+                let has =
+                    |it, guess| holds(&class.kind, it, guess != class.negated) != class.negated;
+                has(LEFT_OUT, true) && !(has('"', false) && has('\\', false))
+            }
+            _ => false,
+        };
+        self.0.extend(is_widened.then(|| syntax.span().start.offset..syntax.span().end.offset));
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Self::Output, ()> {
+        Ok(self.0)
+    }
+}
+
+/// Whether a class holds `character`, which is a quote, a backslash or [`LEFT_OUT`]. Where that would
+/// take Unicode's tables, the answer leans towards `guess`.
+fn holds(set: &ClassSet, character: char, guess: bool) -> bool {
+    let operation = match set {
+        ClassSet::Item(item) => return item_holds(item, character, guess),
+        ClassSet::BinaryOp(operation) => operation,
+    };
+    let left = holds(&operation.lhs, character, guess);
+    match operation.kind {
+        ClassSetBinaryOpKind::Intersection => left && holds(&operation.rhs, character, guess),
+        ClassSetBinaryOpKind::Difference => left && !holds(&operation.rhs, character, !guess),
+        ClassSetBinaryOpKind::SymmetricDifference => guess,
+    }
+}
+
+fn item_holds(item: &ClassSetItem, character: char, guess: bool) -> bool {
+    match item {
+        ClassSetItem::Empty(_) => false,
+        ClassSetItem::Literal(literal) => literal.c == character,
+        ClassSetItem::Range(range) => (range.start.c..=range.end.c).contains(&character),
+        ClassSetItem::Perl(class) => class.negated,
+        ClassSetItem::Ascii(_) | ClassSetItem::Unicode(_) => guess,
+        ClassSetItem::Bracketed(class) => {
+            holds(&class.kind, character, guess != class.negated) != class.negated
+        }
+        ClassSetItem::Union(union) => union.items.iter().any(|it| item_holds(it, character, guess)),
+    }
+}

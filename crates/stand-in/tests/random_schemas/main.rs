@@ -1,0 +1,168 @@
+//! A reply that finishes fits its schema, whatever the model prefers. The validator shares no code
+//! with the grammar.
+
+mod schemas;
+
+use draftmesh_stand_in::Weights;
+use model::{Chat, Logits, Message, Request, Role, Token, Unservable};
+use serde_json::{Value, json};
+
+use self::schemas::Dice;
+
+const MAX_TOKENS: usize = 300;
+
+fn prepare(schema: &Value) -> Result<Request, Unservable> {
+    let json_schema = Some(schema.to_string());
+    let chat = Chat { json_schema, ..Chat::new(vec![Message::new(Role::User, "Hello")]) };
+    chat.prepare(&*Weights::built_in().tokenizer(), 8192, 0)
+}
+
+fn bytes(text: &str) -> Vec<Token> {
+    text.bytes().map(|byte| Token(byte.into())).collect()
+}
+
+/// Whether the schema's grammar lets a reply be exactly `text`.
+fn allows(schema: &Value, text: &str) -> bool {
+    let tokenizer = Weights::built_in().tokenizer();
+    let mut sampler = prepare(schema).unwrap().sampler(&*tokenizer, &[]);
+    let mut reply = Vec::new();
+    loop {
+        // Forced text comes in tokens of the grammar's choosing.
+        let wanted = text.as_bytes().get(reply.len()).map(|&byte| Token(byte.into()));
+        let token = sampler.sample(&vec![(wanted.unwrap_or(tokenizer.end_of_reply()), 0.0)], 0);
+        if token == tokenizer.end_of_reply() {
+            return reply == text.as_bytes();
+        }
+        reply.extend(tokenizer.bytes(token));
+        if !text.as_bytes().starts_with(&reply) {
+            return false;
+        }
+    }
+}
+
+/// The reply of a model that likes quotes, escapes and extreme digits, if it finishes.
+fn babble(request: &Request, dice: &mut Dice) -> Option<String> {
+    let tokenizer = Weights::built_in().tokenizer();
+    let mut favourites = bytes("\"\"\"\\\\\\u000011269-.,,]}}abcnt/: {[Z");
+    favourites.push(tokenizer.end_of_reply());
+    let (mut sampler, mut reply) = (request.sampler(&*tokenizer, &[]), Vec::new());
+    for _ in 0..MAX_TOKENS {
+        assert!(sampler.can_sample(), "a dead end after {}", String::from_utf8_lossy(&reply));
+        let mut logits: Logits = (0..256).map(|byte| (Token(byte), -5.0)).collect();
+        for _ in 0..8 {
+            let favourite = favourites[dice.below(favourites.len())];
+            logits.retain(|&(token, _)| token != favourite);
+            logits.push((favourite, 0.0));
+        }
+        match sampler.sample(&logits, dice.below(1 << 30)) {
+            token if token == tokenizer.end_of_reply() => return String::from_utf8(reply).ok(),
+            token => reply.extend(tokenizer.bytes(token)),
+        }
+    }
+    None
+}
+
+fn validator(schema: &Value) -> impl Fn(&str) -> bool + use<> {
+    let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
+    compiler.enable_format_assertions();
+    compiler.add_resource("urn:schema", schema.clone()).unwrap();
+    let index = compiler.compile("urn:schema", &mut schemas).unwrap();
+    move |text| match serde_json::from_str(text) {
+        Ok(value) => schemas.validate(&value, index).is_ok(),
+        // JSON sets no limit on an exponent, but this parser does.
+        Err(error) => error.to_string().starts_with("number out of range"),
+    }
+}
+
+#[test]
+fn thousands_of_finished_replies_fit_their_random_schemas() {
+    let (mut finished, mut misfits) = (0, Vec::new());
+    for seed in 0..1500 {
+        let dice = &mut Dice(seed);
+        let schema = dice.root();
+        let Ok(request) = prepare(&schema) else { continue };
+        let fits = validator(&schema);
+        for reply in (0..6).filter_map(|_| babble(&request, dice)) {
+            finished += 1;
+            misfits.extend((!fits(&reply)).then(|| format!("{reply} under {schema}")));
+        }
+    }
+    assert!(misfits.is_empty(), "{} of {finished}, such as {}", misfits.len(), misfits[0]);
+    assert!(finished > 5000, "{finished}");
+}
+
+#[track_caller]
+fn assert_allows_only_the_first(schema: Value, texts: &[&str]) {
+    let allowed: Vec<_> = texts.iter().copied().filter(|text| allows(&schema, text)).collect();
+    assert_eq!(allowed, texts[..1], "{schema}");
+}
+
+#[test]
+fn a_negated_class_excludes_quotes_and_backslashes() {
+    let name = r#"^[^\\/:*?"<>|]+$"#;
+    let texts = [r#""née 1.txt""#, r#""a\\b""#, r#""a\"b""#];
+    assert_allows_only_the_first(json!({"type": "string", "pattern": name}), &texts);
+    assert_allows_only_the_first(json!({"pattern": r#"^[^"]+$"#}), &[texts[1], texts[2]]);
+    let keys = json!({"patternProperties": {name: {}}, "additionalProperties": false});
+    assert_allows_only_the_first(keys, &[r#"{"a": 1}"#, r#"{"a\\": 1}"#]);
+    let elsewhere = json!({"$ref": "#/components/name", "components": {"name": {"pattern": name}}});
+    assert_allows_only_the_first(elsewhere, &texts);
+}
+
+#[test]
+fn a_date_or_a_time_is_one_that_exists() {
+    let format = |name| json!({"type": "string", "format": name});
+    for days in [["\"2024-02-29\"", "\"2023-02-29\""], ["\"2000-02-29\"", "\"1900-02-29\""]] {
+        assert_allows_only_the_first(format("date"), &days);
+    }
+    let moments = ["2023-02-28T10:00:59Z", "2023-02-29T10:00:59Z", "2023-02-28T10:00:60Z"];
+    let moments = moments.map(|it| format!("\"{it}\""));
+    assert_allows_only_the_first(format("date-time"), &moments.each_ref().map(|it| &**it));
+    assert_allows_only_the_first(format("time"), &["\"10:00:59Z\"", "\"10:00:60Z\""]);
+}
+
+#[test]
+fn a_reference_within_a_nested_id_names_that_schemas_definition() {
+    let inner = json!({"$id": "urn:inner", "$defs": {"it": {"const": 1}}, "$ref": "#/$defs/it"});
+    let schema = json!({"$defs": {"it": {"const": 2}}, "type": "array", "items": inner});
+    assert_allows_only_the_first(schema, &["[1]", "[2]"]);
+}
+
+#[test]
+fn a_further_property_cannot_respell_a_listed_one() {
+    let schema = json!({"properties": {"a": {"const": 1}}, "additionalProperties": true});
+    assert_allows_only_the_first(schema, &[r#"{"b": 2}"#, r#"{"\u0061": 2}"#]);
+}
+
+#[test]
+fn a_bound_beyond_what_a_double_holds_is_kept() {
+    let (least, most) = (1_700_000_000_000_000_001_i64, 1_700_000_000_000_999_999_i64);
+    let texts = [least + 5000, least - 1, most + 1].map(|it| it.to_string());
+    let schema = json!({"type": "integer", "minimum": least, "maximum": most});
+    assert_allows_only_the_first(schema, &texts.each_ref().map(|it| &**it));
+    let schema = json!({"type": "integer", "exclusiveMinimum": least - 1});
+    assert_allows_only_the_first(schema, &[&texts[0], &texts[1]]);
+}
+
+#[test]
+fn an_excluded_whole_number_stays_excluded_in_a_short_range() {
+    assert_allows_only_the_first(json!({"exclusiveMinimum": 0, "maximum": 0.5}), &["0.1", "0"]);
+    assert_allows_only_the_first(json!({"minimum": -7.5, "exclusiveMaximum": -7}), &["-7.1", "-7"]);
+}
+
+#[test]
+fn what_cannot_be_enforced_is_refused_by_its_keyword() {
+    let large = (1_u64 << 53) + 1;
+    for (schema, keyword) in [
+        (json!({"type": "object", "minProperties": 2}), "`minProperties`"),
+        (json!({"type": "integer", "minimum": large, "maximum": large + 1}), "`minimum`"),
+        (json!({"type": "integer", "exclusiveMaximum": -1e19}), "`exclusiveMaximum`"),
+        (json!({"const": {"id": large}}), "`const`"),
+        (json!({"enum": [[large]]}), "`enum`"),
+    ] {
+        let error = prepare(&schema).unwrap_err();
+        assert!(error.message.contains(keyword), "{error}");
+    }
+    prepare(&json!({"required": ["a"], "minProperties": 2})).unwrap();
+    prepare(&json!({"properties": {"const": {"maximum": u64::MAX}}})).unwrap();
+}
