@@ -22,6 +22,9 @@ use crate::model_folder::STAGED;
 use crate::peers::DraftModelFile;
 use crate::{DRAFT_MODEL, ModelFolder};
 
+/// What an upload must leave free, unless that is over a quarter of the disk.
+const KEPT_FREE_BYTES: u64 = 1 << 30;
+
 /// What lets the operator change an anchor's target model.
 #[derive(Clone)]
 pub struct ModelChanges {
@@ -132,16 +135,20 @@ impl Maintenance {
         let secrets = || self.secrets.as_ref().ok_or("it has no secrets folder");
         let draft_path =
             || self.draft_model.as_ref().map(|it| it.path()).ok_or("it has no --draft-model");
+        let upload_folder = || match &self.model_changes {
+            Some(changes) => Ok(changes.folder.0.clone()),
+            None => draft_path().map(|path| path.with_file_name(".")),
+        };
         match request {
             Request::RecordCluster(cluster) => secrets()?.set_cluster(cluster)?,
             Request::InstallCertificates { authority, anchor, gateway } => {
                 secrets()?.install(&Certificates { authority, anchor, gateway })?
             }
+            Request::CheckRoom(bytes) => check_room(&upload_folder()?, bytes)?,
             Request::FilePart(bytes) => {
-                let folder = match &self.model_changes {
-                    Some(changes) => changes.folder.0.clone(),
-                    None => draft_path()?.with_file_name("."),
-                };
+                let folder = upload_folder()?;
+                // Something else may have taken the room since the upload began.
+                check_room(&folder, bytes.len() as u64)?;
                 let added = upload.add(&bytes, &folder);
                 added.map_err(|error| format!("cannot write in {}: {error}", folder.display()))?
             }
@@ -195,6 +202,25 @@ impl Maintenance {
         }
         Ok((model, vocabulary))
     }
+}
+
+/// Fails unless `bytes` can be written in `folder` with a margin to spare. The ledger is usually on
+/// the same disk, and an anchor stops if it cannot write there.
+fn check_room(folder: &Path, bytes: u64) -> Outcome<()> {
+    let name = folder.display();
+    let disk =
+        rustix::fs::statvfs(folder).map_err(|error| format!("cannot use {name}: {error}"))?;
+    let [free, size] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks * disk.f_frsize);
+    let margin = KEPT_FREE_BYTES.min(size / 4);
+    if bytes.saturating_add(margin) <= free {
+        return Ok(());
+    }
+    let [bytes, free, margin] = [bytes, free, margin].map(|bytes| bytes.div_ceil(1_000_000));
+    let reason = format!(
+        "there is no room for {bytes} MB in {name}: {free} MB are free, and {margin} MB must stay \
+         free for the ledger"
+    );
+    Err(reason.into())
 }
 
 impl Upload {

@@ -36,6 +36,8 @@ pub enum Request {
     },
     /// The old certificates have been revoked since this was recorded, so have the ledger forget it.
     ForgetSurvivors(Survivors),
+    /// Fail unless there is room for a model's files of this many bytes.
+    CheckRoom(u64),
     /// The next part of a file.
     FilePart(Vec<u8>),
     /// The parts are a draft model. Offer it to peers, if it has this digest.

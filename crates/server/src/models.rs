@@ -74,6 +74,7 @@ pub(crate) async fn change_draft(DraftFlags { file, cluster }: DraftFlags) -> Re
 }
 
 async fn install_draft(sessions: &mut [Session], file: &Path) -> Result<()> {
+    check_room(sessions, [file]).await?;
     let digest = upload(sessions, file).await?;
     ask_all(sessions, Request::InstallDraftModel(digest)).await?;
     println!(
@@ -121,7 +122,9 @@ impl TargetFlags {
     /// Sends the files to every anchor, and has each try them.
     async fn prepare(&self, sessions: &mut [Session]) -> Result<ModelChange> {
         let draft_vocabulary = self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
-        for (file, name) in files(Some(&self.file), self.draft_model.as_deref())? {
+        let files = files(Some(&self.file), self.draft_model.as_deref())?;
+        check_room(sessions, files.iter().map(|(file, _)| file.as_path())).await?;
+        for (file, name) in files {
             println!("Sending {} to every anchor.", file.display());
             let digest = upload(sessions, &file).await?;
             ask_all(sessions, Request::StageFile(name, digest)).await?;
@@ -215,6 +218,17 @@ fn parts(first: &Path) -> Result<Vec<PathBuf>> {
 
 fn name(file: &Path) -> String {
     file.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+async fn check_room(
+    sessions: &mut [Session],
+    files: impl IntoIterator<Item = &Path>,
+) -> Result<()> {
+    let mut bytes = 0;
+    for file in files {
+        bytes += file.metadata().with_context(|| format!("cannot read {}", file.display()))?.len();
+    }
+    ask_all(sessions, Request::CheckRoom(bytes)).await.map(drop)
 }
 
 /// Returns the digest of what was sent.

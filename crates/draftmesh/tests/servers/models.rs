@@ -108,3 +108,23 @@ async fn a_command_that_cannot_have_its_effect_does_not_report_success() {
         reply = pilot.http("POST /v1/chat/completions", &key, &question) => panic!("{reply:?}"),
     }
 }
+
+/// One server with the stand-in, and an API key that it accepts.
+async fn pilot() -> (Server, String) {
+    let mut pilot = Server::bare();
+    pilot.invite(&format!("init {} --no-standby --stand-in", pilot.name), &mut []).await;
+    let key = pilot.run("secrets add DIR api-key catalogue").await;
+    until(async || pilot.answers(&key).await == 200).await;
+    (pilot, key)
+}
+
+#[tokio::test]
+async fn a_model_that_does_not_fit_on_the_disk_is_refused_before_any_of_it_is_sent() {
+    let (pilot, _) = pilot().await;
+    let huge = pilot.path("/huge.gguf");
+    // The file has no blocks, so it takes no room here.
+    fs::File::create(&huge).unwrap().set_len(15 << 40).unwrap();
+    let output = pilot.try_run(&format!("model {}", huge.display())).await;
+    let [said, refusal] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(refusal.contains("there is no room") && !said.contains("Sending"), "{said}{refusal}");
+}
