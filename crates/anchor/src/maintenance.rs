@@ -75,12 +75,17 @@ impl Maintenance {
         let this = self.clone();
         match request {
             Request::Inspect => Ok(Some(self.inspect().await)),
-            Request::ChangeModel(change) => match self.ledger.change_model(change).await? {
-                true => Ok(None),
-                false => {
-                    Err("a change to another model is under way, and must finish first".into())
+            Request::ChangeModel(change, tried_by) => {
+                match self.ledger.change_model(change, tried_by).await? {
+                    true => Ok(None),
+                    false if self.ledger.intended_model() == Some(change.from) => {
+                        Err("an anchor has joined since the model was sent".into())
+                    }
+                    false => {
+                        Err("a change to another model is under way, and must finish first".into())
+                    }
                 }
-            },
+            }
             Request::Invite { address, taken } => {
                 let id = self.ledger.invite(address, taken).await?;
                 Ok(Some(Inspection { id, ..self.inspect().await }))
@@ -126,6 +131,7 @@ impl Maintenance {
             peer_address: own.map(|member| member.peer_address),
             running_streams: self.ledger.report().running_streams,
             model: self.model,
+            intended_model: self.ledger.intended_model(),
             vocabulary: self.vocabulary,
             draft_model,
         }
@@ -170,7 +176,7 @@ impl Maintenance {
             | Request::Invite { .. }
             | Request::ForgetSurvivors(_)
             | Request::TryModel
-            | Request::ChangeModel(_) => {}
+            | Request::ChangeModel(..) => {}
         }
         Ok(())
     }

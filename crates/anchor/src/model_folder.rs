@@ -54,6 +54,11 @@ impl ModelFolder {
         self.0.join(format!("{:032x}", u128::from_be_bytes(model.0)))
     }
 
+    /// The models that have been tried here, and are still kept.
+    pub fn tried_models(&self) -> io::Result<Vec<Fingerprint>> {
+        Ok(Self::files(&self.0)?.iter().filter_map(|folder| named_model(folder)).collect())
+    }
+
     /// Whether `model` has been tried here, and is not the current one already.
     pub fn can_switch_to(&self, model: Fingerprint) -> bool {
         self.tried(model)
@@ -88,5 +93,11 @@ impl ModelFolder {
 /// Whether it has a name that `stage` or `tried` gives. Anything else is the operator's own.
 fn is_ours(folder: &Path) -> bool {
     let name = folder.file_name().unwrap_or_default().to_string_lossy();
-    name.starts_with(STAGED) || (name.len() == 32 && u128::from_str_radix(&name, 16).is_ok())
+    name.starts_with(STAGED) || named_model(folder).is_some()
+}
+
+/// The inverse of [`ModelFolder::tried`].
+fn named_model(folder: &Path) -> Option<Fingerprint> {
+    let name = folder.file_name()?.to_str().filter(|name| name.len() == 32)?;
+    Some(Fingerprint(u128::from_str_radix(name, 16).ok()?.to_be_bytes()))
 }

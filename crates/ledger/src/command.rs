@@ -4,7 +4,7 @@
 //! If a proposer hears no answer, its command may still be applied, either late or in addition to
 //! its retry. Every command is designed to be harmless when that happens.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
@@ -43,8 +43,8 @@ pub(crate) enum Command {
     NoteRemoval(AnchorId, BTreeMap<AnchorId, Address>),
     /// Notes that the certificates of the anchors that were removed have been revoked.
     ForgetSurvivors(Survivors),
-    /// Begins a change of the target model.
-    ChangeModel(ModelChange),
+    /// Begins a change of the target model, which these anchors have tried.
+    ChangeModel(ModelChange, BTreeSet<AnchorId>),
     /// Replaces the chat page's settings, if the operator's key is still in force.
     ChangePage(PageChange),
 }
@@ -108,6 +108,8 @@ pub(crate) struct LoadedModel {
     pub name: String,
     /// See [`Settings::changeable_model`](crate::Settings::changeable_model).
     pub is_changeable: bool,
+    /// See [`Settings::tried_models`](crate::Settings::tried_models).
+    pub tried: Vec<Fingerprint>,
 }
 
 /// Everything that an anchor has to tell the ledger since its last heartbeat, including new tokens.

@@ -55,6 +55,7 @@ impl Local {
                 vocabulary: settings.vocabulary,
                 name: settings.model_name.clone(),
                 is_changeable: settings.changeable_model,
+                tried: settings.tried_models.clone(),
             },
             other_model: watch::Sender::default(),
             outbox,
@@ -157,6 +158,12 @@ impl replication::Machine for Applier {
             events.into_iter().for_each(|event| self.0.report(event));
         }
         outcome
+    }
+
+    /// Replicas with different models may share a ledger if the model is changeable. An anchor with
+    /// the wrong one would exit as soon as it had the vote, so it must first have joined.
+    fn may_vote(&self, anchor: AnchorId) -> bool {
+        !self.0.model.is_changeable || self.0.state().anchors().session(anchor).is_some()
     }
 
     fn snapshot(&self) -> State {

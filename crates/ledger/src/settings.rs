@@ -32,6 +32,8 @@ pub struct Settings {
     /// The operator can change the model while the cluster runs. Replicas with different models
     /// must then share the ledger for a moment, so it is the ledger that says which may join.
     pub changeable_model: bool,
+    /// The models whose files this anchor had when it started, and to which it could change.
+    pub tried_models: Vec<Fingerprint>,
     /// What clients call this anchor's model.
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
@@ -75,6 +77,7 @@ impl Settings {
             found: false,
             trust_disk: false,
             changeable_model: false,
+            tried_models: Vec::new(),
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
             peer_address: Address::new(),

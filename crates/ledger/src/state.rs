@@ -271,7 +271,9 @@ impl State {
                 Outcome::Recorded
             }
             Command::ChangePage(change) => Outcome::PageChanged(self.change_page(change)),
-            Command::ChangeModel(change) => Outcome::ModelOrdered(self.target.order(change)),
+            Command::ChangeModel(change, tried_by) => {
+                Outcome::ModelOrdered(self.order_change(change, &tried_by))
+            }
             Command::ClaimTerminals(anchor, claims) => match self.anchors.session(anchor) {
                 Some(_) => Outcome::Terminals(self.terminals.claim(anchor, &claims)),
                 None => Outcome::SessionEnded,

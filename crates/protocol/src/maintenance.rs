@@ -1,6 +1,6 @@
 //! What an operator's commands ask of one anchor. Those that change the ledger need a quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
 use serde::{Deserialize, Serialize};
@@ -47,8 +47,8 @@ pub enum Request {
     /// Load the staged files in another process, and keep them if that works. Answered by an
     /// inspection that has their fingerprints.
     TryModel,
-    /// Have the ledger change to a model that every anchor has tried.
-    ChangeModel(ModelChange),
+    /// Have the ledger change to a model that these anchors have tried. Fails if any other is alive.
+    ChangeModel(ModelChange, BTreeSet<AnchorId>),
 }
 
 /// The anchors that have been in the cluster since before an anchor was removed, if no certificate
@@ -95,6 +95,8 @@ pub struct Inspection {
     pub running_streams: u32,
     /// The fingerprint of its model.
     pub model: Fingerprint,
+    /// The model that its replica of the ledger is changing to, or else the one that it records.
+    pub intended_model: Option<Fingerprint>,
     /// The fingerprint of its tokenizer.
     pub vocabulary: Fingerprint,
     /// The number of its certificates' generation.

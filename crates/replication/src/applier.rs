@@ -83,6 +83,10 @@ impl Applier {
         self.meta().last_membership
     }
 
+    pub(crate) fn may_vote(&self, learner: protocol::AnchorId) -> bool {
+        lock(&self.applied).machine.may_vote(learner)
+    }
+
     pub(crate) fn has_changed_since_checkpoint(&self) -> bool {
         lock(&self.applied).changed_since_checkpoint
     }

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use bytes::Bytes;
-use protocol::{Malformed, decode, encode};
+use protocol::{AnchorId, Malformed, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +31,11 @@ pub trait Machine: Send + 'static {
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
+    /// Whether a learner that has caught up may be made a voter. Only the leader is asked.
+    fn may_vote(&self, _learner: AnchorId) -> bool {
+        true
+    }
+
     /// The present state. No command is applied while this runs, so it must be cheap. The result is
     /// encoded on another thread.
     fn snapshot(&self) -> Self::Snapshot;
@@ -47,6 +52,7 @@ pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Sen
 pub(crate) trait ErasedMachine: Send {
     fn version(&self) -> u32;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
+    fn may_vote(&self, learner: AnchorId) -> bool;
     fn snapshot(&self) -> Encoder;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed>;
 }
@@ -58,6 +64,10 @@ impl<M: Machine> ErasedMachine for M {
 
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed> {
         Ok(encode(&Machine::apply(self, decode(command)?)).into())
+    }
+
+    fn may_vote(&self, learner: AnchorId) -> bool {
+        Machine::may_vote(self, learner)
     }
 
     fn snapshot(&self) -> Encoder {

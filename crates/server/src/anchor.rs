@@ -317,11 +317,13 @@ impl Flags {
         }
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
+        let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
         Ok(ledger::Settings {
             join,
             cluster,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),
+            tried_models: tried.context("cannot use --model")?.unwrap_or_default(),
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             retention: self.retention,

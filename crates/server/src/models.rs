@@ -19,6 +19,8 @@ use crate::maintenance::{Session, known_anchors, links};
 /// How long an anchor may take to start. A large model takes minutes to load and to test itself.
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
 
+/// An anchor that serves has had every entry of the ledger that is older than this.
+const LONGEST_LAG: Duration = Duration::from_secs(4);
 const PART_BYTES: u64 = 1 << 20;
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
 
@@ -147,9 +149,13 @@ impl TargetFlags {
 
 /// Orders the change. Any anchor can take the order, and repeating it is harmless.
 async fn order(sessions: &mut [Session], change: ModelChange) -> Result<()> {
+    // An anchor that has been set up anew since its trial has lost the files, and its link too.
+    let inspected =
+        ask_all(sessions, Request::Inspect).await.context("the model was not changed")?;
+    let request = Request::ChangeModel(change, inspected.iter().map(|found| found.id).collect());
     let mut outcome = Ok(None);
     for session in sessions {
-        outcome = session.ask(&Request::ChangeModel(change)).await;
+        outcome = session.ask(&request).await;
         if outcome.is_ok() {
             break;
         }
@@ -160,9 +166,19 @@ async fn order(sessions: &mut [Session], change: ModelChange) -> Result<()> {
 /// Reports progress until all of `anchors` have joined the ledger with `model`.
 async fn await_model(links: &Links, anchors: Vec<Address>, model: Fingerprint) -> Result<()> {
     let (mut reported, mut since) = (String::new(), Instant::now());
+    let mut last_intended = Instant::now();
     loop {
         let answers = join_all(anchors.iter().map(|address| Session::open(links, address))).await;
         let found: Vec<_> = answers.iter().flatten().map(|session| &session.found).collect();
+        let mut serving = found.iter().filter(|it| it.serving).peekable();
+        if serving.peek().is_none() || serving.any(|it| it.intended_model == Some(model)) {
+            last_intended = Instant::now();
+        }
+        ensure!(
+            last_intended.elapsed() < LONGEST_LAG,
+            "the change was called off, and the old model serves: a server was added meanwhile, or the \
+             new model would not start. The anchors' logs say which; then run this again"
+        );
         let is_done = |found: &Inspection| found.model == model && found.serving;
         let late = anchors.iter().zip(&answers);
         let late = late.filter(|(_, answer)| !answer.as_ref().is_ok_and(|it| is_done(&it.found)));
@@ -190,6 +206,25 @@ async fn await_model(links: &Links, anchors: Vec<Address>, model: Fingerprint) -
         }
         sleep(BETWEEN_QUESTIONS).await;
     }
+}
+
+/// The model that the anchor at `address` runs, and would send to a new server. Fails if the cluster
+/// is changing to another.
+pub(crate) async fn settled_model(links: &Links, address: &Address) -> Result<Fingerprint> {
+    let found = Session::open(links, address).await?.found;
+    ensure!(
+        found.intended_model.is_none_or(|intended| intended == found.model),
+        "the model is being changed; run this again once that has finished"
+    );
+    Ok(found.model)
+}
+
+/// Resolves once the anchor at `address` runs another model than the one that a new server was `sent`.
+pub(crate) async fn outdated(links: &Links, address: &Address, sent: Fingerprint) -> anyhow::Error {
+    while !Session::open(links, address).await.is_ok_and(|it| it.found.model != sent) {
+        sleep(BETWEEN_QUESTIONS).await;
+    }
+    anyhow::anyhow!("the model was changed meanwhile; run this again, to send the new one")
 }
 
 /// Each file that belongs in a [`ModelFolder`] for these models, and its name there.

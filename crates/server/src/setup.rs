@@ -277,7 +277,9 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let name = installation::own_name(&own).context("the settings do not name this server")?;
     let links = links(&here.secrets_path())?;
     let address = format!("{server}:{LINK_PORT}");
-    let mut session = Session::open(&links, &format!("{name}:{LINK_PORT}")).await?;
+    let inviter = format!("{name}:{LINK_PORT}");
+    let sent_model = models::settled_model(&links, &inviter).await?;
+    let mut session = Session::open(&links, &inviter).await?;
     let listed = session.found.anchors.clone();
     ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
     let known = listed.iter().find(|(_, listed)| **listed == address);
@@ -301,7 +303,10 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     println!(
         "Waiting for it to load the model. `journalctl -u draftmesh-anchor` there shows how far it is."
     );
-    await_anchor(&links, &address, |found| found.peer_address.is_some()).await?;
+    tokio::select! {
+        joined = await_anchor(&links, &address, |found| found.peer_address.is_some()) => joined?,
+        error = models::outdated(&links, &inviter, sent_model) => return Err(error),
+    }
     println!("It is {id} of the cluster.");
     if lacks_name {
         println!("So that browsers accept its name, now run: {advice} --authority-key FILE");

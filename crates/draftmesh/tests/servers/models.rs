@@ -10,8 +10,10 @@ use lab::workload::Workload;
 use serde_json::json;
 use stand_in::Weights;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
+use tokio::time::timeout;
 
-use crate::rig::{PROGRAM, Server, cluster, small_model, sum, until};
+use crate::rig::{PROGRAM, Server, TIMEOUT, cluster, small_model, sum, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_model_changes_under_load_although_an_anchor_crashes_in_the_middle() {
@@ -127,4 +129,54 @@ async fn a_model_that_does_not_fit_on_the_disk_is_refused_before_any_of_it_is_se
     let output = pilot.try_run(&format!("model {}", huge.display())).await;
     let [said, refusal] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     assert!(refusal.contains("there is no room") && !said.contains("Sending"), "{said}{refusal}");
+}
+
+/// Orders a change to the small model, which waits for a long reply. Returns the command, and the
+/// request that cancels the reply.
+async fn waiting_change(pilot: &Server, key: &str) -> (Child, String) {
+    let long = json!({"model": "default", "input": "Hello.", "background": true,
+        "max_output_tokens": 8000, "ignore_eos": true});
+    let (_, response) = pilot.http("POST /v1/responses", key, &long.to_string()).await;
+    let mut change = pilot.command(&format!("model {}", small_model()));
+    let mut change = change.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(change.stdout.as_mut().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("has yet to finish") {}
+    (change, format!("POST /v1/responses/{}/cancel", response["id"].as_str().unwrap()))
+}
+
+#[tokio::test]
+async fn no_server_is_invited_while_the_model_is_being_changed() {
+    let (pilot, key) = pilot().await;
+    let _change = waiting_change(&pilot, &key).await;
+    let (name, root) = (&pilot.name, pilot.root.path().display());
+    let invite = format!("invite {} --root {root} --listen {name}:7404", Server::bare().name);
+    let refusal = pilot.refusal(&invite).await;
+    assert!(refusal.contains("the model is being changed"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_server_that_starts_with_the_old_model_after_a_change_gets_no_vote() {
+    let ((pilot, _), mut late) = (pilot().await, Server::bare());
+    let (name, root) = (&pilot.name, pilot.root.path().display());
+    let invite = format!("invite {} --root {root} --listen {name}:7404", late.name);
+    let mut inviting = pilot.command(&invite).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(inviting.stdout.as_mut().unwrap()).lines();
+    let join = loop {
+        let line = lines.next_line().await.unwrap().unwrap();
+        if let Some(join) = line.strip_prefix("  draftmesh ") {
+            break format!("{join} --root {}", late.root.path().display());
+        }
+    };
+    late.run(&join).await;
+    pilot.run(&format!("model {}", small_model())).await;
+    assert!(!timeout(TIMEOUT, inviting.wait()).await.unwrap().unwrap().success());
+
+    // Each start gives the leader another chance to promote it.
+    for _ in 0..5 {
+        late.start();
+        timeout(TIMEOUT, late.anchor.as_mut().unwrap().wait()).await.unwrap().unwrap();
+        late.gateway.take().unwrap().kill().await.unwrap();
+    }
+    let list = pilot.run("anchors list").await;
+    assert!(list.contains("learner"), "{list}");
 }

@@ -1,7 +1,9 @@
 //! What an operator changes: the anchors, the target model and the chat page's settings.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use model::Fingerprint;
 use protocol::AnchorId;
 use protocol::maintenance::ModelChange;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
@@ -58,12 +60,22 @@ impl Ledger {
     }
 
     /// Stops admitting streams, so that the model changes once the running ones have ended. Returns
-    /// `false` if another change has been ordered first.
-    pub async fn change_model(&self, change: ModelChange) -> Result<bool, AdminError> {
-        match self.try_commit(Command::ChangeModel(change)).await {
+    /// `false` if another change has been ordered first, or if an anchor is alive that is not among
+    /// those that the model was `tried_by`.
+    pub async fn change_model(
+        &self,
+        change: ModelChange,
+        tried_by: BTreeSet<AnchorId>,
+    ) -> Result<bool, AdminError> {
+        match self.try_commit(Command::ChangeModel(change, tried_by)).await {
             Some(Outcome::ModelOrdered(is_ordered)) => Ok(is_ordered),
             _ => Err(AdminError::Unavailable),
         }
+    }
+
+    /// The model that the cluster is changing to, or else the one that it serves.
+    pub fn intended_model(&self) -> Option<Fingerprint> {
+        self.local.state().target.intended()
     }
 
     /// Watches the chat page's settings.

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::Fingerprint;
+use protocol::AnchorId;
 use protocol::maintenance::ModelChange;
 use protocol::serving::{End, Refusal};
 use serde::{Deserialize, Serialize};
@@ -35,13 +36,9 @@ pub(crate) struct Target {
 }
 
 impl Target {
-    /// Records an order to change the model. Returns whether the cluster serves `change.to`, or is
-    /// now changing to it.
-    pub(super) fn order(&mut self, change: ModelChange) -> bool {
-        if self.model == Some(change.from) && change.to != change.from {
-            self.change.get_or_insert(change);
-        }
-        self.change.map(|it| it.to).or(self.model) == Some(change.to)
+    /// The model that the cluster is changing to, or else the one that it serves.
+    pub(crate) fn intended(&self) -> Option<Fingerprint> {
+        self.change.map(|change| change.to).or(self.model)
     }
 
     /// Refuses a request for a new stream unless it was tokenized for the cluster's model, and names
@@ -60,6 +57,20 @@ impl Target {
 }
 
 impl State {
+    /// Records an order to change the model. Returns whether the cluster serves `change.to`, or is
+    /// now changing to it.
+    pub(super) fn order_change(
+        &mut self,
+        change: ModelChange,
+        tried_by: &BTreeSet<AnchorId>,
+    ) -> bool {
+        let all_have_it = self.anchors.members().all(|it| !it.alive || tried_by.contains(&it.id));
+        if self.target.model == Some(change.from) && change.to != change.from && all_have_it {
+            self.target.change.get_or_insert(change);
+        }
+        self.target.intended() == Some(change.to)
+    }
+
     /// Records the model of an anchor that is joining. Fails, with the cluster's model, if the anchor
     /// may not join with its own.
     pub(super) fn accept_model(&mut self, join: &Join) -> Result<(), Fingerprint> {
@@ -73,6 +84,9 @@ impl State {
             }
             None => self.target.model = Some(loaded.fingerprint),
         }
+        // A server that was set up while a change was waiting has only the old model, and could not
+        // follow the others. The change is called off.
+        self.target.change.take_if(|it| !join.after_eviction && !loaded.tried.contains(&it.to));
         self.target.vocabulary = Some(loaded.vocabulary);
         self.target.names.insert(loaded.name.clone());
         Ok(())

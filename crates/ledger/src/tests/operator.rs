@@ -15,7 +15,7 @@ pub(super) const NEW: Fingerprint = Fingerprint([2; 16]);
 /// A model in a folder, with the same vocabulary as the others.
 pub(super) fn loaded(fingerprint: Fingerprint) -> LoadedModel {
     let name = format!("model {}", fingerprint.0[0]);
-    LoadedModel { fingerprint, vocabulary: OLD, name, is_changeable: true }
+    LoadedModel { fingerprint, vocabulary: OLD, name, is_changeable: true, tried: vec![OLD, NEW] }
 }
 
 impl Cluster {
@@ -34,7 +34,8 @@ impl Cluster {
         same_vocabulary: bool,
     ) -> bool {
         let change = ModelChange { from, to, same_vocabulary };
-        self.apply(Command::ChangeModel(change)) == Outcome::ModelOrdered(true)
+        let tried_by = (0..3).map(AnchorId).collect();
+        self.apply(Command::ChangeModel(change, tried_by)) == Outcome::ModelOrdered(true)
     }
 
     fn open_with(&mut self, stream: u128, model: Fingerprint) -> Result<Opened, Refusal> {
@@ -98,6 +99,24 @@ fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_
         let expected = if vocabulary == OLD { kept } else { [None; 3] };
         assert_eq!([0, 1, 2].map(|stream| cluster.progress(stream)), expected);
     }
+}
+
+#[test]
+fn an_anchor_that_lacks_the_new_model_stops_a_change_whether_it_joins_before_the_order_or_after() {
+    let newcomer = || LoadedModel { tried: Vec::new(), ..loaded(OLD) };
+    let mut before = serving();
+    before.join_loaded(3, newcomer());
+    assert!(!before.order(OLD, NEW, true));
+
+    let mut after = serving();
+    assert!(after.order(OLD, NEW, true));
+    after.join_with(2, OLD);
+    after.apply(Command::Join(Join { model: Some(newcomer()), after_eviction: true, ..join(1) }));
+    assert_eq!(after.state.target.intended(), Some(NEW), "these two have tried it");
+    after.join_loaded(3, newcomer());
+    after.finish(0);
+    after.run(5 * SECOND, &[0, 1, 2, 3]);
+    assert!(after.open_with(1, OLD).is_ok());
 }
 
 #[test]

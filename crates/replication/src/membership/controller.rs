@@ -71,7 +71,11 @@ fn inspect(
         }
     };
     let replicas = members.nodes().map(|(id, &Member { consulted, leaving, .. })| {
-        (*id, MemberState { voter: votes(id), consulted, leaving, health: health(id) })
+        let voter = votes(id);
+        // A learner that the machine does not accept yet counts as one that is still catching up.
+        let best =
+            if voter || node.applier.may_vote(*id) { Health::Leading } else { Health::Behind };
+        (*id, MemberState { voter, consulted, leaving, health: health(id).min(best) })
     });
     Some(replicas.collect())
 }
