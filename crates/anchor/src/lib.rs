@@ -129,7 +129,12 @@ pub enum Error {
         "the cluster serves a model with another fingerprint; restore any setting of the model that \
          you changed here, or run `draftmesh invite` for this server on another"
     )]
-    OtherModel(Fingerprint),
+    OtherModel {
+        /// This anchor's model.
+        own: Fingerprint,
+        /// The cluster's.
+        served: Fingerprint,
+    },
     /// A pass has taken so long that it will never end.
     #[error(
         "the model has not finished a pass of {tokens} tokens in {seconds} s, so this anchor stops and \
@@ -149,6 +154,7 @@ pub enum Error {
 /// A running anchor. Dropping it stops it as a crash would.
 pub struct Anchor {
     ledger: Ledger,
+    model: Fingerprint,
     /// The anchor's tasks. Each should run for ever, and returns an error if it stops.
     parts: JoinSet<Error>,
 }
@@ -212,6 +218,7 @@ impl Anchor {
         };
         let tokenizer =
             Arc::new(RequestTokenizer::new(model.tokenizer(), model.context_tokens(), tokenizing));
+        let model_folder = settings.model_changes.as_ref().map(|it| it.folder.clone());
         let (status_client, status) = StatusClient::new(policy.privacy);
         let maintenance = Arc::new(Maintenance {
             id,
@@ -248,6 +255,9 @@ impl Anchor {
         if let Some(folder) = settings.secrets {
             parts.spawn(addresses::record(folder, ledger.clone()).map(|()| Error::Broken));
         }
+        if let Some(folder) = model_folder {
+            parts.spawn(finish_change(folder, ledger.clone()).then(|()| std::future::pending()));
+        }
         parts.spawn(terminal_limits.enforce(ledger.clone()).map(|()| Error::Broken));
         parts.spawn(
             peers::serve(peer_listener, join_rules, events, registry).map(|()| Error::Broken),
@@ -261,7 +271,7 @@ impl Anchor {
             status,
             registry,
         ));
-        Ok(Self { ledger, parts })
+        Ok(Self { ledger, model: fingerprint, parts })
     }
 
     /// Its replica of the ledger.
@@ -282,11 +292,11 @@ impl Anchor {
                 tracing::info!("removed from the cluster");
                 return Ok(());
             }
-            model = self.ledger.other_model() => {
+            served = self.ledger.other_model() => {
                 // Wait before restarting, since the other anchors may not have heard yet that the
                 // change is committed.
                 sleep(SHUTDOWN_DELAY).await;
-                return Err(Error::OtherModel(model));
+                return Err(Error::OtherModel { own: self.model, served });
             }
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
@@ -307,6 +317,14 @@ fn restore_copies(cache: &mut KvCache, path: &Path, model: Fingerprint) {
              set --shared-memory",
             path.display()
         ),
+    }
+}
+
+/// After a change of model, deletes the other model once this anchor has joined with its own.
+async fn finish_change(folder: ModelFolder, ledger: Ledger) {
+    ledger.joined().await;
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(move || folder.finish_change()).await {
+        tracing::warn!("cannot delete the model that is no longer used: {error}");
     }
 }
 

@@ -5,21 +5,37 @@
 //! 5f0c.../NAME.gguf         the target model, in one file or several. With none, the stand-in runs
 //! 5f0c.../draft.gguf        the draft model
 //! 91ab.../                  a model that has been tried, named by its fingerprint
+//! changing                  a note that is kept, with the old model, until the new one has served
 //! ```
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use model::Fingerprint;
-use tempfile::TempDir;
+use serde::{Deserialize, Serialize};
+use tempfile::{NamedTempFile, TempDir};
 
 /// The name of the draft model's file.
 pub const DRAFT_MODEL: &str = "draft.gguf";
 /// The prefix of the name of a file or a folder that is still being uploaded.
 pub(crate) const STAGED: &str = "model-";
 const CURRENT: &str = "current";
+const CHANGING: &str = "changing";
+/// How often an anchor is started with a new model, before it goes back to the old one.
+const STARTS_OF_A_NEW_MODEL: u32 = 3;
+
+/// A change of model after which the anchor has not joined the ledger yet.
+#[derive(Serialize, Deserialize)]
+struct Change {
+    old_model: Fingerprint,
+    /// The names of the two models' folders.
+    old: PathBuf,
+    new: PathBuf,
+    /// How often the anchor has been started since.
+    starts: u32,
+}
 
 /// One server's models.
 #[derive(Clone, Debug)]
@@ -60,7 +76,7 @@ impl ModelFolder {
     }
 
     /// Whether `model` has been tried here, and is not the current one already.
-    pub fn can_switch_to(&self, model: Fingerprint) -> bool {
+    fn can_switch_to(&self, model: Fingerprint) -> bool {
         self.tried(model)
             .canonicalize()
             .is_ok_and(|it| self.current().canonicalize().ok() != Some(it))
@@ -77,13 +93,76 @@ impl ModelFolder {
 
     /// Makes `folder` the current one, and deletes all other models and unfinished uploads.
     pub fn switch_to(&self, folder: &Path) -> io::Result<()> {
-        let (name, link) = (folder.file_name().unwrap_or_default(), self.0.join("next"));
-        File::open(folder)?.sync_all()?;
+        let name = Path::new(folder.file_name().unwrap_or_default());
+        fs::remove_file(self.0.join(CHANGING)).ok();
+        self.make_current(name)?;
+        self.delete_all_but(&[name])
+    }
+
+    /// Has the anchor, which runs `from`, load `to` when it next starts. The old model is kept until
+    /// [`Self::finish_change`]. Returns `false` if there are no files for `to`.
+    pub fn begin_change(&self, from: Fingerprint, to: Fingerprint) -> io::Result<bool> {
+        let current = self.current().read_link()?;
+        if let Some(change) = self.change().filter(|it| it.old_model == to && it.old != current) {
+            // The cluster has gone back, since the new model would not start on another anchor.
+            return self.make_current(&change.old).map(|()| true);
+        }
+        if !self.can_switch_to(to) {
+            return Ok(false);
+        }
+        let new = self.tried(to).file_name().unwrap_or_default().into();
+        let change = Change { old_model: from, old: current, new, starts: 0 };
+        self.note(&change)?;
+        self.make_current(&change.new)?;
+        self.delete_all_but(&[&change.old, &change.new]).map(|()| true)
+    }
+
+    /// Counts a start of the anchor. If a new model has failed to start too often, this makes the old
+    /// one current again, and returns `true`.
+    pub fn count_start(&self) -> io::Result<bool> {
+        let Some(mut change) = self.change() else { return Ok(false) };
+        if change.starts >= STARTS_OF_A_NEW_MODEL {
+            return self.make_current(&change.old).map(|()| true);
+        }
+        change.starts += 1;
+        self.note(&change).map(|()| false)
+    }
+
+    /// Deletes the model that a change has left unused. Call it once the ledger has accepted the
+    /// current one.
+    pub fn finish_change(&self) -> io::Result<()> {
+        let Some(Change { old, new, .. }) = self.change() else { return Ok(()) };
+        let unused = if self.current().read_link()? == old { new } else { old };
+        fs::remove_file(self.0.join(CHANGING))?;
+        File::open(&self.0)?.sync_all()?;
+        let unused = self.0.join(unused);
+        if is_ours(&unused) { fs::remove_dir_all(unused) } else { Ok(()) }
+    }
+
+    fn change(&self) -> Option<Change> {
+        protocol::decode(&fs::read(self.0.join(CHANGING)).ok()?).ok()
+    }
+
+    fn note(&self, change: &Change) -> io::Result<()> {
+        let mut file = NamedTempFile::with_prefix_in(STAGED, &self.0)?;
+        file.write_all(&protocol::encode(change))?;
+        file.as_file().sync_all()?;
+        file.persist(self.0.join(CHANGING))?;
+        File::open(&self.0)?.sync_all()
+    }
+
+    fn make_current(&self, name: &Path) -> io::Result<()> {
+        let link = self.0.join("next");
+        File::open(self.0.join(name))?.sync_all()?;
         fs::remove_file(&link).ok();
         symlink(name, &link)?;
         fs::rename(link, self.current())?;
-        File::open(&self.0)?.sync_all()?;
-        for other in Self::files(&self.0)?.iter().filter(|it| is_ours(it) && !it.ends_with(name)) {
+        File::open(&self.0)?.sync_all()
+    }
+
+    fn delete_all_but(&self, kept: &[&Path]) -> io::Result<()> {
+        let is_kept = |folder: &Path| kept.iter().any(|name| folder.ends_with(name));
+        for other in Self::files(&self.0)?.iter().filter(|it| is_ours(it) && !is_kept(it)) {
             fs::remove_dir_all(other).or_else(|_| fs::remove_file(other)).ok();
         }
         Ok(())

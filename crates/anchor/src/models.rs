@@ -32,6 +32,11 @@ impl Models {
         Self { target, draft_models, fingerprint, probe_text, timed_passes: Vec::new() }
     }
 
+    /// The fingerprints of the target model and of its vocabulary.
+    pub fn fingerprints(&self) -> (Fingerprint, Fingerprint) {
+        (self.fingerprint, self.target.tokenizer().fingerprint())
+    }
+
     /// Times some passes, so that the scheduler starts with an estimate of their cost. Without
     /// this it learns the cost from the first passes that it serves.
     pub fn calibrated(mut self) -> Self {

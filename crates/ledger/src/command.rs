@@ -110,6 +110,8 @@ pub(crate) struct LoadedModel {
     pub is_changeable: bool,
     /// See [`Settings::tried_models`](crate::Settings::tried_models).
     pub tried: Vec<Fingerprint>,
+    /// See [`Settings::gave_up_new_model`](crate::Settings::gave_up_new_model).
+    pub is_fallback: bool,
 }
 
 /// Everything that an anchor has to tell the ledger since its last heartbeat, including new tokens.

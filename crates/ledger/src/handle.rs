@@ -104,6 +104,11 @@ impl Ledger {
         self.local.session().is_some()
     }
 
+    /// Resolves once this anchor has joined.
+    pub async fn joined(&self) {
+        _ = self.local.changes().wait_for(Option::is_some).await;
+    }
+
     /// Tells the leader how busy this anchor is, with the next heartbeat. The report must cover
     /// every stream that has been received from [`OwnershipChanges`].
     pub fn report_load(&self, report: LoadReport) {

@@ -56,6 +56,7 @@ impl Local {
                 name: settings.model_name.clone(),
                 is_changeable: settings.changeable_model,
                 tried: settings.tried_models.clone(),
+                is_fallback: settings.gave_up_new_model,
             },
             other_model: watch::Sender::default(),
             outbox,

@@ -34,6 +34,8 @@ pub struct Settings {
     pub changeable_model: bool,
     /// The models whose files this anchor had when it started, and to which it could change.
     pub tried_models: Vec<Fingerprint>,
+    /// This anchor has loaded the cluster's previous model again, since the new one would not start.
+    pub gave_up_new_model: bool,
     /// What clients call this anchor's model.
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
@@ -78,6 +80,7 @@ impl Settings {
             trust_disk: false,
             changeable_model: false,
             tried_models: Vec::new(),
+            gave_up_new_model: false,
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
             peer_address: Address::new(),

@@ -128,16 +128,21 @@ pub(crate) struct Flags {
     /// What --model named, if that was a folder.
     #[arg(skip)]
     model_folder: Option<ModelFolder>,
+    /// See [`ModelFolder::count_start`].
+    #[arg(skip)]
+    gave_up_new_model: bool,
 }
 
 /// Runs an anchor until it stops. If its ledger asks for a restart, or the cluster changes its
 /// model, the program is executed again under the same process id, so that nothing derived from the
 /// old state survives.
 pub(crate) fn main(mut flags: Flags) -> Result<()> {
-    flags.find_models()?;
     if flags.try_model.is_some() {
+        flags.find_models()?;
         return try_model(&flags);
     }
+    flags.count_start()?;
+    flags.find_models()?;
     // An anchor's usual size depends on its model, so only growth makes it return freed memory.
     sandbox::watch_resident_memory(usize::MAX, |_| {})?;
     let (program, runtime) = (std::env::current_exe(), Runtime::new()?);
@@ -149,9 +154,11 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }
-        (Some(&anchor::Error::OtherModel(model)), Some(folder)) if folder.can_switch_to(model) => {
+        (Some(&anchor::Error::OtherModel { own, served }), Some(folder)) => {
+            if !folder.begin_change(own, served).context("cannot change to the new model")? {
+                return ended;
+            }
             tracing::info!("restarting, with the cluster's new model");
-            folder.switch_to(&folder.tried(model)).context("cannot change to the new model")?;
         }
         _ => return ended,
     }
@@ -164,12 +171,13 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
 fn try_model(flags: &Flags) -> Result<()> {
     // If two models do not fit in memory, the kernel must end this process and not the anchor.
     std::fs::write("/proc/self/oom_score_adj", "1000").ok();
-    let mut loaded = flags.choice.load(Some(flags.cache))?;
-    flags.kv_cache(&loaded, &flags.cost()?)?;
-    flags.choice.fallback_warning()?;
-    let model = &mut *loaded.model;
-    let fingerprints = (model::fingerprint(model), model.tokenizer().fingerprint());
-    Ok(std::io::stdout().write_all(&protocol::encode(&fingerprints))?)
+    let runtime = Runtime::new()?;
+    let fingerprints = runtime.block_on(async {
+        let (settings, target, cost) = flags.load()?;
+        anyhow::Ok(flags.models(target, cost, &settings).fingerprints())
+    });
+    runtime.shutdown_background();
+    Ok(std::io::stdout().write_all(&protocol::encode(&fingerprints?))?)
 }
 
 /// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.
@@ -179,20 +187,15 @@ async fn run(flags: Flags) -> Result<()> {
             "this machine's clock is years behind, so replies will have wrong dates; set it"
         );
     }
-    let cost = flags.cost()?;
     if let Some(hardware) = flags.choice.hardware() {
         tracing::info!("loading the model, which will run on {hardware}");
     }
-    let loaded = flags.choice.load(Some(flags.cache))?;
-    if let Some(warning) = flags.choice.fallback_warning()? {
-        tracing::warn!("{warning}");
-    }
-    let settings = flags.settings(flags.kv_cache(&loaded, &cost)?)?;
+    let (settings, target, cost) = flags.load()?;
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
 
     let mut registry = Registry::default();
-    let models = flags.models(loaded.model, cost, &settings);
+    let models = flags.models(target, cost, &settings);
     let disk = Arc::new(Folder::new(flags.data));
     let anchor = Anchor::start(settings, models, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
@@ -211,6 +214,27 @@ impl Flags {
         self.draft_model = self.choice.model.is_some().then(|| files.join(DRAFT_MODEL));
         self.model_folder = Some(folder);
         Ok(())
+    }
+
+    fn count_start(&mut self) -> Result<()> {
+        if let Some(folder) = self.choice.model.clone().filter(|path| path.is_dir()) {
+            self.gave_up_new_model =
+                ModelFolder(folder).count_start().context("cannot use --model")?;
+        }
+        if self.gave_up_new_model {
+            tracing::error!("the new model would not start, so the old one is loaded again");
+        }
+        Ok(())
+    }
+
+    /// Loads the model, and checks every setting. A start and a model's trial both do this.
+    fn load(&self) -> Result<(Settings, Box<dyn Model>, Cost)> {
+        let cost = self.cost()?;
+        let loaded = self.choice.load(Some(self.cache))?;
+        if let Some(warning) = self.choice.fallback_warning()? {
+            tracing::warn!("{warning}");
+        }
+        Ok((self.settings(self.kv_cache(&loaded, &cost)?)?, loaded.model, cost))
     }
 
     fn cost(&self) -> Result<Cost> {
@@ -324,6 +348,7 @@ impl Flags {
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),
             tried_models: tried.context("cannot use --model")?.unwrap_or_default(),
+            gave_up_new_model: self.gave_up_new_model,
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             retention: self.retention,

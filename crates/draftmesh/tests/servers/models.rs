@@ -1,6 +1,7 @@
 //! `draftmesh model`.
 
 use std::fs;
+use std::path::Path;
 use std::process::Stdio;
 
 use lab::client::{Client, Outcome};
@@ -179,4 +180,46 @@ async fn a_server_that_starts_with_the_old_model_after_a_change_gets_no_vote() {
     }
     let list = pilot.run("anchors list").await;
     assert!(list.contains("learner"), "{list}");
+}
+
+#[tokio::test]
+async fn a_model_on_which_peers_cannot_be_probed_fails_its_trial() {
+    let (pilot, _) = pilot().await;
+    let template = "{% for it in messages %}{% if 'join the library' in it.content %}\
+        {{ raise_exception('no') }}{% endif %}<|im_start|>{{ it.role }}\n{{ it.content }}<|im_end|>\n\
+        {% endfor %}<|im_start|>assistant\n";
+    let (file, settings) = (pilot.path("/chat.jinja"), pilot.path("/here.toml"));
+    fs::write(&file, template).unwrap();
+    let line = format!("[anchor]\nchat-template = '{}'\n", file.display());
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace("[anchor]\n", &line))
+        .unwrap();
+    let refusal = pilot.refusal(&format!("model {}", small_model())).await;
+    assert!(refusal.contains("the model did not load") && refusal.contains("probe"), "{refusal}");
+}
+
+#[tokio::test]
+async fn the_old_model_comes_back_if_the_new_one_will_not_start_after_all() {
+    let (mut pilot, key) = pilot().await;
+    let (mut change, cancel) = waiting_change(&pilot, &key).await;
+    let name = Path::new(&small_model()).file_name().unwrap().to_owned();
+    let folders = pilot.path("/var/lib/draftmesh-models").read_dir().unwrap();
+    let tried = folders.map(|it| it.unwrap().path().join(&name)).find(|it| it.exists()).unwrap();
+    fs::write(&tried, "damaged").unwrap();
+    pilot.http(&cancel, &key, "").await;
+
+    let mut restarts = 0;
+    until(async || {
+        if pilot.anchor.as_mut().unwrap().try_wait().unwrap().is_some() {
+            restarts += 1;
+            assert!(restarts < 10, "it never starts");
+            pilot.anchor = pilot.command("anchor").spawn().ok();
+        }
+        change.try_wait().unwrap().is_some()
+    })
+    .await;
+    let refusal = String::from_utf8(change.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(refusal.contains("called off"), "{refusal}");
+    let question = json!({"model": "stand-in", "input": "Hello.", "max_output_tokens": 16});
+    assert_eq!(pilot.http("POST /v1/responses", &key, &question.to_string()).await.0, 200);
+    until(async || !tried.exists()).await;
 }

@@ -3,6 +3,7 @@
 //! A change has two steps. First the operator's order stops new streams being admitted. Once no
 //! stream is running, the leader completes the change, which ends every anchor's session. An anchor
 //! then joins again only with the new model, so no stream is ever run by two different models.
+//! Until the first has done so, an anchor that could not start the new model may bring the old one back.
 //!
 //! Anchors whose model is a plain file are changed by hand instead. They share a ledger only if
 //! their models are equal, so one that joins with another model has a quorum that was restarted with
@@ -26,6 +27,8 @@ use crate::decision::Expired;
 pub(crate) struct Target {
     /// `None` until the first anchor has joined.
     pub model: Option<Fingerprint>,
+    /// The model before the latest change, until an anchor has joined with the new one.
+    previous: Option<Fingerprint>,
     /// The vocabulary in which the stored replies are written.
     vocabulary: Option<Fingerprint>,
     /// The names under which anchors have joined with the model. There are several only if its file
@@ -75,9 +78,12 @@ impl State {
     /// may not join with its own.
     pub(super) fn accept_model(&mut self, join: &Join) -> Result<(), Fingerprint> {
         let Some(loaded) = &join.model else { return self.target.model.map_or(Ok(()), Err) };
+        let goes_back = loaded.is_fallback
+            && !join.after_eviction
+            && self.target.previous == Some(loaded.fingerprint);
         match self.target.model {
             Some(served) if served == loaded.fingerprint => {}
-            Some(served) if loaded.is_changeable => return Err(served),
+            Some(served) if loaded.is_changeable && !goes_back => return Err(served),
             Some(_) => {
                 let same_vocabulary = self.target.vocabulary == Some(loaded.vocabulary);
                 self.switch_model(loaded.fingerprint, same_vocabulary);
@@ -87,6 +93,7 @@ impl State {
         // A server that was set up while a change was waiting has only the old model, and could not
         // follow the others. The change is called off.
         self.target.change.take_if(|it| !join.after_eviction && !loaded.tried.contains(&it.to));
+        self.target.previous = None;
         self.target.vocabulary = Some(loaded.vocabulary);
         self.target.names.insert(loaded.name.clone());
         Ok(())
@@ -103,8 +110,8 @@ impl State {
 
     /// Ends all that belongs to the old model: its streams, and its anchors' sessions.
     fn switch_model(&mut self, to: Fingerprint, same_vocabulary: bool) {
-        let vocabulary = self.target.vocabulary;
-        self.target = Target { model: Some(to), vocabulary, ..Target::default() };
+        let Target { model: previous, vocabulary, .. } = self.target;
+        self.target = Target { model: Some(to), previous, vocabulary, ..Target::default() };
         self.pending.clear();
         for stream in Vec::from_iter(self.running.keys().copied()) {
             self.end(stream, End::Cancelled);

@@ -15,7 +15,14 @@ pub(super) const NEW: Fingerprint = Fingerprint([2; 16]);
 /// A model in a folder, with the same vocabulary as the others.
 pub(super) fn loaded(fingerprint: Fingerprint) -> LoadedModel {
     let name = format!("model {}", fingerprint.0[0]);
-    LoadedModel { fingerprint, vocabulary: OLD, name, is_changeable: true, tried: vec![OLD, NEW] }
+    LoadedModel {
+        fingerprint,
+        vocabulary: OLD,
+        name,
+        is_changeable: true,
+        tried: vec![OLD, NEW],
+        is_fallback: false,
+    }
 }
 
 impl Cluster {
@@ -117,6 +124,24 @@ fn an_anchor_that_lacks_the_new_model_stops_a_change_whether_it_joins_before_the
     after.finish(0);
     after.run(5 * SECOND, &[0, 1, 2, 3]);
     assert!(after.open_with(1, OLD).is_ok());
+}
+
+#[test]
+fn an_anchor_that_cannot_start_the_new_model_brings_the_old_one_back_unless_the_new_has_served() {
+    for has_served in [false, true] {
+        let mut cluster = serving();
+        cluster.finish(0);
+        cluster.order(OLD, NEW, true);
+        cluster.run(3 * SECOND, &[0, 1, 2]);
+        let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
+        let not_restarted = Join { model: Some(fallback.clone()), after_eviction: true, ..join(2) };
+        assert_eq!(cluster.apply(Command::Join(not_restarted)), Outcome::OtherModel(NEW));
+        if has_served {
+            cluster.join_with(1, NEW);
+        }
+        cluster.join_loaded(0, fallback);
+        assert_eq!(cluster.state.target.model, Some(if has_served { NEW } else { OLD }));
+    }
 }
 
 #[test]
