@@ -12,11 +12,11 @@ Nothing tied a change to the anchors that had tried the new model, and a replica
 - The order names the anchors that have tried the model, and has no effect if any other is alive.
 - An anchor says which models it holds when it joins. If a change is waiting and it lacks the new one, the ledger calls the change off. The old model goes
   on serving, and `draftmesh model` fails and can be run again.
-- Where the model can be changed, a learner is promoted only once it has joined the ledger. So a server with the wrong model never gets a vote.
+- Where the model can be changed, a learner is promoted only once the ledger has checked its model. So a server with the wrong model never gets a vote.
 
 ## Test
 `no_server_is_invited_while_the_model_is_being_changed`, `a_server_that_starts_with_the_old_model_after_a_change_gets_no_vote` and
 `an_anchor_that_lacks_the_new_model_stops_a_change_whether_it_joins_before_the_order_or_after`.
 
 ## Cost
-The ledger's `Join` and `ChangeModel` commands, and the maintenance protocol, have new fields.
+The ledger has a new command, `CheckModel`. Its `Join` and `ChangeModel` commands, and the maintenance protocol, have new fields.

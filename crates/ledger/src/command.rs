@@ -43,6 +43,9 @@ pub(crate) enum Command {
     NoteRemoval(AnchorId, BTreeMap<AnchorId, Address>),
     /// Notes that the certificates of the anchors that were removed have been revoked.
     ForgetSurvivors(Survivors),
+    /// Has the ledger check a learner's model as a `Join` would. In a small cluster a learner cannot
+    /// join until it votes, and it must not vote with the wrong model.
+    CheckModel(Join),
     /// Begins a change of the target model, which these anchors have tried.
     ChangeModel(ModelChange, BTreeSet<AnchorId>),
     /// Replaces the chat page's settings, if the operator's key is still in force.

@@ -7,6 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use model::Fingerprint;
 use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -63,9 +65,20 @@ impl Heartbeater {
         while session.is_some() || self.intent() == Intent::Stay {
             // Send heartbeats only while this replica is serving. Otherwise an anchor that can send
             // but not receive would seem alive, yet never learn which streams it has been given.
-            if self.status.wait_for(|status| status.serving).await.is_err() {
-                return;
+            let mut status = self.status.clone();
+            tokio::select! {
+                biased;
+                is_stopped = status.wait_for(|status| status.serving).map(|it| it.is_err()) => {
+                    if is_stopped {
+                        return;
+                    }
+                }
+                model = self.check_model_as_learner() => {
+                    self.local.other_model.send_replace(Some(model));
+                    break;
+                }
             }
+            self.status = status;
             let outcome = match session {
                 None => self.join().await,
                 Some(session) => self.heartbeat(session).await,
@@ -90,18 +103,37 @@ impl Heartbeater {
 
     async fn join(&mut self) -> Result<Outcome, Unavailable> {
         self.replica.catch_up().await?;
+        self.replica.propose(Command::Join(self.introduction())).await
+    }
+
+    /// Has the ledger check this anchor's model whenever its vote depends on that. Resolves, with the
+    /// cluster's model, only if the ledger refuses.
+    async fn check_model_as_learner(&self) -> Fingerprint {
+        let (id, listings) = (self.settings.id, self.replica.listings());
+        loop {
+            sleep(IDLE_INTERVAL).await;
+            let is_learner = listings.borrow().get(&id).is_some_and(|listing| !listing.voter);
+            if is_learner && !self.local.may_vote(id) {
+                let check = Command::CheckModel(self.introduction());
+                if let Ok(Outcome::OtherModel(model)) = self.replica.propose(check).await {
+                    return model;
+                }
+            }
+        }
+    }
+
+    fn introduction(&self) -> Join {
         let Settings { id: anchor, ref peer_address, cache_tokens, .. } = self.settings;
         let after_eviction = self.local.session().is_some();
         let kept_copies = after_eviction || self.settings.kept_copies;
-        let join = Join {
+        Join {
             anchor,
             peer_address: peer_address.clone(),
             cache_tokens,
             after_eviction,
             kept_copies,
             model: Some(self.local.model.clone()),
-        };
-        self.replica.propose(Command::Join(join)).await
+        }
     }
 
     async fn heartbeat(&mut self, session: Session) -> Result<Outcome, Unavailable> {

@@ -85,6 +85,12 @@ impl Local {
         *self.session.borrow()
     }
 
+    /// Replicas with different models may share a ledger if the model is changeable. An anchor with
+    /// the wrong one would exit as soon as it had the vote, so its model is checked first.
+    pub(crate) fn may_vote(&self, anchor: AnchorId) -> bool {
+        !self.model.is_changeable || self.state().target.holders.contains(&anchor)
+    }
+
     pub(crate) fn begin_session(&self, session: Session) {
         self.session.send_replace(Some(session));
         self.revision.send_modify(|_| {});
@@ -161,10 +167,8 @@ impl replication::Machine for Applier {
         outcome
     }
 
-    /// Replicas with different models may share a ledger if the model is changeable. An anchor with
-    /// the wrong one would exit as soon as it had the vote, so it must first have joined.
     fn may_vote(&self, anchor: AnchorId) -> bool {
-        !self.0.model.is_changeable || self.0.state().anchors().session(anchor).is_some()
+        self.0.may_vote(anchor)
     }
 
     fn snapshot(&self) -> State {

@@ -271,6 +271,9 @@ impl State {
                 Outcome::Recorded
             }
             Command::ChangePage(change) => Outcome::PageChanged(self.change_page(change)),
+            Command::CheckModel(join) => {
+                self.accept_model(&join).map_or_else(Outcome::OtherModel, |()| Outcome::Recorded)
+            }
             Command::ChangeModel(change, tried_by) => {
                 Outcome::ModelOrdered(self.order_change(change, &tried_by))
             }

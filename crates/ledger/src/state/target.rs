@@ -34,6 +34,8 @@ pub(crate) struct Target {
     /// The names under which anchors have joined with the model. There are several only if its file
     /// has been renamed.
     names: BTreeSet<String>,
+    /// The anchors that have been seen to have the model.
+    pub holders: BTreeSet<AnchorId>,
     /// A change that has been ordered and is not complete.
     pub change: Option<ModelChange>,
 }
@@ -83,7 +85,10 @@ impl State {
             && self.target.previous == Some(loaded.fingerprint);
         match self.target.model {
             Some(served) if served == loaded.fingerprint => {}
-            Some(served) if loaded.is_changeable && !goes_back => return Err(served),
+            Some(served) if loaded.is_changeable && !goes_back => {
+                self.target.holders.remove(&join.anchor);
+                return Err(served);
+            }
             Some(_) => {
                 let same_vocabulary = self.target.vocabulary == Some(loaded.vocabulary);
                 self.switch_model(loaded.fingerprint, same_vocabulary);
@@ -94,6 +99,7 @@ impl State {
         // follow the others. The change is called off.
         self.target.change.take_if(|it| !join.after_eviction && !loaded.tried.contains(&it.to));
         self.target.previous = None;
+        self.target.holders.insert(join.anchor);
         self.target.vocabulary = Some(loaded.vocabulary);
         self.target.names.insert(loaded.name.clone());
         Ok(())

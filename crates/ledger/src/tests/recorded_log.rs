@@ -169,6 +169,7 @@ fn history() -> Vec<Command> {
 
     cluster.join_with(2, OLD);
     cluster.join_with(1, NEW);
+    cluster.apply(Command::CheckModel(Join { model: Some(loaded(OLD)), ..join(3) }));
     cluster.order(OLD, NEW, false);
     for stream in Vec::from_iter(cluster.state.running().keys().copied()) {
         _ = cluster.act(stream.0, StreamAction::Cancel);
