@@ -21,6 +21,7 @@ have taken its storage, or after the cluster has changed its model.
   `a_client_that_returns_after_its_stream_was_abandoned_is_told_that_it_was_cancelled`.
 - With whole anchors, `an_abandoned_stream_that_a_gateway_revives_has_the_tokens_that_it_would_have_had`.
 - In the ledger, `tests/revival.rs`.
+- In the simulation, `clients_get_their_whole_replies_though_their_gateways_are_away_for_longer_than_the_grace`.
 
 Two older tests expected `End::Cancelled` of an abandoned stream, and now expect `End::Abandoned`.
 

@@ -154,6 +154,12 @@ impl Users {
         self.recorder.record(Record::Chat(user.run().await));
     }
 
+    /// One request for a reply that takes several seconds, from a client that never resumes.
+    pub async fn ask_at_length(&self) {
+        let user = self.plain_user(self.next_number.fetch_add(1, Ordering::Relaxed), Stock, 250);
+        self.recorder.record(Record::Chat(user.run().await));
+    }
+
     /// Abandons a very long reply, and checks whether it is still running after the grace period.
     pub async fn abandon_and_return(&self) {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);

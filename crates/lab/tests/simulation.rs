@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::process::Command;
 
-use draftmesh_lab::simulation::{Outcome, run_all};
+use draftmesh_lab::simulation::{ABSENT_GATEWAY_SEEDS, Outcome, run_all};
 
 fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
     let mut by_seed = BTreeMap::new();
@@ -42,6 +42,17 @@ fn every_promise_holds_under_random_faults() {
     ] {
         assert!(seeds_with(rarer) > outcomes.len() / 20, "too few runs had any {rarer}");
     }
+}
+
+#[test]
+fn clients_get_their_whole_replies_though_their_gateways_are_away_for_longer_than_the_grace() {
+    let first = ABSENT_GATEWAY_SEEDS.start;
+    let outcomes = outcomes(first..first + 24, std::thread::available_parallelism().unwrap());
+    for outcome in &outcomes {
+        assert!(outcome.violation.is_none(), "{outcome}");
+    }
+    let abandoning = outcomes.iter().filter(|outcome| outcome.evidence["streams abandoned"] > 0);
+    assert!(abandoning.count() > outcomes.len() / 2, "too few runs had a stream abandoned");
 }
 
 /// The other process runs the same test, and its seeds one after another instead of side by side.

@@ -38,12 +38,13 @@ const CLIENTS: &str = "clients";
 pub(super) const USUAL_LATENCY: Duration = Duration::from_millis(4);
 
 /// Counters that show what a run has been through. Every anchor counts each move and eviction.
-const COUNTERS: [(&str, &str, &str); 7] = [
+const COUNTERS: [(&str, &str, &str); 8] = [
     ("KV tokens imported", "draftmesh_kv_tokens_total", "imported"),
     ("KV tokens rejected", "draftmesh_kv_tokens_total", "rejected"),
     ("drafted tokens accepted", "draftmesh_pass_tokens_total", "draft_accepted"),
     ("drafted tokens rejected", "draftmesh_pass_tokens_total", "draft_rejected"),
     ("streams moved", "draftmesh_ledger_moved_streams_total", ""),
+    ("streams abandoned", "draftmesh_ledger_abandoned_streams_total", ""),
     ("evictions", "draftmesh_ledger_evictions_total", ""),
     ("passes", "draftmesh_passes_total", ""),
 ];

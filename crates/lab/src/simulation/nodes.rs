@@ -93,6 +93,7 @@ fn anchor_settings(
     let (peer_address, retention) = (node.peer_address(), Duration::from_millis(setup.retention));
     // Any restart may be an upgrade or a downgrade, to a release that places streams differently.
     let placement = if seed % 5 < 2 { ledger::Policy::rival() } else { Default::default() };
+    let grace = Duration::from_millis(setup.grace);
     let found = launch.is_first;
     // Each run of an anchor has its own sizes, so that copies also fall behind and run out of room.
     let link_gbit = [25.0, 25.0, 10.0, 0.1][seed as usize % 4];
@@ -103,7 +104,16 @@ fn anchor_settings(
             .link_tokens_per_s(link_gbit, Target::BYTES_PER_TOKEN),
     };
     anchor::Settings {
-        ledger: ledger::Settings { peer_address, retention, seed, join, found, placement, ..usual },
+        ledger: ledger::Settings {
+            peer_address,
+            retention,
+            grace,
+            seed,
+            join,
+            found,
+            placement,
+            ..usual
+        },
         listen: node.address(),
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),

@@ -3,6 +3,8 @@
 //! that is never undone or a forced recovery. At the end every anchor must still be given
 //! streams.
 
+mod absent_gateways;
+
 use std::mem::ManuallyDrop;
 use std::ops::Range;
 
@@ -12,6 +14,8 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tokio_util::sync::CancellationToken;
 
+pub use self::absent_gateways::ABSENT_GATEWAY_SEEDS;
+use self::absent_gateways::SHORT_GRACE;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
 use super::panics;
@@ -44,11 +48,12 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     let anchors = if rng.random_ratio(1, 8) { 5 } else { 3 };
     // The retention time is short, since it also decides how often the ledger takes a snapshot.
     let retention = 1_000 * rng.random_range(6..20);
+    let has_absent_gateways = ABSENT_GATEWAY_SEEDS.contains(&seed);
     let setup = Setup {
         seed,
         load: Load::Tiny,
         anchors,
-        grace: GRACE,
+        grace: if has_absent_gateways { SHORT_GRACE } else { GRACE },
         retention,
         prefill_tokens_per_s: None,
         tpot_ms: None,
@@ -57,7 +62,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     let cluster = Cluster::new(setup, StdRng::from_rng(&mut rng), monitor);
     // Do not drop the scenario after a panic, since a poisoned lock would turn that into an abort.
     let mut scenario = ManuallyDrop::new(Scenario { cluster, rng, faults: InForce::default() });
-    _ = scenario.play();
+    _ = if has_absent_gateways { scenario.play_absent_gateways() } else { scenario.play() };
     scenario.record_faults(now());
     if panics::first().is_none() {
         drop(ManuallyDrop::into_inner(scenario));
