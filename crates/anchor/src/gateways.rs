@@ -198,10 +198,11 @@ impl Connection {
                     (request_id, Lookup::of(&opening), service.tokenizer.prepare(opening).await)
                 });
             }
-            FromGateway::Act { request_id, stream, action } => {
+            FromGateway::Act { request_id, stream, action, caller } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    ToGateway::Answer { request_id, outcome: ledger.act(stream, action).await }
+                    let outcome = ledger.act(stream, action, caller.map(Into::into)).await;
+                    ToGateway::Answer { request_id, outcome }
                 });
             }
             FromGateway::Tokenize { request_id, account, task } => {

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use protocol::CallerId;
 use protocol::serving::Refusal;
 use secrets::Keyring;
 
@@ -42,6 +43,11 @@ impl Gateway {
 
     pub(crate) fn monitor(&self) -> MutexGuard<'_, Monitor> {
         self.monitor.lock().expect("no holder panics")
+    }
+
+    /// Fails if the caller's key has been revoked since its request was accepted.
+    pub(crate) fn check_key(&self, caller: CallerId) -> Result<(), ApiError> {
+        if self.keys.is_revoked(caller) { Err(Refusal::Revoked.into()) } else { Ok(()) }
     }
 
     /// The name of the model that is served. Fails if `wanted` names a different one.

@@ -212,6 +212,7 @@ impl Upstream {
             reply.erase_afterwards(repeatable);
         }
         reply.charged_to = Some(caller.account());
+        reply.caller = caller;
         reply
     }
 
@@ -222,27 +223,37 @@ impl Upstream {
         stream: StreamId,
         opened: Opened,
         stop: &[String],
+        caller: CallerId,
     ) -> Reply {
         let transcript = self.router().follow(stream, &opened, true);
-        Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None)
+        let mut reply =
+            Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None);
+        reply.caller = caller;
+        reply
     }
 
     /// Ends a stream and the other choices of its completion, and has the ledger forget them,
     /// whether or not they were ever opened.
-    pub(crate) async fn erase(&self, stream: StreamId) -> Result<(), Refusal> {
-        match self.act(stream, StreamAction::Erase).await {
+    pub(crate) async fn erase(
+        &self,
+        stream: StreamId,
+        caller: Option<CallerId>,
+    ) -> Result<(), Refusal> {
+        match self.act(stream, StreamAction::Erase, caller).await {
             Ok(_) | Err(Refusal::Erased) => Ok(()),
             Err(refusal) => Err(refusal),
         }
     }
 
-    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it.
+    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it. The ledger
+    /// refuses a `caller` whose key has been revoked.
     pub(crate) async fn act(
         &self,
         stream: StreamId,
         action: StreamAction,
+        caller: Option<CallerId>,
     ) -> Result<Opened, Refusal> {
-        let request = |request_id| FromGateway::Act { request_id, stream, action };
+        let request = |request_id| FromGateway::Act { request_id, stream, action, caller };
         retry::ask(self, request, self.round_robin()).await
     }
 

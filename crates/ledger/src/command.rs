@@ -12,7 +12,9 @@ use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, StreamId};
+use protocol::{
+    AccountId, Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, StreamId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::StreamRequest;
@@ -26,9 +28,10 @@ pub(crate) enum Command {
     /// admit or refuse.
     Submit(StreamRequest),
     /// Finds a stream whose request has been repeated, and notes that it is still wanted.
-    Resume(StreamId),
+    Resume(StreamId, AccountId),
     Decide(Decisions),
-    Act(StreamId, StreamAction),
+    /// Cancels or erases a stream, unless the account that asks has had its key revoked.
+    Act(StreamId, StreamAction, Option<AccountId>),
     ChangeAnchor(AnchorId, AnchorChange),
     /// Adds and revokes the keys and join tokens that a node has found in its secrets folder.
     RecordGrants(Vec<Grant>),

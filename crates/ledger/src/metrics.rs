@@ -92,6 +92,7 @@ impl Metrics {
             Refusal::Full { .. } => "full",
             Refusal::OverQuota { .. } => "over_quota",
             Refusal::Unavailable => "unavailable",
+            Refusal::Revoked => "revoked",
         };
         self.refusals.get_or_create(&[("reason", reason)]).inc();
     }

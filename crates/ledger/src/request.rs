@@ -24,6 +24,7 @@ pub(crate) struct BodyDigest([u8; 16]);
 #[derive(Clone, Copy, Debug)]
 pub struct Lookup {
     pub(crate) stream: StreamId,
+    pub(crate) account: AccountId,
     pub(crate) body: BodyDigest,
     pub(crate) resuming: bool,
 }
@@ -32,7 +33,7 @@ impl Lookup {
     /// The lookup for a request, as the gateway sent it.
     pub fn of(opening: &OpenStream) -> Self {
         let body = BodyDigest::of(opening, &callers_chat(opening));
-        Self { stream: opening.stream, body, resuming: opening.resuming }
+        Self { stream: opening.stream, account: opening.account, body, resuming: opening.resuming }
     }
 }
 
@@ -116,7 +117,12 @@ impl StreamRequest {
     }
 
     pub(crate) fn lookup(&self) -> Lookup {
-        Lookup { stream: self.stream, body: self.body, resuming: self.resuming }
+        Lookup {
+            stream: self.stream,
+            account: self.account,
+            body: self.body,
+            resuming: self.resuming,
+        }
     }
 
     /// The id of a request's [`CacheScope`].

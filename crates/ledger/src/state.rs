@@ -226,8 +226,16 @@ impl State {
         }
     }
 
+    /// Refuses an account whose key has been revoked. The gateway that accepted its request may not
+    /// have heard of the revocation.
+    pub(crate) fn check_key(&self, account: impl Into<Option<AccountId>>) -> Result<(), Refusal> {
+        let is_revoked = account.into().is_some_and(|account| self.grants.is_revoked(account));
+        if is_revoked { Err(Refusal::Revoked) } else { Ok(()) }
+    }
+
     /// The stream that `request` repeats. `None` if it asks for a new one.
     pub(crate) fn find(&self, request: Lookup) -> Result<Option<Opened>, Refusal> {
+        self.check_key(request.account)?;
         let stream = request.stream;
         let (body, opened) = if let Some(running) = self.running.get(&stream) {
             (running.request.body, running.opened())
@@ -246,12 +254,17 @@ impl State {
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request),
-            Command::Resume(stream) => {
+            Command::Resume(_, account) | Command::Act(_, _, Some(account))
+                if self.grants.is_revoked(account) =>
+            {
+                Outcome::Answer(Err(Refusal::Revoked))
+            }
+            Command::Resume(stream, _) => {
                 self.mark_followed(stream);
                 Outcome::Answer(self.describe(stream))
             }
             Command::Decide(round) => self.decide(round, events),
-            Command::Act(stream, action) => Outcome::Answer(self.act(stream, action)),
+            Command::Act(stream, action, _) => Outcome::Answer(self.act(stream, action)),
             Command::RecordGrants(grants) => {
                 Arc::make_mut(&mut self.grants).merge(grants.iter().map(Grant::committed));
                 Outcome::Recorded

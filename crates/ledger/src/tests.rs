@@ -14,6 +14,7 @@ mod operator;
 mod recorded_log;
 mod records;
 mod revival;
+mod revocation;
 mod routing;
 mod storage;
 mod unstored;
@@ -210,7 +211,7 @@ impl Cluster {
     }
 
     fn act(&mut self, stream: u128, action: StreamAction) -> Result<Opened, Refusal> {
-        match self.apply(Command::Act(StreamId(stream), action)) {
+        match self.apply(Command::Act(StreamId(stream), action, None)) {
             Outcome::Answer(answer) => answer,
             other => panic!("{other:?}"),
         }

@@ -10,7 +10,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CallerId, JoinTokenId, Privacy};
+use crate::{AccountId, CallerId, JoinTokenId, Privacy};
 
 /// What a secret is for. Each secret has exactly one purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -148,7 +148,11 @@ pub enum KeyRefusal {
 /// about any secret.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Grant>", into = "Vec<Grant>")]
-pub struct Grants(BTreeMap<String, Grant>);
+pub struct Grants {
+    by_digest: BTreeMap<String, Grant>,
+    /// The digest of each account's key.
+    digests: BTreeMap<AccountId, String>,
+}
 
 impl Grants {
     /// Adds each of `grants` that is new or has a later status. Returns whether anything changed.
@@ -156,7 +160,8 @@ impl Grants {
         let mut changed = false;
         for grant in grants {
             if !self.covers(&grant) {
-                self.0.insert(grant.digest.clone(), grant);
+                self.digests.insert(grant.caller().into(), grant.digest.clone());
+                self.by_digest.insert(grant.digest.clone(), grant);
                 changed = true;
             }
         }
@@ -202,17 +207,28 @@ impl Grants {
 
     /// This set's copy of `grant`.
     pub fn latest(&self, grant: &Grant) -> Option<&Grant> {
-        self.0.get(&grant.digest)
+        self.by_digest.get(&grant.digest)
+    }
+
+    /// The grant of an account's key. Patrons have none.
+    pub fn of(&self, account: AccountId) -> Option<&Grant> {
+        self.by_digest.get(self.digests.get(&account)?)
+    }
+
+    /// Whether the account's key has been revoked. An unknown key has not: a gateway may have read
+    /// it from its folder before the ledger has committed it.
+    pub fn is_revoked(&self, account: AccountId) -> bool {
+        self.of(account).is_some_and(|grant| !grant.is_in_force())
     }
 
     /// The grant for `secret`, if it is in force.
     pub fn find(&self, secret: &str) -> Option<&Grant> {
-        self.0.get(&digest(secret)).filter(|grant| grant.is_in_force())
+        self.by_digest.get(&digest(secret)).filter(|grant| grant.is_in_force())
     }
 
     /// All of them.
     pub fn iter(&self) -> impl Iterator<Item = &Grant> {
-        self.0.values()
+        self.by_digest.values()
     }
 
     /// Those in force, by kind and name.
@@ -239,7 +255,7 @@ impl From<Vec<Grant>> for Grants {
 
 impl From<Grants> for Vec<Grant> {
     fn from(grants: Grants) -> Self {
-        grants.0.into_values().collect()
+        grants.by_digest.into_values().collect()
     }
 }
 

@@ -50,8 +50,8 @@ pub enum FromGateway {
     /// Finds, cancels or erases a stream, and never starts one. The [`ToGateway::Answer`] says what
     /// the ledger holds once that is committed: [`Refusal::Erased`] if it holds nothing.
     ///
-    /// The message names no caller. A gateway derives the stream's id from the caller's identity,
-    /// so a caller can name only its own streams.
+    /// A gateway derives the stream's id from the caller's identity, so a caller can name only its
+    /// own streams.
     Act {
         /// Comes back with the answer.
         request_id: u64,
@@ -59,6 +59,9 @@ pub enum FromGateway {
         stream: StreamId,
         /// What to do.
         action: StreamAction,
+        /// Who asks, so that the ledger can refuse a revoked key. `None` if the gateway acts for
+        /// itself, to erase a stream that was not to be stored.
+        caller: Option<CallerId>,
     },
     /// Run the tokenizer. Answered by [`ToGateway::Tokenized`].
     Tokenize {
@@ -339,6 +342,9 @@ pub enum Refusal {
     /// This anchor could not reach a quorum. The stream may or may not have been opened.
     #[error("the ledger has no quorum")]
     Unavailable,
+    /// The caller's key has been revoked, although its gateway had not heard of that.
+    #[error("this API key has been revoked")]
+    Revoked,
 }
 
 /// Committed tokens of one stream.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, stream};
+use protocol::CallerId;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -48,6 +49,11 @@ impl Keyring {
     /// What `secret` is granted, if it is of this `kind`.
     pub fn find(&self, kind: Kind, secret: &str) -> Option<Arc<Grant>> {
         self.0.borrow().find(secret).filter(|grant| grant.kind == kind).cloned().map(Arc::new)
+    }
+
+    /// Whether `caller` holds a key that has been revoked.
+    pub fn is_revoked(&self, caller: CallerId) -> bool {
+        self.0.borrow().is_revoked(caller.into())
     }
 
     /// Returns within half a second of the grant's being revoked.

@@ -12,6 +12,7 @@ use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
 use model::{Chat, Message, Model, Role, SimulatedClock, Token};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
+use protocol::keys::Grants;
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CallerId, Position, StreamId};
 use replication::MemoryDisk;
@@ -211,6 +212,7 @@ pub(crate) struct Gateway {
     sender: Sender<FromGateway>,
     receiver: Receiver<ToGateway>,
     pub serving: bool,
+    pub grants: Grants,
     pub replies: BTreeMap<u128, Reply>,
     answer: Option<Result<Opened, Refusal>>,
 }
@@ -232,8 +234,14 @@ impl Gateway {
                 Err(_) => sleep(Duration::from_millis(20)).await,
             }
         };
-        let mut gateway =
-            Self { sender, receiver, serving: false, replies: BTreeMap::new(), answer: None };
+        let mut gateway = Self {
+            sender,
+            receiver,
+            serving: false,
+            grants: Grants::default(),
+            replies: BTreeMap::new(),
+            answer: None,
+        };
         gateway.hear().await;
         gateway
     }
@@ -284,7 +292,7 @@ impl Gateway {
 
     async fn hear(&mut self) {
         match self.receiver.recv().await.unwrap() {
-            ToGateway::Grants(_) => {}
+            ToGateway::Grants(grants) => self.grants = grants.into(),
             ToGateway::Status(status) => self.serving = status.serving,
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
             ToGateway::KeysChanged { .. }

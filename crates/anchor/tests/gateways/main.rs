@@ -6,6 +6,7 @@ mod evictions;
 mod mirroring;
 mod other_model;
 mod repeats;
+mod stale_copies;
 mod stuck;
 mod timing;
 mod upgrade;

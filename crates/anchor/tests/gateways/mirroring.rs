@@ -163,7 +163,12 @@ fn erasing_streams_erases_their_copies_on_every_anchor() {
         assert!(copies() > 1.8 * STREAMS as f64 * PROMPT_TOKENS as f64, "{}", copies());
         for stream in (0..STREAMS).map(StreamId) {
             gateway
-                .send(FromGateway::Act { request_id: 0, stream, action: StreamAction::Erase })
+                .send(FromGateway::Act {
+                    request_id: 0,
+                    stream,
+                    action: StreamAction::Erase,
+                    caller: None,
+                })
                 .await;
             gateway.answer().await.unwrap_err();
         }

@@ -103,7 +103,7 @@ pub(crate) async fn erase(
     let key = idempotency_key(&headers)?.ok_or_else(|| {
         ApiError::invalid(IDEMPOTENCY_KEY, "send the `Idempotency-Key` of the stream to erase")
     })?;
-    gateway.upstream.erase(keyed_stream(caller, key)).await?;
+    gateway.upstream.erase(keyed_stream(caller, key), Some(caller)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

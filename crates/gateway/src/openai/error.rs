@@ -115,6 +115,7 @@ impl From<Refusal> for ApiError {
             // Not 409, which OpenAI's SDKs retry.
             Refusal::Conflict => error(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused")
                 .about("Idempotency-Key"),
+            Refusal::Revoked => error(StatusCode::UNAUTHORIZED, "invalid_api_key"),
             Refusal::Erased => error(StatusCode::GONE, "stream_erased"),
             Refusal::Full { retry_after } => {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)

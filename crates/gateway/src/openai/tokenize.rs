@@ -118,5 +118,6 @@ async fn run(
     let answer = asking.await.unwrap_or_else(|_| Err(Refusal::Unavailable.into()));
     // The model may have changed while the request waited for an anchor.
     gateway.model(model.as_deref()).await?;
-    answer
+    // The ledger has no part in this, but the anchor has sent its keys before its answer.
+    gateway.check_key(caller.id).and(answer)
 }

@@ -26,6 +26,8 @@ pub(crate) struct Reply {
     was_sent: Option<watch::Sender<bool>>,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
+    /// Who reads it.
+    pub(super) caller: CallerId,
     upstream: Arc<Upstream>,
     transcript: watch::Receiver<Transcript>,
     text: ReplyText,
@@ -116,6 +118,7 @@ impl Reply {
             opened,
             was_sent: None,
             charged_to: None,
+            caller: CallerId::default(),
             upstream,
             transcript,
             text: ReplyText::new(stop),
@@ -144,6 +147,11 @@ impl Reply {
                 yield_now().await;
             }
             drop(self.transcript.wait_for(news).await.expect("a follow lasts until it ends"));
+            // A gateway that returns from an absence hears of a revocation just before the tokens that
+            // it missed. They are withheld until the client's connection is closed, a moment later.
+            if self.upstream.keys.is_revoked(self.caller) {
+                return std::future::pending().await;
+            }
             let progress = self.decode_new();
             if !progress.steps.is_empty() || progress.end.is_some() {
                 self.measure(&progress);

@@ -21,7 +21,8 @@ pub(super) async fn erase_after_reading(
     repeatable: bool,
     mut was_sent: watch::Receiver<bool>,
 ) {
-    let is_unheard = async |action| upstream.act(stream, action).await == Err(Refusal::Unavailable);
+    let is_unheard =
+        async |action| upstream.act(stream, action, None).await == Err(Refusal::Unavailable);
     let reader = ReaderId(upstream.fresh_id().0 as u64);
     if repeatable {
         // Give up once the reader has gone, since it would then displace a later one.

@@ -122,7 +122,8 @@ async fn a_stream_is_erased_only_by_its_own_caller_and_only_once_the_ledger_says
         let erasing =
             rig.send("DELETE /v1/chat/completions", &[KEY, ("authorization", key)], vec![]);
         for outcome in [Refusal::Unavailable, Refusal::Erased] {
-            let (anchor, FromGateway::Act { request_id, stream, action }) = rig.hear().await else {
+            let (anchor, FromGateway::Act { request_id, stream, action, .. }) = rig.hear().await
+            else {
                 panic!("not an action");
             };
             assert_eq!((stream == ours, action), (same, StreamAction::Erase));

@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{AnchorId, Append, Position, StreamId};
+use protocol::{AccountId, AnchorId, Append, Position, StreamId};
 use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
@@ -31,7 +31,7 @@ impl Ledger {
                     return Ok(None);
                 }
             }
-            match self.replica.propose(Command::Resume(request.stream)).await {
+            match self.replica.propose(Command::Resume(request.stream, request.account)).await {
                 Ok(Outcome::Answer(answer)) => answer.map(Some),
                 _ => Err(Refusal::Unavailable),
             }
@@ -72,7 +72,7 @@ impl Ledger {
     fn command_for(&self, request: &StreamRequest) -> Result<Option<Command>, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
         Ok(match state.find(request.lookup())? {
-            Some(_) => Some(Command::Resume(request.stream)),
+            Some(_) => Some(Command::Resume(request.stream, request.account)),
             None if state.is_pending(request.stream) => None,
             None => {
                 state.target.check(request, &self.local.model.name)?;
@@ -99,14 +99,21 @@ impl Ledger {
         }
     }
 
-    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it.
-    pub async fn act(&self, stream: StreamId, action: StreamAction) -> Result<Opened, Refusal> {
+    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it. Refuses
+    /// an `account` whose key has been revoked.
+    pub async fn act(
+        &self,
+        stream: StreamId,
+        action: StreamAction,
+        account: Option<AccountId>,
+    ) -> Result<Opened, Refusal> {
         self.while_serving(async {
             if action == StreamAction::Find {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-                return self.local.state().describe(stream);
+                let state = self.local.state();
+                return state.check_key(account).and_then(|()| state.describe(stream));
             }
-            match self.replica.propose(Command::Act(stream, action)).await {
+            match self.replica.propose(Command::Act(stream, action, account)).await {
                 Ok(Outcome::Answer(answer)) => answer,
                 _ => Err(Refusal::Unavailable),
             }

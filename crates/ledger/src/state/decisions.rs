@@ -86,6 +86,7 @@ impl State {
     fn admit(&mut self, id: StreamId, to: Destination) -> Option<()> {
         let to = self.check_destination(to)?;
         let mut request = self.take_pending(id)?;
+        self.check_key(request.account).ok()?;
         request.privacy = self.privacy_of(&request);
         if request.privacy > Privacy::Open {
             let entry =

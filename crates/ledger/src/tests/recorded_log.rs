@@ -119,7 +119,7 @@ fn history() -> Vec<Command> {
         _ = cluster.act(stream, StreamAction::Attach(reader));
         _ = cluster.act(stream, StreamAction::Detach { reader, was_sent });
     }
-    cluster.apply(Command::Resume(StreamId(10)));
+    cluster.apply(Command::Resume(StreamId(10), AccountId(0)));
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
 
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");

@@ -7,8 +7,8 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use protocol::StreamId;
 use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::{CallerId, StreamId};
 
 use super::events::{ResponseEvents, whole_copies};
 use super::id::ResponseId;
@@ -30,6 +30,7 @@ pub(crate) struct StoredResponse {
     gateway: Arc<Gateway>,
     pub(super) name: ResponseId,
     stream: StreamId,
+    caller: CallerId,
     /// The request's permit, to which everything that is read is charged.
     permit: Arc<Permit>,
 }
@@ -54,6 +55,7 @@ impl StoredResponse {
             gateway: gateway.clone(),
             name,
             stream: name.stream(caller.id),
+            caller: caller.id,
             permit: caller.permit.clone(),
         }
     }
@@ -93,9 +95,10 @@ impl StoredResponse {
     async fn fetch(&self, action: StreamAction) -> Result<Option<Opened>, ApiError> {
         let turn = self.permit.turn_at_ledger().await?;
         let (gateway, permit, stream) = (self.gateway.clone(), self.permit.clone(), self.stream);
+        let caller = Some(self.caller);
         let task = tokio::spawn(async move {
             let _turn = turn;
-            let opened = match gateway.upstream.act(stream, action).await {
+            let opened = match gateway.upstream.act(stream, action, caller).await {
                 Err(Refusal::Erased) => return Ok(None),
                 outcome => outcome?,
             };
@@ -105,7 +108,7 @@ impl StoredResponse {
     }
 
     pub(super) async fn erase(&self) -> Result<(), ApiError> {
-        Ok(self.gateway.upstream.erase(self.stream).await?)
+        Ok(self.gateway.upstream.erase(self.stream, Some(self.caller)).await?)
     }
 
     /// A reader from the first token, for an answer that holds the reply `whole_copies` times.
@@ -119,7 +122,7 @@ impl StoredResponse {
             if opened.ended { ReplySize { tokens: opened.committed.0, ..*size } } else { *size };
         self.permit.reserve_memory(size.memory(whole_copies))?;
         self.permit.pay_for_read(size.replay_traffic(opened.committed)).await?;
-        Ok(self.gateway.upstream.reread(self.stream, opened.clone(), stop))
+        Ok(self.gateway.upstream.reread(self.stream, opened.clone(), stop, self.caller))
     }
 
     /// The response as it stands. One that is running shows no text, so that polling is cheap.

@@ -81,7 +81,7 @@ impl Ledger {
                 }
                 rig.say(anchor, ToGateway::Answer { request_id, outcome });
             }
-            FromGateway::Act { request_id, stream, action } => {
+            FromGateway::Act { request_id, stream, action, .. } => {
                 self.run(rig, stream, action);
                 rig.say(anchor, ToGateway::Answer { request_id, outcome: self.describe(stream) });
             }
