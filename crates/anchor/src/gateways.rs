@@ -12,9 +12,11 @@ use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use model::Tokenizer;
 use protocol::AnchorId;
+use protocol::keys::Grants;
 use protocol::page::Page;
 use protocol::report::Report;
 use protocol::serving::{Delivery, FromGateway, Piece, Refusal, Status, ToGateway};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -115,14 +117,8 @@ impl Connection {
         loop {
             tokio::select! {
                 biased;
-                Ok(()) = grants.changed() => {
-                    let grants = grants.borrow_and_update().iter().cloned().collect();
-                    self.send(ToGateway::Grants(grants)).await?;
-                }
-                Ok(()) = page.changed() => {
-                    let page = Page::clone(&page.borrow_and_update());
-                    self.send(ToGateway::Page(page)).await?;
-                }
+                Ok(()) = grants.changed() => self.send_grants(&mut grants).await?,
+                Ok(()) = page.changed() => self.send_page(&mut page).await?,
                 Ok(()) = serving.changed() => {
                     is_serving = *serving.borrow_and_update();
                     self.send_status(is_serving).await?;
@@ -140,6 +136,13 @@ impl Connection {
                     let answer = answer.expect("opening a stream never panics");
                     if let ToGateway::Tokenized { request_id, .. } = &answer {
                         self.working.remove(request_id);
+                    }
+                    // An answer never overtakes a change that was applied before it was made.
+                    if grants.has_changed().unwrap_or(false) {
+                        self.send_grants(&mut grants).await?;
+                    }
+                    if page.has_changed().unwrap_or(false) {
+                        self.send_page(&mut page).await?;
                     }
                     // Tokens go first, or a flood of answers would pause every reply on this link.
                     if let Some(updates) = self.follower.next().now_or_never() {
@@ -174,6 +177,7 @@ impl Connection {
             | FromGateway::Act { request_id, .. }
             | FromGateway::ChangeKeys { request_id, .. }
             | FromGateway::ChangePage { request_id, .. }
+            | FromGateway::CatchUp { request_id }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -244,6 +248,12 @@ impl Connection {
                     ToGateway::PageChanged { request_id, outcome: ledger.change_page(change).await }
                 });
             }
+            FromGateway::CatchUp { request_id } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
+                });
+            }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }
@@ -273,6 +283,22 @@ impl Connection {
             self.send(ToGateway::Gone(stream)).await?;
         }
         Ok(())
+    }
+
+    async fn send_grants(
+        &mut self,
+        grants: &mut watch::Receiver<Arc<Grants>>,
+    ) -> Result<(), CloseReason> {
+        let grants = grants.borrow_and_update().iter().cloned().collect();
+        self.send(ToGateway::Grants(grants)).await
+    }
+
+    async fn send_page(
+        &mut self,
+        page: &mut watch::Receiver<Arc<Page>>,
+    ) -> Result<(), CloseReason> {
+        let page = Page::clone(&page.borrow_and_update());
+        self.send(ToGateway::Page(page)).await
     }
 
     async fn send_status(&mut self, serving: bool) -> Result<(), CloseReason> {

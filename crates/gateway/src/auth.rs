@@ -5,8 +5,8 @@ mod patrons;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
 use protocol::page::Page;
 use protocol::{CallerId, Privacy};
 use secrets::{Grant, Kind};
@@ -40,28 +40,43 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
-            let page = Some(gateway.upstream.page().await?);
+            let page = page_for(request, gateway).await?;
             return Ok(Self { id, privacy: Privacy::Open, permit, page });
         }
-        let grant = find_grant(request, gateway, Kind::ApiKey).ok_or_else(|| {
+        let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
             ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message)
         })?;
         let (id, privacy) = (grant.caller(), grant.limits.privacy);
         let permit = client.admit(grant, kind)?;
         let page = match request.headers.contains_key("x-draftmesh-assistant") {
-            true => Some(gateway.upstream.page().await?),
+            true => page_for(request, gateway).await?,
             false => None,
         };
         Ok(Self { id, privacy, permit, page })
     }
 }
 
+/// The page's settings, if the request is of a kind that can begin a chat.
+async fn page_for(request: &Parts, gateway: &Gateway) -> Result<Option<Arc<Page>>, ApiError> {
+    match request.method {
+        Method::POST => gateway.upstream.page().await.map(Some).map_err(|_| gateway.unavailable()),
+        _ => Ok(None),
+    }
+}
+
 /// Someone who sent an operator key that is in force, as far as this gateway has heard. That is
-/// enough to read the dashboard. A change must name the key, for the ledger to check it again.
+/// enough to read the status and its history, which are needed in an outage. Anything else must have
+/// the key checked again, by the ledger or by [`Operator::confirm`].
 pub struct Operator(pub(crate) CallerId, pub(crate) Arc<Permit>);
 
 impl Operator {
+    /// Brings the gateway's keys and page up to date, and fails if this key is no longer in force.
+    pub(crate) async fn confirm(&self, gateway: &Gateway) -> Result<(), ApiError> {
+        gateway.upstream.catch_up().await.map_err(|_| gateway.unavailable())?;
+        gateway.check_key(self.0).map_err(|_| Self::refusal())
+    }
+
     pub(crate) fn refusal() -> ApiError {
         let message = "send the operator's key, as `Authorization: Bearer KEY`";
         ApiError::new(StatusCode::UNAUTHORIZED, "invalid_operator_key", message)
@@ -75,7 +90,8 @@ impl FromRequestParts<Arc<Gateway>> for Operator {
         request: &mut Parts,
         gateway: &Arc<Gateway>,
     ) -> Result<Self, ApiError> {
-        let grant = find_grant(request, gateway, Kind::OperatorKey).ok_or_else(Self::refusal)?;
+        let grant =
+            await_grant(request, gateway, Kind::OperatorKey).await?.ok_or_else(Self::refusal)?;
         let caller = grant.caller();
         ClientConnection::of(request)
             .admit(grant, RequestKind::New)
@@ -90,7 +106,21 @@ pub(crate) fn key_or_patrons(request: &Parts, gateway: &Gateway) -> Option<Calle
     patron.or_else(|| Some(find_grant(request, gateway, Kind::ApiKey)?.caller()))
 }
 
-/// The grant for the request's key, if that key is in force and of this `kind`.
+/// Like [`find_grant`], but a key that this gateway has never heard of may have just been added, so
+/// the gateway catches up before it rejects one. A revocation is final, and needs no such wait.
+async fn await_grant(
+    request: &Parts,
+    gateway: &Gateway,
+    kind: Kind,
+) -> Result<Option<Arc<Grant>>, ApiError> {
+    if bearer_token(request).is_some_and(|secret| !gateway.keys.knows(secret)) {
+        gateway.upstream.catch_up_unmetered().await.map_err(|_| gateway.unavailable())?;
+    }
+    Ok(find_grant(request, gateway, kind))
+}
+
+/// The grant for the request's key, if that key is of this `kind` and in force as far as this gateway
+/// has heard.
 pub(crate) fn find_grant(request: &Parts, gateway: &Gateway, kind: Kind) -> Option<Arc<Grant>> {
     gateway.keys.find(kind, bearer_token(request)?)
 }

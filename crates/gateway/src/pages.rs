@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::request::Parts;
-use axum::http::{HeaderName, header};
+use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use protocol::page::Page;
 use secrets::Kind;
 use serde_json::json;
 
@@ -110,18 +111,29 @@ fn headers(content_type: &'static str) -> [(HeaderName, &'static str); 6] {
     ]
 }
 
+/// The page's settings, and the status to send with them. A gateway that cannot catch up gives 503,
+/// but still sends what it last heard, so that the page can draw itself during an outage.
+async fn latest_page(gateway: &Gateway) -> (StatusCode, Arc<Page>) {
+    let upstream = &gateway.upstream;
+    let is_current = upstream.anchors_serving() > 0 && upstream.catch_up_unmetered().await.is_ok();
+    let status = if is_current { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (status, upstream.known_page())
+}
+
 async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
-    let page = gateway.upstream.known_page();
+    let (status, page) = latest_page(&gateway).await;
     match page.logo_type() {
-        Some(content_type) => (headers(content_type), page.logo.clone()).into_response(),
-        None => (headers("image/svg+xml"), include_str!("../pages/icon.svg")).into_response(),
+        Some(content_type) => (status, headers(content_type), page.logo.clone()).into_response(),
+        None => {
+            (status, headers("image/svg+xml"), include_str!("../pages/icon.svg")).into_response()
+        }
     }
 }
 
 /// The settings that the chat page needs before it can draw itself. They do not include the system
 /// prompt.
 async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl IntoResponse {
-    let page = gateway.upstream.known_page();
+    let (status, page) = latest_page(&gateway).await;
     let mut languages: BTreeMap<String, BTreeMap<String, String>> =
         serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages");
     for (tag, texts) in gateway.page.languages.clone() {
@@ -140,7 +152,7 @@ async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl I
         "is_stand_in": gateway.upstream.known_model() == Some(model::name(None)),
         "languages": languages,
     });
-    ([(header::CACHE_CONTROL, "no-store")], Json(settings))
+    (status, [(header::CACHE_CONTROL, "no-store")], Json(settings))
 }
 
 #[cfg(test)]

@@ -45,6 +45,18 @@ impl Gateway {
         self.monitor.lock().expect("no holder panics")
     }
 
+    /// Waits until this gateway's keys and page are up to date, and checks the caller's key again.
+    /// Any answer that the ledger has no part in must wait for this.
+    pub(crate) async fn catch_up_for(&self, caller: CallerId) -> Result<(), ApiError> {
+        self.upstream.catch_up().await.map_err(|_| self.unavailable())?;
+        self.check_key(caller)
+    }
+
+    /// The 503 for a request that the ledger could not answer.
+    pub(crate) fn unavailable(&self) -> ApiError {
+        ApiError::unavailable(self.upstream.awaited())
+    }
+
     /// Fails if the caller's key has been revoked since its request was accepted.
     pub(crate) fn check_key(&self, caller: CallerId) -> Result<(), ApiError> {
         if self.keys.is_revoked(caller) { Err(Refusal::Revoked.into()) } else { Ok(()) }

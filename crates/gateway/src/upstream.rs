@@ -1,6 +1,7 @@
 //! The gateway's side of its links to anchors: opening streams, and following them through failovers.
 //! Nothing here knows of HTTP.
 
+mod catch_up;
 mod connection;
 mod discovery;
 mod reply;
@@ -15,6 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use link::Links;
+use protocol::changes::ChangeId;
 use protocol::cluster::Awaited;
 use protocol::keys::{KeyChange, KeyRefusal};
 use protocol::page::{Page, PageChange, PageRefusal};
@@ -30,6 +32,7 @@ pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
+use self::catch_up::CatchUps;
 use self::router::AnchorRouter;
 use crate::Settings;
 use crate::metrics::Metrics;
@@ -60,6 +63,7 @@ pub(crate) struct Reading {
 pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
     keys: Keyring,
+    catch_ups: CatchUps,
     seed: u64,
     ids_made: AtomicU64,
     requests_sent: AtomicUsize,
@@ -73,6 +77,7 @@ impl Upstream {
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             keys: settings.keys.clone(),
+            catch_ups: CatchUps::default(),
             seed: settings.seed,
             ids_made: AtomicU64::new(0),
             requests_sent: AtomicUsize::new(0),
@@ -97,6 +102,7 @@ impl Upstream {
             ));
         }
         tasks.spawn(discovery::follow(self.clone(), links.clone()));
+        tasks.spawn(catch_up::serve(self.clone()));
         let upstream = self.clone();
         tasks.spawn(async move {
             loop {
@@ -132,19 +138,14 @@ impl Upstream {
         }
     }
 
-    /// The chat page's settings. Waits only if no anchor has ever served.
+    /// The chat page's settings, with every change that was committed before the call.
     pub(crate) async fn page(&self) -> Result<Arc<Page>, Refusal> {
-        let mut page = self.router().page();
-        match timeout(QUORUM_TIMEOUT, page.wait_for(Option::is_some)).await {
-            Ok(Ok(page)) => page.clone().ok_or(Refusal::Unavailable),
-            _ => Err(Refusal::Unavailable),
-        }
+        self.catch_up().await.map(|_| self.known_page())
     }
 
-    /// The chat page's settings, without waiting. They are the built-in ones if no anchor has ever
-    /// served.
+    /// The chat page's settings as they were last heard of, or the built-in ones.
     pub(crate) fn known_page(&self) -> Arc<Page> {
-        self.router().page().borrow().clone().unwrap_or_default()
+        self.router().page()
     }
 
     /// An id that no gateway has made before.
@@ -266,6 +267,11 @@ impl Upstream {
         let request =
             |request_id| FromGateway::Tokenize { request_id, account, task: task.clone() };
         retry::ask(self, request, self.round_robin()).await
+    }
+
+    /// The id for a new change that `operator` asks for.
+    pub(crate) async fn change_id(&self, operator: CallerId) -> Result<ChangeId, Refusal> {
+        Ok(ChangeId { operator, after: self.catch_up().await?, nonce: self.fresh_id().0 })
     }
 
     /// Has the ledger add or revoke keys. It is the ledger that decides whether the operator may.

@@ -69,6 +69,8 @@ pub(crate) enum Outcome {
     Answer(Result<Opened, Refusal>),
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
+    /// The operator's change is so old that the ledger cannot tell whether it has applied a copy.
+    TooLate,
     AnchorChanged(Result<(), AdminError>),
     /// The new anchor's number.
     Invited(AnchorId),

@@ -5,6 +5,7 @@
 //! in this module's types or behaviour needs `scripts/record-ledger`.
 
 mod anchors;
+mod changes;
 mod charges;
 mod crashes;
 mod decisions;
@@ -25,13 +26,14 @@ use imbl::{OrdMap, Vector};
 use model::{Logprobs, Token};
 use protocol::keys::{Grant, Grants};
 use protocol::operating::AdminError;
-use protocol::page::{Page, PageChange, PageRefusal};
+use protocol::page::Page;
 use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
 use protocol::{AccountId, AnchorId, Append, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub use self::anchors::Member;
 pub(crate) use self::anchors::{Anchor, AnchorTable};
+use self::changes::ChangeHistory;
 pub(crate) use self::charges::Charges;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
 use self::expiring::{Entry, Expiring};
@@ -88,6 +90,7 @@ pub(crate) struct State {
     pub(crate) terminals: TerminalTable,
     pub(crate) target: Target,
     pub(crate) page: Arc<Page>,
+    changes: ChangeHistory,
 }
 
 /// Something that an operator would want to know of.
@@ -269,9 +272,8 @@ impl State {
                 Arc::make_mut(&mut self.grants).merge(grants.iter().map(Grant::committed));
                 Outcome::Recorded
             }
-            Command::ChangeKeys(change) => {
-                Outcome::KeysChanged(Arc::make_mut(&mut self.grants).apply(&change))
-            }
+            Command::ChangeKeys(change) => self.change_keys(change),
+            Command::ChangePage(change) => self.change_page(change),
             Command::Invite(address, taken) => {
                 Outcome::Invited(self.roster.invite(address, &taken))
             }
@@ -283,7 +285,6 @@ impl State {
                 self.roster.forget_survivors(&seen);
                 Outcome::Recorded
             }
-            Command::ChangePage(change) => Outcome::PageChanged(self.change_page(change)),
             Command::CheckModel(join) => {
                 self.accept_model(&join).map_or_else(Outcome::OtherModel, |()| Outcome::Recorded)
             }
@@ -305,24 +306,6 @@ impl State {
         // An anchor that has been forgotten can never be evicted, so free what it holds now.
         if self.anchors.get(anchor).is_none() {
             self.end_session(anchor);
-        }
-        Ok(())
-    }
-
-    fn change_page(
-        &mut self,
-        PageChange { operator, page }: PageChange,
-    ) -> Result<(), PageRefusal> {
-        // A repeat succeeds again.
-        if page != *self.page {
-            if !self.grants.is_operator(operator) {
-                return Err(PageRefusal::NotAnOperator);
-            }
-            if page.revision != self.page.revision + 1 {
-                return Err(PageRefusal::Stale);
-            }
-            page.check().or(Err(PageRefusal::Invalid))?;
-            self.page = Arc::new(page);
         }
         Ok(())
     }

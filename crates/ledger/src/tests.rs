@@ -2,6 +2,7 @@
 
 mod admission;
 mod appends;
+mod changes;
 mod crashing_streams;
 mod decisions;
 mod drafts;

@@ -10,6 +10,7 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+use crate::changes::ChangeId;
 use crate::{AccountId, CallerId, JoinTokenId, Privacy};
 
 /// What a secret is for. Each secret has exactly one purpose.
@@ -125,10 +126,19 @@ impl Grant {
 /// What an operator asks for through a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyChange {
-    /// The operator key that the request showed.
-    pub operator: CallerId,
-    /// The grants to add, or to revoke.
-    pub grants: Vec<Grant>,
+    /// Which request this is, and who made it.
+    pub id: ChangeId,
+    /// What to do.
+    pub action: KeyAction,
+}
+
+/// An addition or a revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyAction {
+    /// Put this grant in force.
+    Add(Grant),
+    /// Revoke whatever has this name when the ledger applies the change.
+    Revoke(String),
 }
 
 /// Why a [`KeyChange`] was not made.
@@ -140,6 +150,8 @@ pub enum KeyRefusal {
     NameTaken,
     /// No operator key would be left.
     LastOperatorKey,
+    /// No key or token in force has the name that was to be revoked.
+    NoSuchName,
 }
 
 /// All the grants that one node, folder or ledger knows of, revoked ones included.
@@ -171,18 +183,21 @@ impl Grants {
     /// Applies an operator's change, either whole or not at all. Only the ledger calls this. So a
     /// change that is logged after its operator key was revoked is refused, even if the gateway had
     /// not heard of the revocation.
-    pub fn apply(&mut self, change: &KeyChange) -> Result<(), KeyRefusal> {
-        let fresh: Vec<_> =
-            change.grants.iter().map(Grant::committed).filter(|it| !self.covers(it)).collect();
-        // A repeat succeeds again, even if the change revoked the key that asked for it.
-        if fresh.is_empty() {
-            return Ok(());
-        }
-        if !self.is_operator(change.operator) {
+    pub fn apply(&mut self, operator: CallerId, action: &KeyAction) -> Result<(), KeyRefusal> {
+        if !self.is_operator(operator) {
             return Err(KeyRefusal::NotAnOperator);
         }
-        if fresh.iter().any(|new| new.is_in_force() && self.named(&new.name).next().is_some()) {
-            return Err(KeyRefusal::NameTaken);
+        let fresh: Vec<_> = match action {
+            KeyAction::Add(new) if self.named(&new.name).next().is_some() => {
+                return Err(KeyRefusal::NameTaken);
+            }
+            KeyAction::Add(new) => vec![new.committed()],
+            KeyAction::Revoke(name) => {
+                self.named(name).map(|it| it.revoked().committed()).collect()
+            }
+        };
+        if fresh.is_empty() {
+            return Err(KeyRefusal::NoSuchName);
         }
         if self.operators().all(|operator| fresh.iter().any(|it| it.digest == operator.digest)) {
             return Err(KeyRefusal::LastOperatorKey);
@@ -224,6 +239,11 @@ impl Grants {
     /// The grant for `secret`, if it is in force.
     pub fn find(&self, secret: &str) -> Option<&Grant> {
         self.by_digest.get(&digest(secret)).filter(|grant| grant.is_in_force())
+    }
+
+    /// Whether this has a grant for `secret`, in force or not.
+    pub fn knows(&self, secret: &str) -> bool {
+        self.by_digest.contains_key(&digest(secret))
     }
 
     /// All of them.
@@ -274,17 +294,17 @@ mod tests {
         Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name)
     }
 
-    fn by(asker: &str, grant: Grant) -> KeyChange {
-        KeyChange { operator: operator(asker).caller(), grants: vec![grant] }
+    fn revoke(name: &str) -> KeyAction {
+        KeyAction::Revoke(name.into())
     }
 
     #[test]
     fn of_two_operators_who_revoke_each_other_the_second_can_do_nothing_more() {
         let mut keys = Grants::from(["ann", "bob", "cy"].map(operator).to_vec());
-        assert_eq!(keys.apply(&by("ann", operator("bob").revoked())), Ok(()));
-        let before = keys.clone();
-        for grant in [operator("ann").revoked(), operator("back door")] {
-            assert_eq!(keys.apply(&by("bob", grant)), Err(KeyRefusal::NotAnOperator));
+        assert_eq!(keys.apply(operator("ann").caller(), &revoke("bob")), Ok(()));
+        let (before, bob) = (keys.clone(), operator("bob").caller());
+        for action in [revoke("ann"), KeyAction::Add(operator("back door"))] {
+            assert_eq!(keys.apply(bob, &action), Err(KeyRefusal::NotAnOperator));
         }
         assert_eq!(keys, before);
     }
@@ -292,18 +312,18 @@ mod tests {
     #[test]
     fn an_operator_may_retire_its_own_key_unless_it_is_the_last() {
         let mut keys = Grants::from(["ann", "bob"].map(operator).to_vec());
-        let retire = |name| by(name, operator(name).revoked());
-        assert_eq!(keys.apply(&retire("ann")), Ok(()));
-        assert_eq!(keys.apply(&retire("ann")), Ok(()), "a repeat has the same answer");
-        assert_eq!(keys.apply(&retire("bob")), Err(KeyRefusal::LastOperatorKey));
+        let mut retire = |name| keys.apply(operator(name).caller(), &revoke(name));
+        assert_eq!(retire("ann"), Ok(()));
+        assert_eq!(retire("bob"), Err(KeyRefusal::LastOperatorKey));
     }
 
     #[test]
     fn an_api_key_changes_nothing_and_a_name_is_given_once() {
         let api = |secret| Grant::new("app", Kind::ApiKey, KeyLimits::default(), secret);
         let mut keys = Grants::from(vec![operator("ann")]);
-        assert_eq!(keys.apply(&by("ann", api("one"))), Ok(()));
-        assert_eq!(keys.apply(&by("ann", api("two"))), Err(KeyRefusal::NameTaken));
-        assert_eq!(keys.apply(&by("one", operator("bob"))), Err(KeyRefusal::NotAnOperator));
+        let mut add = |asker, new| keys.apply(operator(asker).caller(), &KeyAction::Add(new));
+        assert_eq!(add("ann", api("one")), Ok(()));
+        assert_eq!(add("ann", api("two")), Err(KeyRefusal::NameTaken));
+        assert_eq!(add("one", operator("bob")), Err(KeyRefusal::NotAnOperator));
     }
 }

@@ -1,6 +1,7 @@
 //! The ids and messages that pass between nodes.
 
 mod cache_scope;
+pub mod changes;
 pub mod cluster;
 pub mod download;
 pub mod drafting;

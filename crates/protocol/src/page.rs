@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::CallerId;
+use crate::changes::ChangeId;
 
 const MAX_LANGUAGES: usize = 32;
 const MAX_TAG_BYTES: usize = 16;
@@ -50,10 +50,12 @@ pub struct Sampling {
 /// What an operator asks for through a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PageChange {
-    /// The operator key that the request showed.
-    pub operator: CallerId,
-    /// The new settings. Their revision must be the next after the ledger's, so that neither a late
-    /// copy of an earlier change nor a form that was opened long ago can undo a newer change.
+    /// Which request this is, and who made it.
+    pub id: ChangeId,
+    /// The revision that the change replaces, so that a form that was opened long ago cannot undo a
+    /// newer change. With `None`, it replaces any.
+    pub replaces: Option<u64>,
+    /// The new settings. The ledger gives them their revision.
     pub page: Page,
 }
 

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
+use crate::changes::ChangeCount;
 use crate::cluster::{Awaited, LedgerId};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
@@ -98,6 +99,12 @@ pub enum FromGateway {
         request_id: u64,
         /// The new settings, and who asks.
         change: PageChange,
+    },
+    /// Asks for every change of the keys and the page that has been committed so far. Answered by
+    /// [`ToGateway::CaughtUp`].
+    CatchUp {
+        /// Comes back with the answer.
+        request_id: u64,
     },
 }
 
@@ -251,6 +258,13 @@ pub enum ToGateway {
         request_id: u64,
         /// What the ledger said, if it could be reached.
         outcome: Result<Result<(), PageRefusal>, Refusal>,
+    },
+    /// The answer to a `CatchUp`. It follows the `Grants` and the `Page` that were asked for.
+    CaughtUp {
+        /// As in the request.
+        request_id: u64,
+        /// What the ledger said, if it could be reached.
+        outcome: Result<ChangeCount, Refusal>,
     },
 }
 

@@ -51,6 +51,11 @@ impl Keyring {
         self.0.borrow().find(secret).filter(|grant| grant.kind == kind).cloned().map(Arc::new)
     }
 
+    /// Whether it has heard of `secret`, even if only of its revocation.
+    pub fn knows(&self, secret: &str) -> bool {
+        self.0.borrow().knows(secret)
+    }
+
     /// Whether `caller` holds a key that has been revoked.
     pub fn is_revoked(&self, caller: CallerId) -> bool {
         self.0.borrow().is_revoked(caller.into())

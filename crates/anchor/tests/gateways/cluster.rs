@@ -296,6 +296,7 @@ impl Gateway {
             ToGateway::Status(status) => self.serving = status.serving,
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
             ToGateway::KeysChanged { .. }
+            | ToGateway::CaughtUp { .. }
             | ToGateway::Page(_)
             | ToGateway::PageChanged { .. }
             | ToGateway::Report { .. }

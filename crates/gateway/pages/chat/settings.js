@@ -16,7 +16,9 @@ export async function loadSettings(credential) {
       const answer = await fetch("assets/settings.json", {
         headers: { Authorization: `Bearer ${credential}` },
       });
-      if (answer.ok) return translate(Object.assign(settings, await answer.json()));
+      // During an outage the status is 503, and the body has the settings that were last heard of.
+      const body = await answer.json();
+      if (body.languages) return translate(Object.assign(settings, body));
     } catch {}
   }
 }

@@ -1,7 +1,7 @@
 //! `/operator/keys`: lists, adds and revokes keys and join tokens, for the whole cluster.
 //!
-//! This gateway's keyring may be out of date, so it decides nothing here. The ledger checks each
-//! change, and the key of whoever asks for it, as it applies the change.
+//! This gateway's keyring may be out of date, so it decides nothing here. The ledger finds the key
+//! that a name stands for, and checks the key of whoever asks, as it applies each change.
 
 use std::sync::Arc;
 
@@ -10,7 +10,8 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use protocol::keys::{KeyChange, KeyRefusal};
+use protocol::keys::{KeyAction, KeyChange, KeyRefusal};
+use protocol::serving::Refusal;
 use secrets::{Grant, KeyLimits, Kind, new_secret};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -33,9 +34,13 @@ struct NewKey {
 }
 
 /// `GET /operator/keys`.
-pub(crate) async fn list(State(gateway): State<Arc<Gateway>>, _: Operator) -> impl IntoResponse {
+pub(crate) async fn list(
+    State(gateway): State<Arc<Gateway>>,
+    operator: Operator,
+) -> Result<impl IntoResponse, ApiError> {
+    operator.confirm(&gateway).await?;
     let keys: Vec<_> = gateway.keys.grants().iter().map(describe).collect();
-    (NO_STORE, Json(json!({"keys": keys})))
+    Ok((NO_STORE, Json(json!({"keys": keys}))))
 }
 
 /// `POST /operator/keys`. The answer is the only copy of the secret.
@@ -52,7 +57,7 @@ pub(crate) async fn add(
     }
     let secret = new_secret(kind, &gateway.authority);
     let grant = Grant::new(&name, kind, limits, &secret);
-    commit(&gateway, operator, vec![grant.clone()]).await?;
+    commit(&gateway, operator, KeyAction::Add(grant.clone())).await?.map_err(to_error)?;
     let mut answer = describe(&grant);
     answer["secret"] = secret.into();
     Ok((StatusCode::CREATED, NO_STORE, Json(answer)))
@@ -64,37 +69,46 @@ pub(crate) async fn revoke(
     operator: Operator,
     Path(name): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    let revoked: Vec<_> = gateway.keys.all().named(&name).map(Grant::revoked).collect();
-    if revoked.is_empty() {
-        let message = "no key or token has that name";
-        return Err(ApiError::new(StatusCode::NOT_FOUND, "key_not_found", message));
+    let outcome = commit(&gateway, operator, KeyAction::Revoke(name.clone())).await?;
+    // The gateway may accept a key of this name that the ledger lacks, and is about to commit: one
+    // from its folder, or one that a forced recovery has lost. Asking again will revoke that too.
+    let is_uncommitted = |grant: &Grant| match outcome {
+        Ok(()) => !grant.is_committed(),
+        Err(refusal) => refusal == KeyRefusal::NoSuchName,
+    };
+    if gateway.keys.all().named(&name).any(is_uncommitted) {
+        return Err(Refusal::Unavailable.into());
     }
-    commit(&gateway, operator, revoked).await.map(|()| StatusCode::NO_CONTENT)
+    outcome.map(|()| StatusCode::NO_CONTENT).map_err(to_error)
 }
 
-/// Asks the ledger to make a change. If this fails with 503 the change may still be made, and the
-/// list of keys shows whether it was.
-async fn commit(gateway: &Gateway, operator: Operator, grants: Vec<Grant>) -> Result<(), ApiError> {
-    let change = KeyChange { operator: operator.0, grants };
-    let outcome = gateway.upstream.change_keys(&change).await;
+/// Asks the ledger to make a change, which the keyring then shows. If this fails with 503 the change
+/// may still be made, and the list of keys shows whether it was.
+async fn commit(
+    gateway: &Gateway,
+    operator: Operator,
+    action: KeyAction,
+) -> Result<Result<(), KeyRefusal>, ApiError> {
+    let id = gateway.upstream.change_id(operator.0).await.map_err(|_| gateway.unavailable())?;
+    gateway.upstream.change_keys(&KeyChange { id, action }).await.map_err(|_| gateway.unavailable())
+}
+
+fn to_error(refusal: KeyRefusal) -> ApiError {
     let conflict = |code, message| ApiError::new(StatusCode::CONFLICT, code, message);
-    outcome.map_err(|_| ApiError::unavailable(gateway.upstream.awaited()))?.map_err(|refusal| {
-        match refusal {
-            KeyRefusal::NotAnOperator => Operator::refusal(),
-            KeyRefusal::NameTaken => {
-                let message =
-                    "a key or token has that name already; choose another, or revoke it first";
-                conflict("name_taken", message).about("name")
-            }
-            KeyRefusal::LastOperatorKey => {
-                conflict("last_operator_key", "that is the last operator key; add another first")
-            }
+    match refusal {
+        KeyRefusal::NotAnOperator => Operator::refusal(),
+        KeyRefusal::NameTaken => {
+            let message =
+                "a key or token has that name already; choose another, or revoke it first";
+            conflict("name_taken", message).about("name")
         }
-    })?;
-    // Update this gateway's keyring now, since the anchors' announcement of the change may arrive
-    // after the answer.
-    gateway.keys.merge(change.grants.iter().map(Grant::committed));
-    Ok(())
+        KeyRefusal::LastOperatorKey => {
+            conflict("last_operator_key", "that is the last operator key; add another first")
+        }
+        KeyRefusal::NoSuchName => {
+            ApiError::new(StatusCode::NOT_FOUND, "key_not_found", "no key or token has that name")
+        }
+    }
 }
 
 fn describe(grant: &Grant) -> Value {

@@ -23,9 +23,10 @@ use crate::{ApiError, Operator};
 /// `GET /operator/page`.
 pub(crate) async fn read(
     State(gateway): State<Arc<Gateway>>,
-    _: Operator,
+    operator: Operator,
 ) -> Result<impl IntoResponse, ApiError> {
-    let page = gateway.upstream.page().await?;
+    operator.confirm(&gateway).await?;
+    let page = gateway.upstream.known_page();
     let mut answer = json!(Page { logo: Default::default(), ..Page::clone(&page) });
     answer["logo"] = BASE64_STANDARD.encode(&page.logo).into();
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(answer)))
@@ -42,13 +43,11 @@ pub(crate) async fn replace(
     let logo = BASE64_STANDARD.decode(&page.logo);
     page.logo = logo.map_err(|_| ApiError::invalid("logo", "give the logo in base64"))?.into();
     page.check().map_err(|(field, rule)| ApiError::invalid(field, rule))?;
-    if body.get("revision").is_none_or(Value::is_null) {
-        page.revision = gateway.upstream.page().await?.revision;
-    }
-    page.revision = page.revision.saturating_add(1);
+    let replaces = body.get("revision").and_then(Value::as_u64);
 
-    let outcome = gateway.upstream.change_page(&PageChange { operator: operator.0, page }).await;
-    match outcome.map_err(|_| ApiError::unavailable(gateway.upstream.awaited()))? {
+    let id = gateway.upstream.change_id(operator.0).await.map_err(|_| gateway.unavailable())?;
+    let outcome = gateway.upstream.change_page(&PageChange { id, replaces, page }).await;
+    match outcome.map_err(|_| gateway.unavailable())? {
         Ok(()) => Ok(StatusCode::NO_CONTENT),
         Err(PageRefusal::NotAnOperator) => Err(Operator::refusal()),
         Err(PageRefusal::Stale | PageRefusal::Invalid) => {

@@ -30,8 +30,9 @@ pub(crate) struct Model {
 #[utoipa::path(get, path = "/v1/models", responses((status = OK, body = ModelList)))]
 pub(crate) async fn list(
     State(gateway): State<Arc<Gateway>>,
-    _: Caller,
+    caller: Caller,
 ) -> Result<Json<ModelList>, ApiError> {
+    gateway.catch_up_for(caller.id).await?;
     Ok(Json(ModelList { object: "list", data: vec![describe(gateway.model(None).await?)] }))
 }
 
@@ -40,9 +41,10 @@ pub(crate) async fn list(
     responses((status = OK, body = Model)))]
 pub(crate) async fn retrieve_model(
     State(gateway): State<Arc<Gateway>>,
-    _: Caller,
+    caller: Caller,
     name: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Model>, ApiError> {
+    gateway.catch_up_for(caller.id).await?;
     let name = name.map(|Path(name)| name).unwrap_or_default();
     Ok(Json(describe(gateway.model(Some(&name)).await?)))
 }

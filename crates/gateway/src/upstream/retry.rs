@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use protocol::changes::ChangeCount;
 use protocol::keys::KeyRefusal;
 use protocol::page::PageRefusal;
 use protocol::serving::{FromGateway, Opened, Refusal, Tokenized};
@@ -41,6 +42,7 @@ pub(super) enum Outcome {
     Tokenized(Tokenized),
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
+    CaughtUp(ChangeCount),
 }
 
 /// The answer that one kind of request expects.
@@ -69,6 +71,12 @@ impl Expected for Result<(), KeyRefusal> {
 impl Expected for Result<(), PageRefusal> {
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::PageChanged(changed) = outcome { Some(changed) } else { None }
+    }
+}
+
+impl Expected for ChangeCount {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::CaughtUp(count) = outcome { Some(count) } else { None }
     }
 }
 

@@ -47,8 +47,7 @@ pub(super) struct AnchorRouter {
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_request_id: u64,
     model: watch::Sender<Option<String>>,
-    /// `None` until an anchor has served.
-    page: watch::Sender<Option<Arc<Page>>>,
+    page: Arc<Page>,
     metrics: Arc<Metrics>,
 }
 
@@ -89,7 +88,7 @@ impl AnchorRouter {
             surveys: BTreeMap::new(),
             next_request_id: 0,
             model: watch::Sender::new(None),
-            page: watch::Sender::new(None),
+            page: Arc::default(),
             metrics,
         }
     }
@@ -98,8 +97,8 @@ impl AnchorRouter {
         self.model.subscribe()
     }
 
-    pub(super) fn page(&self) -> watch::Receiver<Option<Arc<Page>>> {
-        self.page.subscribe()
+    pub(super) fn page(&self) -> Arc<Page> {
+        self.page.clone()
     }
 
     pub(super) fn anchors_serving(&self) -> usize {
@@ -177,6 +176,13 @@ impl AnchorRouter {
             }
             ToGateway::PageChanged { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::PageChanged))
+            }
+            // Only a serving anchor's page is used, so no other's answer shows that it is up to date.
+            ToGateway::CaughtUp { request_id, outcome } => {
+                match self.connections[connection.0].serving() {
+                    Some(_) => self.answer(request_id, outcome.map(Outcome::CaughtUp)),
+                    None => self.answer(request_id, Err(Refusal::Unavailable)),
+                }
             }
             ToGateway::Page(page) => {
                 self.connections[connection.0].page = Arc::new(page);
@@ -377,7 +383,7 @@ impl AnchorRouter {
     fn update_page(&mut self) {
         let serving = self.connections.iter().filter(|it| it.serving().is_some());
         if let Some(page) = serving.map(|it| &it.page).max_by_key(|page| page.revision) {
-            self.page.send_replace(Some(page.clone()));
+            self.page = page.clone();
         }
     }
 

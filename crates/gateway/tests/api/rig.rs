@@ -5,6 +5,7 @@ mod ledger;
 mod network;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use draftmesh_gateway::Settings;
@@ -40,6 +41,8 @@ pub(crate) struct Rig {
     pub(crate) network: Arc<Memory>,
     to_gateway: Vec<mpsc::UnboundedSender<ToGateway>>,
     heard: mpsc::UnboundedReceiver<(usize, FromGateway)>,
+    /// Whether the anchors leave each `CatchUp` for the test to hear, instead of answering it.
+    is_behind: Arc<AtomicBool>,
     registry: Registry,
     stop: Option<oneshot::Sender<()>>,
 }
@@ -60,11 +63,17 @@ impl Rig {
         let (network, identity) = (Arc::new(Memory::default()), Identity::unchecked());
         let links = Links::new(network.clone(), identity.clone());
         let (received, heard) = mpsc::unbounded_channel();
-        let mut to_gateway = Vec::new();
+        let (mut to_gateway, is_behind) = (Vec::new(), Arc::<AtomicBool>::default());
         for anchor in 0..3 {
             let (sender, script) = mpsc::unbounded_channel();
             let incoming = links.listen(&address(anchor)).await.unwrap();
-            tokio::spawn(play_anchor(anchor, incoming, script, received.clone()));
+            tokio::spawn(play_anchor(
+                anchor,
+                incoming,
+                script,
+                received.clone(),
+                is_behind.clone(),
+            ));
             to_gateway.push(sender);
         }
         let keys = Keyring::default()
@@ -80,11 +89,16 @@ impl Rig {
             draftmesh_gateway::run(settings, network.clone(), identity, &mut registry, stopped);
         let gateway = tokio::spawn(gateway);
         settle().await;
-        Self { gateway, network, to_gateway, heard, registry, stop: Some(stop) }
+        Self { gateway, network, to_gateway, heard, is_behind, registry, stop: Some(stop) }
     }
 
     pub(crate) fn stop(&mut self) {
         self.stop = None;
+    }
+
+    /// From now on, it is for the test to tell the gateway that it has caught up.
+    pub(crate) fn fall_behind(&self) {
+        self.is_behind.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn metrics(&self) -> String {
@@ -244,6 +258,10 @@ pub(crate) async fn settle() {
     sleep(Duration::from_millis(1)).await;
 }
 
+pub(crate) fn caught_up(request_id: u64) -> ToGateway {
+    ToGateway::CaughtUp { request_id, outcome: Ok(Default::default()) }
+}
+
 fn address(anchor: usize) -> Address {
     format!("anchor-{anchor}")
 }
@@ -265,6 +283,7 @@ async fn play_anchor(
     mut incoming: Incoming,
     mut script: mpsc::UnboundedReceiver<ToGateway>,
     received: mpsc::UnboundedSender<(usize, FromGateway)>,
+    is_behind: Arc<AtomicBool>,
 ) {
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
@@ -273,6 +292,9 @@ async fn play_anchor(
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
                 heard = receiver.recv() => match heard {
+                    Ok(FromGateway::CatchUp { request_id }) if !is_behind.load(Ordering::Relaxed) => {
+                        sender.send(&caught_up(request_id)).await.ok();
+                    }
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,
                 },

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use protocol::changes::ChangeCount;
 use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal};
 use protocol::serving::Refusal;
 use tokio::sync::watch;
@@ -14,6 +15,13 @@ impl Ledger {
     /// Watches every key and join token, revoked ones included.
     pub fn grants(&self) -> watch::Receiver<Arc<Grants>> {
         self.local.grants.subscribe()
+    }
+
+    /// Returns once [`Self::grants`] and [`Self::page`] show every change that was committed before
+    /// the call. This writes nothing to the log.
+    pub async fn catch_up(&self) -> Result<ChangeCount, Refusal> {
+        self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
+        Ok(self.local.state().change_count())
     }
 
     /// Tries once to commit these additions and revocations. [`Self::grants`] shows whether it did.

@@ -193,7 +193,8 @@ fn the_page_changes_only_for_a_key_in_force_from_the_latest_revision_and_within_
         ("ann", page(2, &"long".repeat(10_000)), Err(PageRefusal::Invalid)),
         ("ann", Page { logo: "<svg/>".into(), ..page(2, "") }, Err(PageRefusal::Invalid)),
     ] {
-        let change = PageChange { operator: grant(asker).caller(), page };
+        let change =
+            PageChange { id: cluster.change_id(asker), replaces: Some(page.revision - 1), page };
         assert_eq!(cluster.apply(Command::ChangePage(change)), Outcome::PageChanged(outcome));
     }
     assert_eq!(*cluster.state.page, page(1, "Open."));

@@ -4,7 +4,7 @@
 //! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
 //! command. It does not run the planner, whose policies are free to change.
 
-use protocol::keys::{Grant, KeyChange, KeyLimits, Kind};
+use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind};
 use protocol::page::{Page, PageChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -129,13 +129,16 @@ fn history() -> Vec<Command> {
     }
     let operator = |name| Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name);
     cluster.apply(Command::RecordGrants(vec![operator("ann")]));
-    for (asker, grant) in [("ann", operator("bob")), ("bob", operator("ann").revoked())] {
-        let change = KeyChange { operator: operator(asker).caller(), grants: vec![grant] };
+    for (asker, action) in
+        [("ann", KeyAction::Add(operator("bob"))), ("bob", KeyAction::Revoke("ann".into()))]
+    {
+        let change = KeyChange { id: cluster.change_id(asker), action };
         cluster.apply(Command::ChangeKeys(change));
     }
     for asker in ["ann", "bob"] {
         let page = Page { revision: 1, system_prompt: asker.into(), ..Page::default() };
-        cluster.apply(Command::ChangePage(PageChange { operator: operator(asker).caller(), page }));
+        let change = PageChange { id: cluster.change_id(asker), replaces: Some(0), page };
+        cluster.apply(Command::ChangePage(change));
     }
     for anchor in [2, 1] {
         cluster.apply(Command::ClaimTerminals(AnchorId(anchor), vec![claim]));

@@ -68,7 +68,7 @@ impl Ledger {
 
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
-            FromGateway::Grants(_) => {}
+            FromGateway::Grants(_) | FromGateway::CatchUp { .. } => {}
             FromGateway::Open { request_id, opening } => {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {

@@ -1,0 +1,86 @@
+//! Operators' changes of the keys and the page, when copies of them arrive late.
+
+use protocol::changes::ChangeId;
+use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, KeyRefusal, Kind};
+use protocol::page::{Page, PageChange};
+
+use super::*;
+
+pub(super) fn operator(name: &str) -> Grant {
+    Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name)
+}
+
+fn catalogue(secret: &str) -> KeyAction {
+    KeyAction::Add(Grant::new("catalogue", Kind::ApiKey, KeyLimits::default(), secret))
+}
+
+impl Cluster {
+    fn with_operators() -> Self {
+        let mut cluster = Self::new();
+        cluster.apply(Command::RecordGrants(vec![operator("ann"), operator("bob")]));
+        cluster
+    }
+
+    /// The id of a new request by the operator of this name.
+    pub(super) fn change_id(&self, asker: &str) -> ChangeId {
+        let after = self.state.change_count();
+        ChangeId { operator: operator(asker).caller(), after, nonce: after.0.into() }
+    }
+
+    /// Applies a change by Ann, and returns a copy of it with its outcome.
+    fn change_keys(&mut self, action: KeyAction) -> (Command, Outcome) {
+        let command = Command::ChangeKeys(KeyChange { id: self.change_id("ann"), action });
+        (command.clone(), self.apply(command))
+    }
+
+    /// The same, for a new system prompt that names no revision.
+    fn save_prompt(&mut self, prompt: &str) -> (Command, Outcome) {
+        let page = Page { system_prompt: prompt.into(), ..Page::default() };
+        let command =
+            Command::ChangePage(PageChange { id: self.change_id("ann"), replaces: None, page });
+        (command.clone(), self.apply(command))
+    }
+}
+
+#[test]
+fn a_revocation_withdraws_the_key_that_has_the_name_now_and_its_late_copy_withdraws_no_other() {
+    let (mut cluster, revoke) = (Cluster::with_operators(), KeyAction::Revoke("catalogue".into()));
+    let too_early = cluster.change_keys(revoke.clone());
+    assert_eq!(too_early.1, Outcome::KeysChanged(Err(KeyRefusal::NoSuchName)));
+    let addition = cluster.change_keys(catalogue("first"));
+    let revocation = cluster.change_keys(revoke.clone());
+    cluster.change_keys(catalogue("second"));
+    for (copy, outcome) in [too_early, addition, revocation] {
+        assert_eq!(cluster.apply(copy), outcome);
+    }
+    let in_force =
+        |cluster: &Cluster| ["first", "second"].map(|it| cluster.state.grants.find(it).is_some());
+    assert_eq!(in_force(&cluster), [false, true]);
+    assert_eq!(cluster.change_keys(revoke).1, Outcome::KeysChanged(Ok(())));
+    assert_eq!(in_force(&cluster), [false, false]);
+}
+
+#[test]
+fn a_copy_of_a_change_that_revoked_its_own_operator_succeeds_too() {
+    let mut cluster = Cluster::with_operators();
+    let (copy, outcome) = cluster.change_keys(KeyAction::Revoke("ann".into()));
+    assert_eq!([outcome, cluster.apply(copy)], [const { Outcome::KeysChanged(Ok(())) }; 2]);
+}
+
+#[test]
+fn a_page_that_names_no_revision_replaces_any_and_its_late_copy_succeeds_and_undoes_nothing() {
+    let mut cluster = Cluster::with_operators();
+    let (copy, first) = cluster.save_prompt("Open.");
+    let (_, second) = cluster.save_prompt("Closed.");
+    assert_eq!([first, second, cluster.apply(copy)], [const { Outcome::PageChanged(Ok(())) }; 3]);
+    assert_eq!((cluster.state.page.revision, &*cluster.state.page.system_prompt), (2, "Closed."));
+}
+
+#[test]
+fn a_copy_that_is_too_old_to_be_recognised_changes_nothing() {
+    let mut cluster = Cluster::with_operators();
+    let (copy, _) = cluster.save_prompt("Open.");
+    (0..1024).for_each(|_| drop(cluster.save_prompt("Closed.")));
+    assert_eq!(cluster.apply(copy), Outcome::TooLate);
+    assert_eq!(cluster.state.page.system_prompt, "Closed.");
+}
