@@ -83,7 +83,9 @@ impl StreamRequest {
         let OpenStream { stream, caller, privacy, resuming, background, ref label, .. } = *opening;
         let chat = &callers_chat(opening);
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
-        let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
+        // A later turn may change its instructions or leave them out, and still holds the same chat.
+        let first_turn = chat.messages.iter().take(first_question.map_or(0, |at| at + 1));
+        let first_turn: Vec<_> = first_turn.filter(|it| it.role != Role::System).collect();
         let origins =
             usize::from(generation.origins) * generation.max_tokens as usize * size_of::<Origin>();
         let most_bytes = STREAM_BYTES

@@ -12,6 +12,7 @@ mod failover;
 mod failure_detection;
 mod histories;
 mod operator;
+mod private_chats;
 mod recorded_log;
 mod records;
 mod revival;

@@ -304,6 +304,9 @@ pub struct Opened {
     pub ended: bool,
     /// It ended by being [abandoned](End::Abandoned).
     pub abandoned: bool,
+    /// The level that the ledger applied. It is stricter than the request's if an earlier turn of
+    /// the chat was.
+    pub privacy: Privacy,
     /// How to find reasoning and tool calls in its text.
     pub format: ReplyFormat,
     /// As in the [`OpenStream`].

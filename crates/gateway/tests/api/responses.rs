@@ -1,6 +1,7 @@
 //! The Responses API, each request going to a gateway that has never seen the response.
 
 use model::Finish;
+use protocol::Privacy;
 use protocol::serving::{DraftCounts, End, FromGateway, StreamAction};
 use serde_json::{Value, json};
 
@@ -66,6 +67,18 @@ async fn resuming_after_any_event_gives_exactly_the_events_that_followed() {
             elsewhere(&mut ledger, &wrong).await.error_param().await,
             (400, json!("starting_after"))
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_quotes_a_response_inherits_the_privacy_that_the_ledger_applied_to_it() {
+    let (mut ledger, mut rig) = (Ledger::new(&TEXTS, FINISHED), Rig::start().await);
+    let earlier = create(&mut ledger, &mut rig, json!({})).await.json().await;
+    ledger.applied.values_mut().for_each(|level| *level = Privacy::Private);
+    let item = json!({"type": "item_reference", "id": earlier["output"][0]["id"]});
+    for fields in [json!({"previous_response_id": earlier["id"]}), json!({"input": [item]})] {
+        assert_eq!(create(&mut ledger, &mut rig, fields).await.status, 200);
+        assert_eq!(ledger.latest.take().unwrap().privacy, Privacy::Private);
     }
 }
 

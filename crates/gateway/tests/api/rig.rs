@@ -247,6 +247,7 @@ pub(crate) fn opened() -> Opened {
         committed: Position(1000),
         ended: false,
         abandoned: false,
+        privacy: Default::default(),
         format: Default::default(),
         label: Default::default(),
     }

@@ -154,6 +154,7 @@ impl Running {
             committed: Position::after(&self.reply),
             ended: false,
             abandoned: false,
+            privacy: self.request.privacy,
             format: generation.format.clone(),
             label: self.request.label.clone(),
         }

@@ -33,6 +33,8 @@ const MAX_BYTES: usize = 1 << 20;
 /// A response that has ended.
 struct Quoted {
     settings: StoredSettings,
+    /// The level that the ledger applied to it.
+    privacy: Privacy,
     /// Each output item's id, and what it adds to a conversation.
     output: Vec<(String, Option<Message>)>,
 }
@@ -88,7 +90,7 @@ pub(super) async fn resolve(
         messages.extend(added.drain(..merged));
         added.into_iter().for_each(|message| append(&mut messages, message));
     }
-    Ok((messages, quoted.values().map(|it| it.settings.privacy).max().unwrap_or_default()))
+    Ok((messages, quoted.values().map(|it| it.privacy).max().unwrap_or_default()))
 }
 
 /// The response that an input quotes, and the field that names it.
@@ -112,7 +114,7 @@ async fn read(stored: StoredResponse, field: String) -> Result<(ResponseId, Quot
         .map_err(|error| if_gone(error.into()))?;
     let (head, items) = events.into_output();
     let output = items.into_iter().map(|item| item.into_message()).collect();
-    Ok((stored.name, Quoted { settings: head.label, output }))
+    Ok((stored.name, Quoted { settings: head.label, privacy: head.opened.privacy, output }))
 }
 
 fn not_found(field: &str) -> ApiError {

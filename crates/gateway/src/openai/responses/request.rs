@@ -142,7 +142,6 @@ pub(super) fn add_conversation(
     }
     request.chat.messages.extend(messages);
     request.privacy = request.privacy.max(privacy);
-    settings.privacy = request.privacy;
     Ok(())
 }
 
@@ -216,10 +215,7 @@ impl ResponseParams {
         let (stop, privacy) = (chat.stop.clone(), request.privacy);
         let digest = blake3::hash(&protocol::encode(&(&*chat, &echo, privacy, inputs))).into();
         let (size, input) = (ReplySize::of(chat), Vec::new());
-        Ok((
-            request,
-            StoredSettings { echo, digest, size, background, store, stop, input, privacy },
-        ))
+        Ok((request, StoredSettings { echo, digest, size, background, store, stop, input }))
     }
 
     /// The settings that a response repeats, with OpenAI's defaults.

@@ -1,7 +1,6 @@
 //! What the ledger keeps of a request, so that any gateway can describe or continue its response.
 
 use model::Message;
-use protocol::Privacy;
 use serde::{Deserialize, Serialize};
 
 use crate::openai::memory_estimate::ReplySize;
@@ -22,6 +21,4 @@ pub(crate) struct StoredSettings {
     /// The whole conversation, without `instructions`, so that a later turn needs no response but
     /// this one. Empty unless it is stored.
     pub(super) input: Vec<Message>,
-    /// Any request that quotes the response is at least as private.
-    pub(super) privacy: Privacy,
 }

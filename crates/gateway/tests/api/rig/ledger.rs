@@ -8,7 +8,7 @@ use model::ReplyFormat;
 use protocol::serving::{
     End, FromGateway, OpenStream, Opened, PieceLogprobs, Refusal, StreamAction, ToGateway,
 };
-use protocol::{Position, StreamId};
+use protocol::{Position, Privacy, StreamId};
 use serde_json::Value;
 
 use super::{Response, Rig, delivery, opened};
@@ -28,14 +28,16 @@ pub(crate) struct Ledger {
     pub(crate) format: ReplyFormat,
     /// The latest request that started a stream.
     pub(crate) latest: Option<OpenStream>,
+    /// The privacy level that was applied to each stream.
+    pub(crate) applied: BTreeMap<StreamId, Privacy>,
     followers: BTreeMap<StreamId, usize>,
 }
 
 impl Ledger {
     pub(crate) fn new(texts: &[impl AsRef<[u8]>], end: Option<End>) -> Self {
         let texts = texts.iter().map(|text| text.as_ref().to_vec()).collect();
-        let (streams, format, latest, followers) = Default::default();
-        Self { texts, end, batch: 2, refusal: None, streams, format, latest, followers }
+        let (streams, format, latest, applied, followers) = Default::default();
+        Self { texts, end, batch: 2, refusal: None, streams, format, latest, applied, followers }
     }
 
     /// Sends a request, and plays the anchors until the gateway has nothing more to do.
@@ -73,6 +75,7 @@ impl Ledger {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {
                     self.latest = Some(opening.clone());
+                    self.applied.insert(opening.stream, opening.privacy);
                     self.streams.insert(opening.stream, (opening.label, self.end));
                 }
                 let mut outcome = self.describe(opening.stream);
@@ -126,6 +129,7 @@ impl Ledger {
                 committed,
                 ended: end.is_some(),
                 label: label.clone(),
+                privacy: self.applied.get(&stream).copied().unwrap_or_default(),
                 format: self.format.clone(),
                 ..opened()
             }),
