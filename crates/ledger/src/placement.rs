@@ -15,6 +15,7 @@ mod migration;
 mod model_change;
 mod policy_panics;
 mod prefix_index;
+mod private_chats;
 mod private_streams;
 mod retention_clock;
 mod revival;
@@ -35,6 +36,7 @@ pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
 use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
+use self::private_chats::PrivateChats;
 use self::retention_clock::RetentionClock;
 use self::storage_quota::Storage;
 use self::tpot_estimate::Gains;
@@ -139,6 +141,7 @@ struct Plan<'a> {
     loads: Loads,
     gains: Gains,
     storage: Storage<'a>,
+    private_chats: PrivateChats<'a>,
     decisions: Vec<Decision>,
 }
 
@@ -255,6 +258,7 @@ impl Planner {
             gains: Gains::fit(loads.available().map(|(_, anchor)| anchor)),
             loads,
             storage: Storage::of(state, self.retention_clock.now(state), &self.settings),
+            private_chats: PrivateChats::of(state, &self.settings),
             decisions: Vec::new(),
         }
     }
@@ -275,6 +279,7 @@ impl Plan<'_> {
             let decision = match offer.and_then(|it| Ok((it, self.storage.check(request)?))) {
                 Ok(((owner, prefill_tokens), shortfall)) => {
                     self.decisions.extend(self.storage.admit(request, shortfall));
+                    self.private_chats.admit(request);
                     let mut to = self.destination(owner, prefill_tokens);
                     to.cached_at = self.better_cache(request, owner);
                     self.prefixes.admit(request, owner, prefill_tokens, self.state.now());

@@ -36,6 +36,7 @@ pub(crate) use self::anchors::{Anchor, AnchorTable};
 use self::changes::ChangeHistory;
 pub(crate) use self::charges::Charges;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
+pub(crate) use self::expiring::ENTRY_BYTES;
 use self::expiring::{Entry, Expiring};
 use self::roster::Roster;
 pub(crate) use self::running::{Owned, Sum, Totals};
@@ -82,8 +83,8 @@ pub(crate) struct State {
     unstored: OrdMap<StreamId, LatestReader>,
     /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
-    /// The strictest privacy level that each chat has had. Chats that were always open are left
-    /// out.
+    /// The strictest privacy level that each chat has had. Chats that were never stricter than
+    /// their key's own level are left out.
     private_chats: Expiring<ChatId, Privacy>,
     pub(crate) grants: Arc<Grants>,
     pub(crate) roster: Roster,
@@ -161,6 +162,18 @@ impl State {
     /// A request's privacy. A chat stays as private as it has ever been, since later turns repeat it.
     pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
         request.privacy.max(self.private_chats.get(request.chat).copied().unwrap_or_default())
+    }
+
+    /// Whether a request's privacy must be remembered for its chat's later turns. A key's own level
+    /// need not be, since it never changes and the gateway applies it to every turn.
+    fn is_stricter_than_its_key(&self, request: &StreamRequest) -> bool {
+        let of_key = self.grants.of(request.account).map(|key| key.limits.privacy);
+        self.privacy_of(request) > of_key.unwrap_or_default()
+    }
+
+    /// Whether admitting a request would add a record of a private chat.
+    pub(crate) fn begins_private_chat(&self, request: &StreamRequest) -> bool {
+        self.is_stricter_than_its_key(request) && self.private_chats.get(request.chat).is_none()
     }
 
     pub(crate) fn running(&self) -> &BTreeMap<StreamId, Running> {

@@ -138,6 +138,13 @@ impl AccountId {
         if self.is_patrons() { Self::PATRONS } else { self }
     }
 
+    /// For the patrons at one address, an account that they share with one in 256 of all addresses,
+    /// so that the address cannot be worked out from it. Any other account is unchanged.
+    pub fn blurred(self) -> Self {
+        const KEPT_BITS: u64 = 0xff << 1;
+        if self.is_address() { Self::of_address(self.0 & KEPT_BITS) } else { self }
+    }
+
     /// Whether this is the account of the patrons at one known address.
     pub fn is_address(self) -> bool {
         self.is_patrons() && self != Self::PATRONS

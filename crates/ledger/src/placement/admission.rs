@@ -43,6 +43,7 @@ impl Plan<'_> {
         self.check_quota(request)?;
         let reservation = request.reservation(self.loads.block_tokens);
         self.check_size(reservation)?;
+        self.private_chats.check(request)?;
         let stream = self.loads.new_holding(request, self.state);
         if self.state.target.change.is_some()
             || !self.is_within_address_share(request.account)

@@ -33,13 +33,13 @@ pub(super) fn expiries(state: &State, now: Duration, settings: &Settings) -> Vec
     let mut decisions = Vec::new();
     // Admission keeps streams within `storage_bytes`. Each other kind of record may take a further
     // quarter of that amount. Beyond it, the account that is charged most loses its oldest records
-    // early.
+    // early. That must never happen to the record of a private chat, so admission limits those too.
     let quarter = settings.storage_bytes / 4;
     for (records, life, most_bytes) in [
         (Records::EndedStreams, settings.retention, u64::MAX),
         (Records::Tombstones, TOMBSTONE_LIFE, quarter),
         (Records::Refusals, REFUSAL_LIFE, quarter),
-        (Records::PrivateChats, PRIVACY_MEMORY, quarter),
+        (Records::PrivateChats, PRIVACY_MEMORY, u64::MAX),
     ] {
         let (oldest, charges) = state.records(records);
         let old = now.checked_sub(life).filter(|&time| oldest.is_some_and(|it| it <= time));

@@ -2,7 +2,7 @@
 //! changed since it was made.
 
 use protocol::serving::End;
-use protocol::{AnchorId, Epoch, Privacy, StreamId};
+use protocol::{AnchorId, Epoch, StreamId};
 
 use super::{Entry, Event, Running, State, StreamMut};
 use crate::command::Outcome;
@@ -88,9 +88,12 @@ impl State {
         let mut request = self.take_pending(id)?;
         self.check_key(request.account).ok()?;
         request.privacy = self.privacy_of(&request);
-        if request.privacy > Privacy::Open {
-            let entry =
-                Entry::small(request.privacy, request.account.group(), self.retention_now());
+        if self.is_stricter_than_its_key(&request) {
+            // The record outlives the stream, so it does not name a patron's address. It stays with
+            // its first account, or a patron could move records away to make room for more.
+            let account = self.private_chats.account(request.chat);
+            let account = account.unwrap_or(request.account.blurred());
+            let entry = Entry::small(request.privacy, account, self.retention_now());
             self.private_chats.insert(request.chat, entry);
         }
         let revision = self.anchors.assign(to.placement.owner, id);

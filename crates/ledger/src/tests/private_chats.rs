@@ -1,6 +1,35 @@
 //! How the ledger remembers that a chat is private.
 
+use protocol::keys::{Grant, KeyLimits, Kind};
+
 use super::*;
+use crate::decision::Records;
+use crate::state::ENTRY_BYTES;
+
+/// How many records of private chats fit in a [`small_cluster`].
+const RECORDS: u64 = 1024;
+
+fn small_cluster() -> Cluster {
+    Cluster::with(|cluster| cluster.settings.storage_bytes = 4 * RECORDS * ENTRY_BYTES)
+}
+
+fn by(account: AccountId, opening: OpenStream) -> OpenStream {
+    OpenStream { account, ..opening }
+}
+
+impl Cluster {
+    /// Has `account` ask for private chats, several in each round, and counts those that are admitted.
+    fn flood(&mut self, account: AccountId, streams: Range<u128>) -> u64 {
+        let (short, mut admitted) = (|it: &OpenStream| request_with(it, vec![Token(7)]), 0);
+        for round in Vec::from_iter(streams).chunks(8) {
+            let requests = round.iter().map(|&it| short(&by(account, private(opening(it)))));
+            admitted += self.submit_all(requests) as u64;
+            round.iter().for_each(|&stream| drop(self.act(stream, StreamAction::Erase)));
+        }
+        self.run(SECOND, &[0, 1, 2]);
+        admitted
+    }
+}
 
 fn private(opening: OpenStream) -> OpenStream {
     OpenStream { privacy: Privacy::Private, ..opening }
@@ -20,4 +49,45 @@ fn a_later_turn_is_private_whatever_its_instructions_and_its_gateway_is_told_so(
     cluster.finish(1);
     assert_eq!(cluster.act(1, StreamAction::Find).unwrap().privacy, Privacy::Private);
     assert_eq!(cluster.open(&under("Be brief.", opening(3))).unwrap().privacy, Privacy::Open);
+}
+
+#[test]
+fn a_flood_of_private_chats_is_refused_and_makes_no_chat_open() {
+    let [here, there] = [2, 4].map(AccountId::of_address);
+    let (key, patrons) = (AccountId(1), AccountId::PATRONS);
+    for (victim, greedy) in
+        [(here, there), (here, key), (key, there), (key, key), (patrons, patrons)]
+    {
+        let mut cluster = small_cluster();
+        cluster.open(&by(victim, private(opening(0)))).unwrap();
+        cluster.run(SECOND, &[0, 1, 2]);
+        let admitted = cluster.flood(greedy, 100..1300);
+
+        let later = cluster.open(&by(victim, next_turn(0, 1))).unwrap();
+        assert_eq!(later.privacy, Privacy::Private);
+        assert!((RECORDS * 3 / 4..RECORDS).contains(&admitted), "{admitted}");
+        let refused = cluster.open(&by(greedy, private(opening(2))));
+        assert!(matches!(refused, Err(Refusal::Full { .. })));
+        assert!(cluster.open(&by(greedy, opening(3))).is_ok(), "an open chat needs no record");
+        assert!(cluster.open(&by(greedy, next_turn(100, 4))).is_ok(), "this one has its record");
+        assert_eq!(cluster.open(&by(victim, private(opening(5)))).is_ok(), victim != greedy);
+    }
+}
+
+#[test]
+fn a_key_whose_chats_are_all_private_needs_no_records_and_is_never_refused_for_them() {
+    let limits = KeyLimits { privacy: Privacy::Private, ..KeyLimits::default() };
+    let (mut cluster, key) = (small_cluster(), Grant::new("loans", Kind::ApiKey, limits, "secret"));
+    cluster.apply(Command::RecordGrants(vec![key.clone()]));
+    assert_eq!(cluster.flood(key.caller().into(), 0..1200), 1200);
+}
+
+#[test]
+fn the_record_of_a_private_chat_names_no_address_and_stays_with_its_first_account() {
+    let [first, second] = [0x1234_5678, 0x8765_4321].map(AccountId::of_address);
+    let mut cluster = Cluster::new();
+    cluster.open(&by(first, private(opening(0)))).unwrap();
+    cluster.open(&by(second, next_turn(0, 1))).unwrap();
+    let charged = cluster.state.records(Records::PrivateChats).1.largest(|_| true);
+    assert_eq!(charged, Some(AccountId::of_address(0x78)));
 }
