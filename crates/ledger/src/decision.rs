@@ -30,10 +30,10 @@ pub(crate) struct Decisions {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Decision {
-    /// Starts a pending stream.
-    Admit { stream: StreamId, to: Destination },
-    /// Turns a pending stream away.
-    Refuse { stream: StreamId, refusal: Refusal },
+    /// Starts a pending stream, unless another request has taken its id since `submission`.
+    Admit { stream: StreamId, submission: u64, to: Destination },
+    /// Turns a pending stream away, on the same condition.
+    Refuse { stream: StreamId, submission: u64, refusal: Refusal },
     /// Gives the stream to a new owner in the next epoch, if it is still in `epoch`.
     Migrate { stream: StreamId, epoch: Epoch, to: Destination },
     /// Names the anchor that a stream's KV cache is mirrored to.

@@ -290,9 +290,11 @@ impl Plan<'_> {
                         &to,
                         self.prefixes.shared_tokens(owner),
                     );
-                    Decision::Admit { stream, to }
+                    Decision::Admit { stream, submission: request.submission, to }
                 }
-                Err(refusal) => Decision::Refuse { stream, refusal },
+                Err(refusal) => {
+                    Decision::Refuse { stream, submission: request.submission, refusal }
+                }
             };
             self.decisions.push(decision);
         }

@@ -66,6 +66,9 @@ pub struct StreamRequest {
     pub(crate) generation: Arc<Request>,
     /// When it was submitted, in seconds since 1970.
     pub(crate) created: u64,
+    /// The number that the ledger gave it as it became pending. A stream's id may be used again by
+    /// another request, but this number never is.
+    pub(crate) submission: u64,
     pub(crate) ticket_key: TicketKey,
     /// The model that it was tokenized for, once it has been submitted.
     pub(crate) model: Option<Fingerprint>,
@@ -105,6 +108,7 @@ impl StreamRequest {
             label: label.clone(),
             generation: Arc::new(generation),
             created: 0,
+            submission: 0,
             ticket_key: TicketKey::default(),
             model: None,
             model_name: opening.model.clone(),

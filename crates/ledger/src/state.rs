@@ -69,6 +69,8 @@ pub(crate) struct State {
     last_end: Option<Duration>,
     /// Submissions that await the leader's decision, oldest first.
     pending: Vec<StreamRequest>,
+    /// How many requests have ever been pending.
+    submissions: u64,
     /// Recent refusals, kept until the anchors that submitted the requests have had time to read
     /// them.
     refusals: Expiring<StreamId, Refusal>,
@@ -379,7 +381,8 @@ impl State {
         }
         if !self.is_pending(stream) {
             self.refusals.remove(stream);
-            self.pending.push(request);
+            self.submissions += 1;
+            self.pending.push(StreamRequest { submission: self.submissions, ..request });
         }
         Outcome::Pending
     }

@@ -54,7 +54,10 @@ pub(super) fn decisions(state: &State) -> Vec<Decision> {
         let to = Destination { placement, prefill_tokens, cached_at: None, trial: None };
         Some(Decision::Migrate { stream: id, epoch: stream.epoch, to })
     });
-    let refusals =
-        state.pending().map(|it| Decision::Refuse { stream: it.stream, refusal: REFUSAL });
+    let refusals = state.pending().map(|it| Decision::Refuse {
+        stream: it.stream,
+        submission: it.submission,
+        refusal: REFUSAL,
+    });
     migrations.chain(refusals).collect()
 }

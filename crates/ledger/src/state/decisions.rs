@@ -28,8 +28,12 @@ impl State {
     /// Applies one decision. Returns `None` if it was skipped.
     fn record(&mut self, decision: Decision, events: &mut Vec<Event>) -> Option<()> {
         match decision {
-            Decision::Admit { stream, to } => self.admit(stream, to)?,
-            Decision::Refuse { stream, refusal } => {
+            Decision::Admit { stream, submission, to } => {
+                self.check_submission(submission)?;
+                self.admit(stream, to)?;
+            }
+            Decision::Refuse { stream, submission, refusal } => {
+                self.check_submission(submission)?;
                 let account = self.take_pending(stream)?.account.group();
                 self.refusals.insert(stream, Entry::small(refusal, account, self.retention_now()));
             }
@@ -81,6 +85,11 @@ impl State {
             self.unstored.remove(&stream);
             self.add_tombstone(stream, account);
         }
+    }
+
+    /// Returns `None` if the request that a decision was made for is no longer pending.
+    fn check_submission(&self, submission: u64) -> Option<()> {
+        self.pending().any(|request| request.submission == submission).then_some(())
     }
 
     fn admit(&mut self, id: StreamId, to: Destination) -> Option<()> {

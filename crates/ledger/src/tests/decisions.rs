@@ -58,6 +58,22 @@ fn a_stream_that_is_erased_while_it_is_pending_never_starts() {
 }
 
 #[test]
+fn a_decision_on_a_pending_request_is_not_applied_to_another_that_has_taken_its_id() {
+    let small = request(&opening(1));
+    let too_large = request_with(&opening(1), vec![Token(1); CACHE_TOKENS as usize]);
+    for (first, second, is_admitted) in [(&small, &too_large, false), (&too_large, &small, true)] {
+        let mut cluster = Cluster::new();
+        cluster.apply(submit(first.clone()));
+        let round = cluster.plan(TICK);
+        cluster.act(1, StreamAction::Cancel).unwrap_err();
+        cluster.apply(submit(second.clone()));
+        cluster.apply(round);
+        cluster.decide(TICK);
+        assert_eq!(cluster.progress(1).is_some(), is_admitted);
+    }
+}
+
+#[test]
 fn a_follower_voids_the_abandonment_that_it_overtakes() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
