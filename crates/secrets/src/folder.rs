@@ -201,10 +201,12 @@ impl Folder {
         Ok(secret)
     }
 
-    /// Revokes a key or token.
+    /// Revokes a key or token. This may be repeated until the ledger has committed the revocation.
     pub fn revoke(&self, name: &str) -> Result<(), Error> {
         self.change_grants(|grants| {
-            let revoked: Vec<_> = grants.named(name).map(Grant::revoked).collect();
+            let unrevoked = grants.iter().filter(|it| it.is_in_force() || !it.is_committed());
+            let revoked: Vec<_> =
+                unrevoked.filter(|it| it.name == name).map(Grant::revoked).collect();
             if revoked.is_empty() { Err(Error::NoSuchName(name.into())) } else { Ok(revoked) }
         })
     }

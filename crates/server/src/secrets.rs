@@ -107,16 +107,7 @@ pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
             }
         }
         Action::List { dir } => Folder::at(dir).grants()?.in_force().iter().for_each(describe),
-        Action::Revoke { dir, name } => {
-            let folder = Folder::at(dir);
-            folder.revoke(&name)?;
-            ensure!(
-                until_committed(&folder).await? || !is_in_use(&folder)?,
-                "the ledger does not have this yet, so other servers may still accept it. It will \
-                 once a node that uses this folder can reach a quorum. To revoke it now, use another \
-                 server or the dashboard"
-            );
-        }
+        Action::Revoke { dir, name } => revoke(&Folder::at(dir), &name).await?,
         Action::Rotate(flags) => rotate::run(flags).await?,
     }
     Ok(())
@@ -139,6 +130,30 @@ fn init(folder: &Folder, hosts: &[String]) -> Result<()> {
         folder.authority_path().display()
     );
     Ok(())
+}
+
+/// Succeeds only once the ledger has the revocation, and no key of that name is left in force.
+async fn revoke(folder: &Folder, name: &str) -> Result<()> {
+    loop {
+        folder.revoke(name)?;
+        ensure!(
+            is_in_use(folder)?,
+            "no node has used this folder, so no cluster has been told, and one that runs from a copy \
+             of it still accepts `{name}`. Revoke it on one of that cluster's servers, or on its \
+             dashboard. A cluster that is founded from this folder later will refuse it"
+        );
+        ensure!(
+            until_committed(folder).await?,
+            "the ledger does not have this yet, so other servers may still accept it. It will once a \
+             node that uses this folder can reach a quorum. To revoke it now, use another server or \
+             the dashboard"
+        );
+        // If the folder was out of date, the name may have passed to a key that it has only now
+        // heard of.
+        if folder.grants()?.named(name).next().is_none() {
+            return Ok(());
+        }
+    }
 }
 
 impl New {
@@ -184,4 +199,51 @@ async fn until_committed(folder: &Folder) -> Result<bool> {
         sleep(Duration::from_millis(50)).await;
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn folder_with_key(root: &tempfile::TempDir) -> (Folder, String) {
+        let folder = Folder::at(root.path().join("secrets"));
+        folder.create(&[]).unwrap();
+        let key = folder.add("catalogue", Kind::ApiKey, KeyLimits::default()).unwrap();
+        (folder, key)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_revocation_in_a_folder_that_no_node_uses_is_written_there_but_fails() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, key) = folder_with_key(&root);
+        for _ in 0..2 {
+            let error = revoke(&folder, "catalogue").await.unwrap_err();
+            assert!(error.to_string().contains("no cluster has been told"), "{error}");
+        }
+        assert!(folder.grants().unwrap().find(&key).is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_revocation_in_an_old_folder_also_withdraws_the_key_that_has_the_name_by_now() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, _) = folder_with_key(&root);
+        folder.set_cluster(protocol::ClusterId(1)).unwrap();
+        let successor = Grant::new("catalogue", Kind::ApiKey, KeyLimits::default(), "new");
+        // A node that commits whatever the folder holds, and writes the ledger's keys back.
+        let node = async {
+            loop {
+                sleep(Duration::from_millis(200)).await;
+                let mut grants = folder.grants().unwrap();
+                grants.merge([successor.clone()]);
+                let committed: Vec<_> = grants.iter().map(Grant::committed).collect();
+                let json = serde_json::to_string(&committed).unwrap();
+                std::fs::write(root.path().join("secrets/grants.json"), json).unwrap();
+            }
+        };
+        tokio::select! {
+            revoked = revoke(&folder, "catalogue") => revoked.unwrap(),
+            () = node => {}
+        }
+        assert!(folder.grants().unwrap().find("new").is_none());
+    }
 }
