@@ -39,7 +39,7 @@ impl State {
     pub(super) fn revive(&mut self, id: StreamId, to: Destination) -> Option<()> {
         self.revivals.take(&id)?;
         let Abandoned { request, epoch } = self.abandoned(id)?.clone();
-        if request.model != self.target.model {
+        if request.model != self.target.model || self.check_key(request.account).is_err() {
             self.cancel(id);
             return None;
         }

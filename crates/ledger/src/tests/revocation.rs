@@ -36,3 +36,14 @@ fn a_request_is_not_started_if_its_key_is_revoked_while_it_awaits_admission() {
     assert_eq!((cluster.progress(1), cluster.state.pending().count()), (None, 0));
     assert_eq!(cluster.state.find(request.lookup()), Err(Refusal::Revoked));
 }
+
+#[test]
+fn an_abandoned_stream_is_not_revived_once_its_key_is_revoked() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening_by(key().caller(), 1)).unwrap();
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    cluster.apply(Command::RecordGrants(vec![key().revoked()]));
+    cluster.send(2, |heartbeat| heartbeat.to_revive = vec![StreamId(1)]);
+    cluster.run(2 * TICK, &[0, 1, 2]);
+    assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
+}
