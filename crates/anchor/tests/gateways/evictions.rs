@@ -13,7 +13,7 @@ const ANCHOR_PORT: u16 = 7000;
 const TWO_RETRANSMISSIONS: Duration = Duration::from_millis(600);
 
 impl Cluster {
-    fn leader(&self) -> u32 {
+    pub(crate) fn leader(&self) -> u32 {
         (0..3).find(|&id| self.metrics.read(id, "draftmesh_ledger_leader") > 0.0).unwrap()
     }
 

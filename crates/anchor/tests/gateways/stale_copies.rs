@@ -1,10 +1,13 @@
 //! Requests through a gateway or an anchor that has missed a change.
 
+use std::time::Duration;
+
 use protocol::StreamId;
 use protocol::keys::{Grant, KeyLimits, Kind};
 use protocol::serving::{FromGateway, OpenStream, Refusal, StreamAction};
+use tokio::time::sleep;
 
-use crate::cluster::{Cluster, opening};
+use crate::cluster::{Cluster, Gateway, host, opening};
 
 #[test]
 fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
@@ -28,4 +31,33 @@ fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
             }
         });
     }
+}
+
+/// A follower is cut off at each moment of a stream's admission in turn. At some of those moments, its
+/// replica has the request but not yet the leader's decision.
+#[test]
+fn a_replica_that_still_awaits_a_streams_admission_does_not_find_it_once_it_has_been_erased() {
+    let mut cluster = Cluster::start();
+    let leader = cluster.leader();
+    let follower = (leader + 1) % 3;
+    cluster.run(async move {
+        for stream in 0..60 {
+            let mut current = Gateway::served_by(leader).await;
+            let mut lagging = Gateway::served_by(follower).await;
+            current.send(FromGateway::Open { request_id: 0, opening: opening(stream) }).await;
+            sleep(Duration::from_millis(stream as u64 % 15)).await;
+            turmoil::hold(host(follower), host(leader));
+            current.answer().await.unwrap();
+            let (id, action) = (StreamId(stream), StreamAction::Erase);
+            current
+                .send(FromGateway::Act { request_id: 0, stream: id, action, caller: None })
+                .await;
+            assert_eq!(current.answer().await, Err(Refusal::Erased));
+
+            lagging.send(FromGateway::Open { request_id: 0, opening: opening(stream) }).await;
+            sleep(Duration::from_millis(10)).await;
+            turmoil::release(host(follower), host(leader));
+            assert_eq!(lagging.answer().await, Err(Refusal::Erased), "stream {stream}");
+        }
+    });
 }
