@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use protocol::page::Page;
 use protocol::{CallerId, Privacy};
-use secrets::{Grant, Kind};
+use secrets::{Grant, Kind, looks_like_key};
 
 use crate::ApiError;
 use crate::limits::connections::ClientConnection;
@@ -113,7 +113,9 @@ async fn await_grant(
     gateway: &Gateway,
     kind: Kind,
 ) -> Result<Option<Arc<Grant>>, ApiError> {
-    if bearer_token(request).is_some_and(|secret| !gateway.keys.knows(secret)) {
+    if bearer_token(request)
+        .is_some_and(|secret| looks_like_key(secret) && !gateway.keys.knows(secret))
+    {
         gateway.upstream.catch_up_unmetered().await.map_err(|_| gateway.unavailable())?;
     }
     Ok(find_grant(request, gateway, kind))

@@ -19,7 +19,7 @@ pub use folder::Folder;
 pub use host::check_host;
 pub use keyring::Keyring;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
-pub use secret::{authority_in, new_secret};
+pub use secret::{authority_in, looks_like_key, new_secret};
 
 /// Why a secrets folder cannot be made, read or changed.
 #[derive(Debug, thiserror::Error)]

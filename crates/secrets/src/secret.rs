@@ -21,6 +21,11 @@ pub fn new_secret(kind: Kind, authority: &[u8]) -> String {
     }
 }
 
+/// Whether `text` begins as a new API key or operator key would.
+pub fn looks_like_key(text: &str) -> bool {
+    text.starts_with("sk-") || text.starts_with("operator-")
+}
+
 /// The certificate that a join token carries, in DER.
 pub fn authority_in(join_token: &str) -> Option<Vec<u8>> {
     BASE64_URL_SAFE_NO_PAD.decode(join_token.split_once('.')?.1).ok()

@@ -87,10 +87,10 @@ async fn a_gateway_that_cannot_catch_up_gives_no_answer_from_its_old_copy() {
     let rig = Rig::start().await;
     rig.fall_behind();
     for (route, key) in [
-        ("POST /v1/chat/completions", "Bearer new-key"),
+        ("POST /v1/chat/completions", "Bearer sk-new"),
         ("GET /v1/models", "Bearer key"),
         ("GET /v1/models/stand-in", "Bearer key"),
-        ("GET /operator/status", "Bearer new-operator-key"),
+        ("GET /operator/status", "Bearer operator-new"),
         ("GET /operator/keys", "Bearer operator-key"),
         ("DELETE /operator/keys/new", "Bearer operator-key"),
         ("GET /operator/page", "Bearer operator-key"),
@@ -110,9 +110,9 @@ async fn a_key_that_was_just_added_elsewhere_is_accepted() {
     let mut keys = Keyring::default();
     let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
     rig.fall_behind();
-    rig.ask(&[("authorization", "Bearer new-key")], json!({}));
-    bring_up_to_date(&mut rig, with(&keys, api_key("new-key"))).await;
-    assert_eq!(rig.hear_open().await.opening.caller, api_key("new-key").caller());
+    rig.ask(&[("authorization", "Bearer sk-new")], json!({}));
+    bring_up_to_date(&mut rig, with(&keys, api_key("sk-new"))).await;
+    assert_eq!(rig.hear_open().await.opening.caller, api_key("sk-new").caller());
 }
 
 #[tokio::test(start_paused = true)]
@@ -147,13 +147,13 @@ async fn an_answer_to_a_question_that_was_sent_before_a_request_arrived_does_not
     let mut keys = Keyring::default();
     let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
     rig.fall_behind();
-    let wrong = rig.ask(&[("authorization", "Bearer wrong")], json!({}));
+    let wrong = rig.ask(&[("authorization", "Bearer sk-wrong")], json!({}));
     let (anchor, FromGateway::CatchUp { request_id }) = rig.hear().await else { panic!() };
-    rig.ask(&[("authorization", "Bearer new-key")], json!({}));
+    rig.ask(&[("authorization", "Bearer sk-new")], json!({}));
     assert_eq!(rig.all_heard().await, []);
     rig.say(anchor, caught_up(request_id));
     assert_eq!(wrong.await.unwrap().status, 401);
-    bring_up_to_date(&mut rig, with(&keys, api_key("new-key"))).await;
+    bring_up_to_date(&mut rig, with(&keys, api_key("sk-new"))).await;
     rig.hear_open().await;
 }
 
@@ -163,7 +163,7 @@ async fn a_flood_of_bad_keys_asks_the_ledger_at_most_fifty_times_a_second() {
     rig.fall_behind();
     let (end, mut questions, mut responses) = (Instant::now() + Duration::from_secs(1), 0, vec![]);
     while Instant::now() < end {
-        responses.push(rig.send("GET /v1/models", &[("authorization", "Bearer wrong")], vec![]));
+        responses.push(rig.send("GET /v1/models", &[("authorization", "Bearer sk-wrong")], vec![]));
         sleep(Duration::from_millis(1)).await;
         for (anchor, message) in rig.all_heard().await {
             let FromGateway::CatchUp { request_id } = message else { panic!("{message:?}") };
