@@ -16,10 +16,15 @@ A mark made at the removal would have missed an anchor that is removed while dea
 a list of voters only once most of them have stored the next list. Asking for `anchors recover` whenever most voters are empty would
 have worked too, but two members that lose their disks would then no longer return by themselves.
 
-The record is no help if the secrets folders of most retired voters are restored from earlier copies too, or cannot be written.
+If all the voters died together and a learner was recovered, none of them has such a record. So when most voters are empty, they also ask the
+learners that the old log names, and are told that they have been removed.
+
+Two cases are left. One is that the secrets folders of the erased voters are restored from earlier copies too, or could not be written. The
+other is that all the voters died together, and none of those learners answers any more.
 
 ## Test
-`erased_retired_anchors_do_not_serve_from_the_disk_of_one_that_was_removed_while_dead`, and
+`erased_retired_anchors_do_not_serve_from_the_disk_of_one_that_was_removed_while_dead`,
+`erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_recovered`, and
 `two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date` for what must go on working.
 
 ## Cost

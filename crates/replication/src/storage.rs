@@ -61,10 +61,10 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recover
     let (file, contents, data) = on_disk(&disk, |disk| match choose_and_read(disk) {
         // The last run may have stopped before it repeated its last commit.
         Ok(Some(found)) => Ok(found.0.repeat_commit().map(|()| found)?),
-        Ok(None) => Ok(start_afresh(disk)?),
+        Ok(None) => Ok(start_afresh(disk, aside::exists(disk)?)?),
         Err(Unread::Corrupt(reason)) => {
             tracing::warn!(reason, "the disk is corrupt; emptying it");
-            Ok(start_afresh(disk)?)
+            Ok(start_afresh(disk, true)?)
         }
         Err(Unread::Failed(error)) => Err(error),
     })
@@ -122,11 +122,13 @@ fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
     Ok(Some((file, contents, data)))
 }
 
-fn start_afresh(disk: &dyn Disk) -> io::Result<Found> {
+/// A disk that `was_used` has been emptied by no operator, so any removal of its anchor still holds.
+fn start_afresh(disk: &dyn Disk, was_used: bool) -> io::Result<Found> {
     remove_all_but(None, disk)?;
     let mut file = LogFile::create(disk)?;
-    file.commit(disk, Some(&Header::default()), None)?;
-    Ok((file, Contents::default(), None))
+    let header = Header { joining_since: was_used.then_some(0), ..Header::default() };
+    file.commit(disk, Some(&header), None)?;
+    Ok((file, Contents { header, entries: Vec::new() }, None))
 }
 
 /// Deletes this crate's files except the log and its snapshot. Files that an operator has put in

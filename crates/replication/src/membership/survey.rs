@@ -94,8 +94,8 @@ impl<'a> Survey<'a> {
     /// replica knows of may all have been retired.
     pub(super) async fn round(&mut self) -> Result<(), Error> {
         let (node, mut asked) = (self.node, self.voters());
-        if asked.keys().eq([&node.settings.id]) {
-            // It waits for no one, but a newcomer that does answer may show that its disk is old.
+        if asked.keys().eq([&node.settings.id]) || self.are_most_voters_empty() {
+            // No learner is waited for, but one that does answer may show that the log is old.
             asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
         }
         asked.remove(&node.settings.id);
@@ -192,6 +192,12 @@ impl<'a> Survey<'a> {
             }
             None => false,
         })
+    }
+
+    fn are_most_voters_empty(&self) -> bool {
+        let own = self.node.log.summary();
+        let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
+        2 * summaries.filter(|summary| summary.last.is_none()).count() > self.voters().len()
     }
 
     fn missing(&self) -> Vec<AnchorId> {

@@ -1,11 +1,12 @@
 //! A removal is final until an operator undoes it, and an undoing is final too.
 
-use draftmesh_replication::{Error, MemoryDisk};
+use draftmesh_replication::{Disk, Error, MemoryDisk};
 use protocol::ClusterId;
 use protocol::cluster::Awaited;
 
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
+use crate::recovery::{carry_out, plan};
 use crate::sockets::Firewall;
 
 /// Replaces anchors 0 to 2 by 3 to 5. Anchor 0 is dead by then, so its disk knows nothing of that.
@@ -38,6 +39,34 @@ fn erased_retired_anchors_do_not_serve_from_the_disk_of_one_that_was_removed_whi
         assert!((0..3).all(|anchor| cluster.awaited(anchor) == Some(Awaited::LaterLedger)));
         cluster.recovers_on(&[3, 4, 5]);
     }
+}
+
+/// None of the three saw a later membership, so only the learner that took over knows of it.
+#[test]
+fn erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_recovered() {
+    let mut cluster = founded(3, 2, 8);
+    cluster.record_memberships();
+    cluster.start(3);
+    cluster.recovers_on(&[3]);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (0..3).for_each(|anchor| cluster.cut_power(anchor));
+    cluster.run(ms(2_000));
+    let plan = plan(&mut cluster).unwrap();
+    carry_out(&mut cluster, plan);
+    cluster.set_idle(false);
+    cluster.configure(4, |settings| settings.join = vec!["anchor-3:1".into()]);
+    cluster.start(4);
+    cluster.recovers_on(&[3, 4]);
+    (0..3).for_each(|anchor| cluster.tell(3, Action::Remove(anchor)));
+    cluster.until(|cluster| cluster.members(3) == [vec![3, 4], vec![]]);
+    cluster.run(ms(3_000));
+
+    cluster.start(0);
+    (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.always(ms(5_000), |cluster| (0..3).all(|it| cluster.status(it).leader.is_none()));
+    cluster.recovers_on(&[3, 4]);
+    cluster.take_restarts();
 }
 
 #[test]
@@ -85,6 +114,21 @@ fn an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_once_it_is_e
         cluster.restart_after(3, MemoryDisk::wipe);
         cluster.recovers();
     }
+}
+
+#[test]
+fn a_removed_anchor_that_empties_its_own_corrupt_disk_does_not_join_again() {
+    let mut cluster = founded(3, 1, 9);
+    cluster.start(3);
+    cluster.recovers();
+    cluster.tell(0, Action::Remove(3));
+    cluster.until(|cluster| cluster.failure(3) == Some(Error::Removed));
+    cluster.run(ms(500));
+    cluster.restart_after(3, |disk| {
+        disk.open("log").unwrap().write(0, &[0xff; 64]).unwrap();
+    });
+    cluster.always(ms(3_000), |cluster| cluster.members(0)[1].is_empty());
+    assert_eq!(cluster.failure(3), Some(Error::Removed));
 }
 
 #[test]

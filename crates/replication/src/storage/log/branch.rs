@@ -101,7 +101,8 @@ impl Log {
     pub(crate) fn clear(&self, lineage: Lineage) {
         self.change(|memory| {
             let Header { lead, ballot, joining_since, .. } = std::mem::take(&mut memory.header);
-            let lineage = Some(lineage);
+            // No operator has emptied this log, so any removal of its anchor still holds.
+            let (lineage, joining_since) = (Some(lineage), joining_since.or(Some(0)));
             memory.header = Header { lineage, lead, ballot, joining_since, ..Header::default() };
             memory.unwritten.header = true;
             memory.purged = None;
