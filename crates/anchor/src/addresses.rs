@@ -18,54 +18,60 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 
 /// Rewrites the list whenever the cluster's anchors change. Never returns.
 pub(crate) async fn record(folder: Folder, ledger: Ledger) {
-    let (mut list, mut recorded_membership) = (RecordedList::new(folder.clone()), None);
+    let mut list = Record::of_anchors(folder.clone());
+    let mut members_in_force = Record::new("the membership", folder, Folder::set_membership);
     loop {
         // List only anchors that have joined, since only those are known to have a copy of the
         // ledger.
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
         let listed = members.iter().filter_map(|member| listings.get(&member.id));
         let anchors: Vec<_> = listed.map(|listing| listing.address.clone()).collect();
-        if *ledger.serving().borrow() {
+        if !anchors.is_empty() && *ledger.serving().borrow() {
             list.update(anchors).await;
         }
-        if let Some(membership) = ledger.membership()
-            && recorded_membership.replace(membership) != Some(membership)
-        {
-            let folder = folder.clone();
-            if let Ok(Err(error)) = spawn_blocking(move || folder.set_membership(membership)).await
-            {
-                tracing::warn!(%error, "cannot record the membership");
-            }
+        if let Some(membership) = ledger.membership() {
+            members_in_force.update(membership).await;
         }
         sleep(CHECK_EVERY).await;
     }
 }
 
-struct RecordedList {
+type Write<T> = fn(&Folder, T) -> Result<(), secrets::Error>;
+
+/// One of the folder's files.
+struct Record<T> {
+    subject: &'static str,
     folder: Folder,
-    /// The last list that reached the disk.
-    written: Vec<Address>,
+    write: Write<T>,
+    /// The last value that reached the disk.
+    written: Option<T>,
     is_failing: bool,
 }
 
-impl RecordedList {
-    fn new(folder: Folder) -> Self {
-        Self { folder, written: Vec::new(), is_failing: false }
+impl Record<Vec<Address>> {
+    fn of_anchors(folder: Folder) -> Self {
+        Self::new("where the anchors are", folder, |folder, list| folder.set_anchors(&list))
+    }
+}
+
+impl<T: Clone + PartialEq + Send + 'static> Record<T> {
+    fn new(subject: &'static str, folder: Folder, write: Write<T>) -> Self {
+        Self { subject, folder, write, written: None, is_failing: false }
     }
 
     /// A write that fails is logged once, and tried again at each later call.
-    async fn update(&mut self, anchors: Vec<Address>) {
-        if anchors == self.written {
+    async fn update(&mut self, value: T) {
+        if self.written.as_ref() == Some(&value) {
             return;
         }
-        let folder = self.folder.clone();
-        let writing = spawn_blocking(move || folder.set_anchors(&anchors).map(|()| anchors));
+        let (folder, write) = (self.folder.clone(), self.write);
+        let writing = spawn_blocking(move || write(&folder, value.clone()).map(|()| value));
         let Ok(outcome) = writing.await else { return };
         let was_failing = std::mem::replace(&mut self.is_failing, outcome.is_err());
         match outcome {
-            Ok(anchors) => self.written = anchors,
+            Ok(value) => self.written = Some(value),
             Err(_) if was_failing => {}
-            Err(error) => tracing::warn!(%error, "cannot record where the anchors are"),
+            Err(error) => tracing::warn!(%error, "cannot record {}", self.subject),
         }
     }
 }
@@ -78,7 +84,7 @@ mod tests {
     async fn a_list_that_could_not_be_written_is_written_later() {
         let root = tempfile::tempdir().unwrap();
         let path = root.path().join("secrets");
-        let mut list = RecordedList::new(Folder::at(&path));
+        let mut list = Record::of_anchors(Folder::at(&path));
         let anchors = vec!["mesh0:7400".to_owned(), "mesh1:7400".to_owned()];
         list.update(anchors.clone()).await;
         std::fs::create_dir(&path).unwrap();
