@@ -17,6 +17,9 @@ That alone would not do. A thief could put off the revocation for ever by joinin
 with a changed program could alter the ledger's record. So `--recipients` lets the operator name the anchors that get the certificates. It needs no quorum
 and believes no list, and every other anchor is shut out. The runbook now uses it.
 
+It is also the only defence if the thief forces a recovery on the stolen server while the others are stopped. They then follow that recovery, which undoes the
+removal and its record.
+
 All anchors still share one certificate. So a thief who can also intercept the command's connection to one of the recipients can answer in its place.
 Only a key for each server would prevent that.
 
