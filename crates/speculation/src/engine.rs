@@ -181,6 +181,7 @@ impl Engine {
         for (segment, part) in plan.batch.iter_mut().zip(&plan.parts) {
             segment.blocks = self.cache.blocks(part.table).to_vec();
         }
+        self.scheduler.count_prefill(&plan);
         plan.cache_work = self.cache.take_work();
         self.pass_ends = Some(now + plan.expected);
         // No stream may lose two passes in a row, here or on the anchor that it came from.

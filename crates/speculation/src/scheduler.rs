@@ -75,6 +75,14 @@ impl Scheduler {
         self.prefill.begin(streams, cache, &self.cost, now);
     }
 
+    /// Counts the prompt tokens of a pass against their accounts. That is done before the pass runs,
+    /// since they take its time even if their streams are cancelled meanwhile.
+    pub(crate) fn count_prefill(&mut self, plan: &PassPlan) {
+        for (segment, part) in plan.batch.iter().zip(&plan.parts) {
+            self.prefill.count(part.stream, segment.tokens.len());
+        }
+    }
+
     /// Decides which of the streams with costly sampling settings may be in the next pass.
     pub(crate) fn allot_sampling(&mut self, streams: &mut Streams) {
         if self.usual.decoding > Seconds::ZERO {

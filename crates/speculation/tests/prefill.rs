@@ -313,3 +313,44 @@ fn on_a_cpu_a_tiny_prompt_does_not_wait_for_long_ones_that_are_overdue() {
     let wait = anchor.time_to_first_token(tiny);
     assert!(wait < SECOND / 2, "{wait:?}");
 }
+
+/// An anchor as slow as an 8B model on a CPU, which is decoding a long reply for account 0.
+fn slow() -> Anchor {
+    let mut anchor = Anchor::cold(400_000);
+    anchor.cost = Cost { pass_ms: 45.0, token_ms: 5.4, context_token_ms: 0.0, ..anchor.cost };
+    anchor.start(0, 200, 8_000);
+    anchor.run_for(5 * SECOND);
+    anchor
+}
+
+#[test]
+fn prompts_that_were_cancelled_do_not_delay_their_accounts_later_ones() {
+    let mut anchor = slow();
+    for _ in 0..3 {
+        let long = anchor.start(1, 6_000, 8);
+        anchor.run_for(SECOND / 2);
+        anchor.engine.release(long, anchor.now);
+    }
+    let later = anchor.start(1, 500, 8);
+    // The tokens alone cost 2.7 s.
+    let wait = anchor.time_to_first_token(later);
+    assert!(wait < 4 * SECOND, "{wait:?}");
+}
+
+#[test]
+fn an_account_pays_for_what_was_prefilled_before_it_cancelled() {
+    let mut anchor = Anchor::warm();
+    let tokens_in = |anchor: &mut Anchor, time| {
+        let (end, before) = (anchor.now + time, anchor.heard[&StreamId(1)].1);
+        while anchor.now < end {
+            let long = anchor.start(1, 8_000, 1);
+            anchor.pass();
+            anchor.engine.release(long, anchor.now);
+        }
+        anchor.heard[&StreamId(1)].1 - before
+    };
+    tokens_in(&mut anchor, 2 * SECOND);
+    // With no prompts at all, a token takes 21.7 ms.
+    let token_ms = 10e3 / tokens_in(&mut anchor, 10 * SECOND) as f64;
+    assert!(token_ms < 1.5 * 21.7, "{token_ms}");
+}

@@ -2,17 +2,18 @@
 //!
 //! Callers share prefill time by the virtual clock algorithm. Each prompt moves its caller's clock on
 //! by its cost over the caller's share, and may begin only while that clock is not far ahead of the
-//! real one. Prompts that have begun are served by earliest deadline, which puts short ones first and
+//! real one. What a prompt turns out not to need is given back. Prompts that have begun are served by earliest deadline, which puts short ones first and
 //! lets no long one starve. Streams that have moved here come before them all.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use protocol::{AccountId, LoadReport};
+use protocol::{AccountId, LoadReport, StreamId};
 
 use super::cost::CostModel;
 use crate::constants::passes::{MOVED_STREAM_WEIGHT, PREFILL_BURST_TOKENS};
 use crate::kv_cache::KvCache;
+use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams, Turn};
 
 const SHARE: f32 = LoadReport::PREFILL_SHARE;
@@ -21,9 +22,51 @@ const SHARE: f32 = LoadReport::PREFILL_SHARE;
 pub(super) struct PrefillQueue {
     /// Only those that are ahead of the real one.
     clocks: BTreeMap<AccountId, Instant>,
+    /// One for each prompt that has moved its account's clock, and is still being prefilled.
+    charges: BTreeMap<StreamId, Charge>,
+}
+
+#[derive(Debug)]
+struct Charge {
+    account: AccountId,
+    share: f32,
+    /// The tokens that have been paid for, and that no pass has taken yet.
+    unused_tokens: usize,
 }
 
 impl PrefillQueue {
+    /// Notes that a pass takes this many tokens of a stream.
+    pub(super) fn count(&mut self, stream: StreamId, tokens: usize) {
+        if let Some(charge) = self.charges.get_mut(&stream) {
+            charge.unused_tokens = charge.unused_tokens.saturating_sub(tokens);
+        }
+    }
+
+    /// Gives back what was paid for prompts that have been cancelled, have moved away, or were found
+    /// in the cache after all.
+    fn refund(&mut self, streams: &mut Streams, token: Seconds, now: Instant) {
+        let is_over = |id: &StreamId, _: &mut Charge| streams.get_mut(id).and_then(turn).is_none();
+        let over: Vec<_> = self.charges.extract_if(.., is_over).map(|(_, it)| it).collect();
+        for charge in over.into_iter().filter(|charge| charge.unused_tokens > 0) {
+            let refund = (token * charge.unused_tokens as f32 / charge.share).duration();
+            let own = streams.values_mut().filter(|stream| stream.account == charge.account);
+            let paced = own.filter_map(turn).map(|turn| &mut turn.paced_until);
+            for time in paced.chain(self.clocks.get_mut(&charge.account)) {
+                *time = now + time.saturating_duration_since(now).saturating_sub(refund);
+            }
+        }
+    }
+
+    /// Lets no account owe more than its `burst` once its prompts are done. A prompt beyond the burst
+    /// ends early only if no stream was decoding, so it took no one's time. The ledger knows of no such
+    /// debt, and would admit requests that then had to wait for it.
+    fn forgive(&mut self, burst: Duration, now: Instant) {
+        let busy: BTreeSet<_> = self.charges.values().map(|charge| charge.account).collect();
+        for (_, clock) in self.clocks.iter_mut().filter(|(account, _)| !busy.contains(account)) {
+            *clock = (now + burst).min(*clock);
+        }
+    }
+
     /// Gives turns to the streams whose accounts are within their shares, and defers the others.
     pub(super) fn begin(
         &mut self,
@@ -33,6 +76,9 @@ impl PrefillQueue {
         now: Instant,
     ) {
         let token = cost.prefill_token();
+        let burst = (token * PREFILL_BURST_TOKENS / SHARE).duration();
+        self.refund(streams, token, now);
+        self.forgive(burst, now);
         self.clocks.retain(|_, clock| *clock > now);
         let admitted = streams.values_mut().filter_map(|stream| Some((stream.table()?, stream)));
         let (mut waiting, begun): (Vec<_>, Vec<_>) =
@@ -51,7 +97,6 @@ impl PrefillQueue {
             }
         }
         let mut prefilling: BTreeSet<_> = prefilling.iter().map(|(_, it)| it.account).collect();
-        let burst = (token * PREFILL_BURST_TOKENS / SHARE).duration();
         for (table, stream) in waiting {
             let clock = self.clocks.get(&stream.account).copied().unwrap_or(now);
             let is_free = is_idle || stream.is_recovering();
@@ -80,12 +125,22 @@ impl PrefillQueue {
             if !is_free {
                 let clock = clock + time.div_f32(share);
                 self.clocks.insert(stream.account, clock);
+                let (account, unused_tokens) = (stream.account, stream.unread().len());
+                self.charges.insert(stream.id, Charge { account, share, unused_tokens });
                 turn.paced_until += clock.saturating_duration_since(now + burst);
             }
             stream.phase = Phase::Prefilling(table, turn);
             prefilling.insert(stream.account);
             is_idle = false;
         }
+    }
+}
+
+/// A stream's turn, if its prefill has begun and not ended.
+fn turn(stream: &mut Stream) -> Option<&mut Turn> {
+    match &mut stream.phase {
+        Phase::Prefilling(_, turn) | Phase::Blocked(_, turn) => Some(turn),
+        _ => None,
     }
 }
 
@@ -150,12 +205,11 @@ pub(super) fn share(waiting: Vec<(&Stream, usize)>, mut tokens: usize) -> Vec<(&
 #[cfg(test)]
 mod tests {
     use model::Token;
-    use protocol::{CacheScope, OwnedStream, StreamId};
+    use protocol::{CacheScope, OwnedStream};
 
     use super::*;
     use crate::fixtures::{assert_near, cache, decoding, ms, owned, queued};
     use crate::scheduler::tests::costs;
-    use crate::seconds::Seconds;
 
     const TOKEN: Seconds = ms(1.0);
     /// Far more than an account may have at once.
