@@ -3,7 +3,8 @@
 //! Callers share prefill time by the virtual clock algorithm. Each prompt moves its caller's clock on
 //! by its cost over the caller's share, and may begin only while that clock is not far ahead of the
 //! real one. What a prompt turns out not to need is given back. Prompts that have begun are served by earliest deadline, which puts short ones first and
-//! lets no long one starve. Streams that have moved here come before them all.
+//! lets no long one starve. A prompt's deadline allows for its own account's backlog, so a flood of
+//! prompts delays mostly itself. Streams that have moved here come before them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -96,7 +97,11 @@ impl PrefillQueue {
                 turn.deadline = deadline(tokens);
             }
         }
-        let mut prefilling: BTreeSet<_> = prefilling.iter().map(|(_, it)| it.account).collect();
+        // What is left of each prompt that has begun, by account.
+        let mut backlogs: BTreeMap<AccountId, Vec<usize>> = BTreeMap::new();
+        for (_, stream) in prefilling {
+            backlogs.entry(stream.account).or_default().push(stream.unread().len());
+        }
         for (table, stream) in waiting {
             let clock = self.clocks.get(&stream.account).copied().unwrap_or(now);
             let is_free = is_idle || stream.is_recovering();
@@ -104,7 +109,7 @@ impl PrefillQueue {
             let is_within_share = if cost.is_settled() {
                 clock <= now + burst
             } else {
-                !prefilling.contains(&stream.account)
+                !backlogs.contains_key(&stream.account)
             };
             if !is_free && !is_within_share {
                 stream.phase = Phase::Deferred(table);
@@ -119,18 +124,22 @@ impl PrefillQueue {
             let share = SHARE + (1.0 - SHARE) * own as f32 / decoding.len().max(1) as f32;
             let time = (token * stream.unread().len() as f32).duration();
             let is_new = !stream.is_recovering();
-            let deadline = if is_new { deadline(stream.unread().len()) } else { stream.arrived };
+            // It is due when it would be done if the account's prompts had equal parts of its share.
+            let (backlog, tokens) =
+                (backlogs.entry(stream.account).or_default(), stream.unread().len());
+            backlog.push(tokens);
+            let until_done = backlog.iter().map(|&other| other.min(tokens)).sum();
+            let deadline = if is_new { deadline(until_done) } else { stream.arrived };
             let mut turn =
                 Turn { is_new, deadline, paced_until: now, pace: (token / share).duration() };
             if !is_free {
                 let clock = clock + time.div_f32(share);
                 self.clocks.insert(stream.account, clock);
-                let (account, unused_tokens) = (stream.account, stream.unread().len());
+                let (account, unused_tokens) = (stream.account, tokens);
                 self.charges.insert(stream.id, Charge { account, share, unused_tokens });
                 turn.paced_until += clock.saturating_duration_since(now + burst);
             }
             stream.phase = Phase::Prefilling(table, turn);
-            prefilling.insert(stream.account);
             is_idle = false;
         }
     }
