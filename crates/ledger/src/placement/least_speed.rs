@@ -17,10 +17,11 @@ use super::Plan;
 use super::loads::{Holding, Speeds, failures_to_survive};
 use crate::state::Anchor;
 
-/// A model may be too slow for the least speed even with few streams. Its passes may always grow to
-/// this many times the length of a lone stream's. Up to there, a larger batch still adds much
-/// throughput.
-const SLOWDOWN: f64 = 3.0;
+/// A model may be too slow for the least speed even with few streams. Its anchors are still taken to
+/// have time for this many tokens in a pass, so that an account that uses little is admitted beside one
+/// that has taken all the promised streams. The figure must not grow with the cost of a pass, or anchors
+/// that have been slowed would admit as much as before.
+const LEAST_WORK: f64 = 50.0;
 /// No stream is refused for speed until the cluster runs this many for each anchor that it has. Three
 /// anchors are promised to admit 600, whatever costs a busy machine has made them measure. A model on
 /// a CPU therefore takes what its KV cache can hold, which is usually fewer.
@@ -60,7 +61,7 @@ impl Plan<'_> {
     fn most_work(&self) -> f64 {
         let Speeds { pass_cost, token_s, .. } = self.loads.speeds;
         let longest_pass = 1.0 / self.policy.least_tokens_per_s / token_s;
-        longest_pass.max(SLOWDOWN * pass_cost) - pass_cost
+        (longest_pass - pass_cost).max(LEAST_WORK)
     }
 
     /// How many anchors are available, and have not just come back.

@@ -330,7 +330,17 @@ fn a_model_that_is_too_slow_for_the_least_speed_still_runs_large_batches() {
         fill_passes(&mut Cluster::with(|cluster| cluster.report = report), 1, 3000)
     };
     assert_eq!(admitted(5e-3, 18.0), 600, "an 8B model on a CPU");
-    assert_eq!(admitted(5e-4, 200.2), 2 * 400, "a model that takes 100 ms for a lone stream");
+    assert_eq!(admitted(5e-4, 200.2), 600, "a model that takes 100 ms for a lone stream");
+}
+
+#[test]
+fn anchors_that_have_been_slowed_admit_only_the_promised_streams_and_callers_that_use_little() {
+    for slower in [1.7, 4.0] {
+        let report = LoadReport { token_s: slower * MEASURED.token_s, ..MEASURED };
+        let mut cluster = Cluster::with(|cluster| cluster.report = report);
+        assert_eq!(fill_passes(&mut cluster, 1, 3000), 600, "{slower} times slower");
+        assert_eq!(fill_passes(&mut cluster, 2, 10), 10, "{slower} times slower");
+    }
 }
 
 #[test]
