@@ -4,6 +4,7 @@
 mod metrics;
 mod redirects;
 mod runner;
+mod stalls;
 mod status;
 mod watchdog;
 
@@ -26,6 +27,7 @@ use self::metrics::PassMetrics;
 use self::redirects::Redirects;
 pub use self::runner::ModelThread;
 use self::runner::Runner;
+use self::stalls::{StallDetector, Watched};
 pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::{Watchdog, watch_copy};
 use crate::kv_transfer::{Event, KvTransfer};
@@ -113,10 +115,12 @@ struct MainLoop {
 impl MainLoop {
     async fn run(mut self) -> Result<Infallible, Error> {
         let mut watchdog = Watchdog::new();
+        let ledger = self.ledger.clone();
+        let mut stalls = StallDetector::new(move |is_stalled| ledger.report_stall(is_stalled));
         loop {
             self.catch_up();
-            let has_imported = self.import_blocks().await?;
-            let Some(plan) = self.draft_and_plan(&watchdog).await? else {
+            let has_imported = self.import_blocks(&mut stalls).await?;
+            let Some(plan) = self.draft_and_plan(&watchdog, &mut stalls).await? else {
                 self.export_blocks();
                 self.runner.free(self.engine.kv_cache().take_work());
                 if !has_imported {
@@ -124,13 +128,18 @@ impl MainLoop {
                 }
                 continue;
             };
-            let pass = watchdog.watch(plan.tokens(), self.runner.start(plan));
+            let (tokens, expected) = (plan.tokens(), plan.expected);
+            let pass = watchdog.watch(tokens, stalls.watch_pass(expected, self.runner.start(plan)));
             self.engine.dispatch(now());
             self.send_jobs();
             // The exports are queued behind the pass, so the model runs them while the next pass is
             // being planned.
             self.export_blocks();
-            let (output, time) = self.attend_until(pass).await?;
+            let Watched { outcome: (output, time), was_disturbed } =
+                self.attend_until(pass).await?;
+            if was_disturbed {
+                self.engine.note_disturbed_pass();
+            }
             let progress = self.engine.advance(output, time, now());
             self.metrics.count_pass(&progress.counts, time);
             self.status.count_pass(progress.time_use);
@@ -145,7 +154,11 @@ impl MainLoop {
 
     /// Runs the anchor's own draft model for as long as the scheduler finds that worthwhile, and
     /// then plans the next pass.
-    async fn draft_and_plan(&mut self, watchdog: &Watchdog) -> Result<Option<PassPlan>, Error> {
+    async fn draft_and_plan(
+        &mut self,
+        watchdog: &Watchdog,
+        stalls: &mut StallDetector<impl Fn(bool)>,
+    ) -> Result<Option<PassPlan>, Error> {
         // While the ledger cannot commit, more tokens would only pile up in memory.
         if self.ledger.is_backlogged() {
             return Ok(None);
@@ -156,12 +169,12 @@ impl MainLoop {
             self.engine.use_draft_model(&passes);
         }
         while let Some(plan) = self.engine.plan_drafts(now()) {
-            let pass = watchdog.limit(plan.tokens(), self.runner.draft(plan));
+            let pass = watchdog.limit(plan.tokens(), stalls.watch(self.runner.draft(plan)));
             let output = self.attend_until(pass).await?;
             self.metrics.count_draft_pass(&output);
             self.engine.add_drafts(output);
             // A stream may have moved here meanwhile, and should not miss the next pass.
-            self.import_blocks().await?;
+            self.import_blocks(stalls).await?;
         }
         Ok(self.engine.plan(now()))
     }
@@ -175,12 +188,15 @@ impl MainLoop {
     }
 
     /// Imports the KV blocks of streams that have come here. Says whether there were any.
-    async fn import_blocks(&mut self) -> Result<bool, Error> {
+    async fn import_blocks(
+        &mut self,
+        stalls: &mut StallDetector<impl Fn(bool)>,
+    ) -> Result<bool, Error> {
         let (mut has_imported, mut spent) = (false, Duration::ZERO);
         while spent < IMPORTS_BETWEEN_PASSES.max(2 * self.engine.usual_pass())
             && let Some(imports) = self.engine.kv_cache().take_imports()
         {
-            let copy = watch_copy(self.runner.offload(imports));
+            let copy = watch_copy(stalls.watch(self.runner.offload(imports)));
             let (done, time) = self.attend_until(copy).await?;
             self.kv_transfer.handle(Event::Offloaded(done, time), self.engine.kv_cache());
             (has_imported, spent) = (true, spent + time);

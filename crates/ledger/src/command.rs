@@ -129,6 +129,8 @@ pub(crate) struct Heartbeat {
     pub anchor: AnchorId,
     pub session: Session,
     pub intent: Intent,
+    /// The anchor's model is far overdue, so it asks to be evicted.
+    pub is_stalled: bool,
     pub load: Load,
     pub peers: PeerSupply,
     pub appends: Vec<Append>,

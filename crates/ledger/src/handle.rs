@@ -7,6 +7,7 @@ mod streams;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use link::{Link, Links};
@@ -113,6 +114,12 @@ impl Ledger {
     /// every stream that has been received from [`OwnershipChanges`].
     pub fn report_load(&self, report: LoadReport) {
         self.local.outbox.report_load(report);
+    }
+
+    /// Says whether this anchor's model is far overdue with its work. While it is, the anchor owns no
+    /// streams, unless no other could take them.
+    pub fn report_stall(&self, is_stalled: bool) {
+        self.local.is_stalled.store(is_stalled, Ordering::Relaxed);
     }
 
     /// Tells the other anchors what peers this one has, with the next heartbeat.

@@ -5,6 +5,7 @@
 //! commits are slow the heartbeats grow larger instead of more numerous.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -80,6 +81,10 @@ impl Heartbeater {
             }
             self.status = status;
             let outcome = match session {
+                None if self.is_stalled() => {
+                    sleep(IDLE_INTERVAL).await;
+                    continue;
+                }
                 None => self.join().await,
                 Some(session) => self.heartbeat(session).await,
             };
@@ -158,8 +163,8 @@ impl Heartbeater {
         if with_followed {
             self.last_report_of_followed = now;
         }
-        let intent = self.intent();
-        Heartbeat { anchor, session, intent, ..self.local.outbox.take(with_followed) }
+        let (intent, is_stalled) = (self.intent(), self.is_stalled());
+        Heartbeat { anchor, session, intent, is_stalled, ..self.local.outbox.take(with_followed) }
     }
 
     async fn rest(&mut self) {
@@ -173,6 +178,10 @@ impl Heartbeater {
             _ = self.status.changed() => {}
             _ = departure.wait_for(|&departure| departure == Departure::Leaving) => {}
         }
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.local.is_stalled.load(Ordering::Relaxed)
     }
 
     fn intent(&self) -> Intent {

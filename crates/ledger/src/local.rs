@@ -1,5 +1,6 @@
 //! This anchor's copy of the state, shared between the replica that writes it and those who read.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use model::Fingerprint;
@@ -23,6 +24,8 @@ pub(crate) struct Local {
     pub model: LoadedModel,
     /// The cluster's model, once the ledger has refused this anchor for having another.
     pub other_model: watch::Sender<Option<Fingerprint>>,
+    /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
+    pub is_stalled: AtomicBool,
     pub outbox: Outbox,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
@@ -59,6 +62,7 @@ impl Local {
                 is_fallback: settings.gave_up_new_model,
             },
             other_model: watch::Sender::default(),
+            is_stalled: AtomicBool::new(false),
             outbox,
             metrics,
             draining,

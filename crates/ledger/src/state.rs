@@ -436,6 +436,11 @@ impl State {
             }
         }
         self.anchors.hear(&heartbeat, self.now);
+        if heartbeat.is_stalled && !self.anchors.is_alone(anchor) {
+            self.crash(anchor);
+            events.push(Event::Evicted(anchor));
+            return Outcome::SessionEnded;
+        }
         if intent == Intent::Leave {
             self.end_session(anchor);
             events.push(Event::Left(anchor));

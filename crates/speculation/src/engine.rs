@@ -182,6 +182,7 @@ impl Engine {
             segment.blocks = self.cache.blocks(part.table).to_vec();
         }
         self.scheduler.count_prefill(&plan);
+        self.scheduler.is_pass_disturbed = false;
         plan.cache_work = self.cache.take_work();
         self.pass_ends = Some(now + plan.expected);
         // No stream may lose two passes in a row, here or on the anchor that it came from.
@@ -211,6 +212,12 @@ impl Engine {
     /// due.
     pub fn kv_cache(&mut self) -> &mut KvCache {
         &mut self.cache
+    }
+
+    /// Says that something other than its work held up the latest pass, such as a pause of this
+    /// process. Call it before [`Self::advance`], which then does not learn the pass's time as a cost.
+    pub fn note_disturbed_pass(&mut self) {
+        self.scheduler.is_pass_disturbed = true;
     }
 
     /// Moves every stream on by what a pass, which took `elapsed`, has verified.

@@ -56,13 +56,25 @@ pub(crate) struct Scheduler {
     pub(crate) draft_passes: DraftPasses,
     /// What the streams' TPOTs are compared with, to give them their weights.
     typical_tpot: Seconds,
+    /// The time of the pass that is running will say nothing about the model.
+    pub(crate) is_pass_disturbed: bool,
 }
 
 impl Scheduler {
     pub(crate) fn new(policy: Policy) -> Self {
         let (cost, prefill, sampling, waste_cap, usual, draft_passes, typical_tpot) =
             Default::default();
-        Self { policy, cost, prefill, sampling, waste_cap, usual, draft_passes, typical_tpot }
+        Self {
+            policy,
+            cost,
+            prefill,
+            sampling,
+            waste_cap,
+            usual,
+            draft_passes,
+            typical_tpot,
+            is_pass_disturbed: false,
+        }
     }
 
     /// Lets streams begin their prefill, as their accounts' shares allow.
@@ -256,7 +268,9 @@ impl Scheduler {
             let saved = time.plain * (counts.tokens_each() - 1.0);
             self.waste_cap.settle(time.drafts + own.drafting, saved, time.plain, &self.cost);
         }
-        self.cost.observe(PassShape::counted(counts), elapsed.into());
+        if !self.is_pass_disturbed {
+            self.cost.observe(PassShape::counted(counts), elapsed.into());
+        }
         if counts.decode > 0 && self.cost.is_settled() {
             self.usual.add(counts, weighted_tokens, &time);
         }

@@ -22,7 +22,7 @@ pub struct PassPlan {
     /// One for each segment.
     pub(crate) parts: Vec<Part>,
     /// How long the scheduler thinks that it will take.
-    pub(crate) expected: Duration,
+    pub expected: Duration,
     /// The engine sets this while the pass runs, if it would rather plan another.
     pub(crate) cancelled: Arc<AtomicBool>,
 }

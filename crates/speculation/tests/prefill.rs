@@ -365,3 +365,18 @@ fn a_flood_of_short_prompts_delays_another_accounts_by_about_as_much_as_it_needs
     let wait = anchor.time_to_first_token(other);
     assert!(wait < 3 * SECOND, "{wait:?}");
 }
+
+#[test]
+fn a_pass_in_which_the_anchor_was_paused_is_not_learned_as_a_cost() {
+    let mut anchor = Anchor::cold(2_000_000);
+    anchor.start(0, 30, 8_000);
+    anchor.run_for(SECOND);
+    let before = anchor.engine.load().token_s;
+    // This is the largest pass so far, whose time would otherwise be believed in full.
+    anchor.start(1, 2_500, 1);
+    let plan = anchor.engine.plan(anchor.now).unwrap();
+    anchor.now += 20 * SECOND;
+    anchor.engine.note_disturbed_pass();
+    anchor.engine.advance(plan.run(&mut anchor.model, &Clock::stopped()), 20 * SECOND, anchor.now);
+    assert_eq!(anchor.engine.load().token_s, before);
+}

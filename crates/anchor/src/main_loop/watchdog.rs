@@ -1,7 +1,6 @@
 //! Stops the anchor if its model hangs in a pass.
 //!
-//! Heartbeats do not come from the model's thread. So without this, an anchor whose model has hung
-//! would still look alive, and would keep its streams for ever.
+//! Its streams [have left](super::stalls) long before. Only a restart can give it a working model again.
 
 use std::time::Duration;
 

@@ -18,7 +18,7 @@ use cost::Cost;
 use draftmesh_anchor::Error;
 use protocol::serving::{End, FromGateway, OpenStream, Refusal};
 use protocol::{AnchorId, CallerId, StreamId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::cluster::{Cluster, GRACE, Gateway, RETENTION, Reply, host, opening, truth};
 
@@ -321,4 +321,27 @@ fn an_anchor_whose_model_hangs_stops_and_its_streams_finish_elsewhere() {
     assert!(matches!(error.downcast_ref(), Some(Error::Hung { .. })), "{error}");
     cluster.cut_power(2);
     assert_streams_finish(&mut cluster, 0, Replies::new());
+}
+
+#[test]
+fn an_anchor_whose_model_hangs_loses_its_streams_within_seconds_and_is_given_no_more() {
+    let mut cluster = Cluster::start_charging(|settings| {
+        let hanging = Cost { context_token_ms: 1e8, ..Cost::reference() };
+        if settings.ledger.id == AnchorId(2) { hanging } else { Cost::reference() }
+    });
+    cluster.with_gateway(0, async |gateway| {
+        let mut owners = Vec::new();
+        for stream in 0..6 {
+            owners.push(gateway.open(opening(stream)).await.unwrap().owner);
+            gateway.follow(stream).await;
+        }
+        assert!(owners.contains(&AnchorId(2)));
+        let moved = gateway.until(|gateway| gateway.replies.values().all(|it| it.tokens.len() > 9));
+        timeout(Duration::from_secs(5), moved).await.expect("a reply is still paused");
+        gateway.until_all_end().await;
+        assert!(gateway.replies.iter().all(|(&stream, reply)| reply.tokens == truth(stream)));
+        for stream in 6..12 {
+            assert_ne!(gateway.open(opening(stream)).await.unwrap().owner, AnchorId(2));
+        }
+    });
 }

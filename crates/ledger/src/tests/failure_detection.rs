@@ -103,3 +103,12 @@ fn restarts_and_long_outages_do_not_lengthen_the_lease() {
         assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE);
     }
 }
+
+#[test]
+fn an_anchor_whose_model_has_stalled_is_evicted_unless_no_other_could_take_its_streams() {
+    let mut cluster = Cluster::new();
+    for anchor in [2, 1, 0] {
+        cluster.send(anchor, |heartbeat| heartbeat.is_stalled = true);
+    }
+    assert_eq!(cluster.alive(), [0]);
+}

@@ -144,6 +144,8 @@ fn history() -> Vec<Command> {
         cluster.apply(Command::ClaimTerminals(AnchorId(anchor), vec![claim]));
     }
 
+    cluster.send(1, |heartbeat| heartbeat.is_stalled = true);
+    cluster.join(1);
     cluster.run(LEASE, &[0, 1]);
     cluster.send(2, |_| {});
     cluster.apply(Command::Join(Join { after_eviction: true, ..join(2) }));

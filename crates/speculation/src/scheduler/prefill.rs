@@ -25,6 +25,8 @@ pub(super) struct PrefillQueue {
     clocks: BTreeMap<AccountId, Instant>,
     /// One for each prompt that has moved its account's clock, and is still being prefilled.
     charges: BTreeMap<StreamId, Charge>,
+    /// The cost of a token, by which the clocks and the prompts' turns were set.
+    token: Option<Seconds>,
 }
 
 #[derive(Debug)]
@@ -40,6 +42,27 @@ impl PrefillQueue {
     pub(super) fn count(&mut self, stream: StreamId, tokens: usize) {
         if let Some(charge) = self.charges.get_mut(&stream) {
             charge.unused_tokens = charge.unused_tokens.saturating_sub(tokens);
+        }
+    }
+
+    /// Has every debt and deadline follow the estimate of a token's cost, so that one which was set by
+    /// a wrong estimate does not outlast it.
+    fn reprice(&mut self, streams: &mut Streams, token: Seconds, now: Instant) {
+        let Some(earlier) = self.token.replace(token).filter(|&earlier| earlier != token) else {
+            return;
+        };
+        let scale = |time: &mut Instant| {
+            if *time > now {
+                *time = now + (*time - now).mul_f64(f64::from(token / earlier));
+            }
+        };
+        self.clocks.values_mut().for_each(scale);
+        for stream in streams.values_mut() {
+            let charge = self.charges.get(&stream.id);
+            let Some(turn) = turn(stream) else { continue };
+            scale(&mut turn.deadline);
+            scale(&mut turn.paced_until);
+            turn.pace = charge.map_or(turn.pace, |charge| (token / charge.share).duration());
         }
     }
 
@@ -78,6 +101,7 @@ impl PrefillQueue {
     ) {
         let token = cost.prefill_token();
         let burst = (token * PREFILL_BURST_TOKENS / SHARE).duration();
+        self.reprice(streams, token, now);
         self.refund(streams, token, now);
         self.forgive(burst, now);
         self.clocks.retain(|_, clock| *clock > now);
@@ -272,6 +296,19 @@ mod tests {
         let streams = begin(&[3], prompts, Instant::now());
         let is_deferred = |id| matches!(streams[&StreamId(id)].phase, Phase::Deferred(_));
         assert_eq!([0, 1, 2, 3].map(is_deferred), [false, true, false, false]);
+    }
+
+    #[test]
+    fn a_debt_that_a_wrong_cost_has_caused_shrinks_as_the_cost_is_corrected() {
+        let (now, mut cache, mut queue) = (Instant::now(), cache(), PrefillQueue::default());
+        let streams = [decoding(of(2, 1, 20), now), queued(of(1, 0, HUGE), &mut cache, now)];
+        let mut streams: Streams = streams.into_iter().map(|it| (it.id, it)).collect();
+        for token in [TOKEN * 100.0, TOKEN] {
+            queue.begin(&mut streams, &mut cache, &costs(ms(20.0), token, ms(0.0)), now);
+        }
+        let needed = TOKEN * HUGE as f32 / SHARE;
+        assert_near((queue.clocks[&AccountId(1)] - now).as_secs_f32(), needed.0);
+        assert_eq!(in_turn(&streams, now + needed.duration())[0].1, HUGE);
     }
 
     #[test]

@@ -1,0 +1,153 @@
+//! Notices when the model is far overdue, or when this process has been paused.
+//!
+//! Heartbeats do not come from the model's thread, so an anchor whose model hangs still looks alive.
+//! It must tell the ledger itself, which then moves its streams. That is cheap to undo, and so it
+//! is done long before the [watchdog](super::watchdog) gives the model up.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+/// No work is overdue before this. With a failover on top, replies pause for under 5 s.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+/// Nor is it overdue before this many times its expected duration, or that of the pass before it.
+const SLACK: u32 = 4;
+/// How often the clock is read while the model works.
+const TICK: Duration = Duration::from_millis(100);
+/// If a tick takes this long, the process was not running.
+const PAUSE: Duration = Duration::from_millis(500);
+/// If the model is overdue twice within this time, and finishes both times, it is slow and not hung.
+const MEMORY: Duration = Duration::from_secs(60);
+
+pub(super) struct StallDetector<Report> {
+    /// Is told when the model becomes overdue, and when it has finished after all.
+    report: Report,
+    last_pass: Duration,
+    /// When the model last finished work that was overdue, and how long that had taken.
+    last_stall: Option<(Instant, Duration)>,
+    /// Until when the model is taken to be slow, and how long it may then take.
+    leniency: Option<(Instant, Duration)>,
+}
+
+/// How some work of the model went.
+pub(super) struct Watched<T> {
+    pub outcome: T,
+    /// Its duration says nothing about what such work costs.
+    pub was_disturbed: bool,
+}
+
+impl<Report: Fn(bool)> StallDetector<Report> {
+    pub(super) fn new(report: Report) -> Self {
+        Self { report, last_pass: Duration::from_secs(1), last_stall: None, leniency: None }
+    }
+
+    /// Waits for a pass of the target model, which should take `expected`.
+    pub(super) async fn watch_pass<F: Future>(
+        &mut self,
+        expected: Duration,
+        pass: F,
+    ) -> Watched<F::Output> {
+        let began = Instant::now();
+        let watched = self.wait(expected.max(self.last_pass), pass).await;
+        if !watched.was_disturbed {
+            self.last_pass = began.elapsed();
+        }
+        watched
+    }
+
+    /// Waits for work that should take no longer than a pass: drafting, or copying KV blocks.
+    pub(super) async fn watch<F: Future>(&mut self, work: F) -> F::Output {
+        self.wait(self.last_pass, work).await.outcome
+    }
+
+    async fn wait<F: Future>(&mut self, expected: Duration, work: F) -> Watched<F::Output> {
+        let leniency = self.leniency.filter(|&(until, _)| Instant::now() < until);
+        let patience =
+            (expected * SLACK).max(leniency.map_or(LEAST_PATIENCE, |(_, patience)| patience));
+        let (mut work, mut uptime, mut was_paused) = (pin!(work), Duration::ZERO, false);
+        let mut is_overdue = false;
+        let outcome = loop {
+            let began = Instant::now();
+            let outcome = tokio::select! {
+                biased;
+                outcome = &mut work => Some(outcome),
+                () = sleep(TICK) => None,
+            };
+            was_paused |= began.elapsed() >= PAUSE;
+            uptime += began.elapsed().min(PAUSE);
+            match outcome {
+                Some(outcome) => break outcome,
+                None if uptime >= patience && !is_overdue => {
+                    tracing::warn!("the model is overdue, so this anchor gives up its streams");
+                    is_overdue = true;
+                    (self.report)(true);
+                }
+                None => {}
+            }
+        };
+        let is_exception = is_overdue && self.end_stall(uptime);
+        Watched { outcome, was_disturbed: was_paused || is_exception }
+    }
+
+    /// Notes that overdue work has finished after `time`. Returns whether that was an exception. If it
+    /// was not, the model is given longer, or its streams would move for ever and never finish.
+    fn end_stall(&mut self, time: Duration) -> bool {
+        (self.report)(false);
+        let now = Instant::now();
+        let earlier = self.last_stall.replace((now, time));
+        let Some((_, earlier)) = earlier.filter(|&(ended, _)| now < ended + MEMORY + time) else {
+            return true;
+        };
+        self.leniency = Some((now + MEMORY, 2 * earlier.min(time)));
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use tokio::time::advance;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// For each pass, given by its expected and its real seconds, whether it was reported as overdue
+    /// and whether it was disturbed.
+    async fn verdicts(passes: &[(u32, u32)]) -> Vec<(bool, bool)> {
+        let reports = RefCell::new(Vec::new());
+        let mut detector = StallDetector::new(|is_stalled| reports.borrow_mut().push(is_stalled));
+        let mut verdicts = Vec::new();
+        for &(expected, real) in passes {
+            detector.watch_pass(Duration::ZERO, sleep(SECOND / 50)).await;
+            let watched = detector.watch_pass(expected * SECOND, sleep(real * SECOND)).await;
+            verdicts.push((reports.take() == [true, false], watched.was_disturbed));
+        }
+        verdicts
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pass_is_overdue_only_after_some_seconds_and_far_beyond_what_was_expected() {
+        let verdicts = verdicts(&[(0, 2), (10, 30), (0, 4)]).await;
+        assert_eq!(verdicts, [(false, false), (false, false), (true, true)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_model_that_is_often_overdue_is_believed_to_be_slow() {
+        assert_eq!(verdicts(&[(0, 5); 3]).await, [(true, true), (true, false), (false, false)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_process_disturbs_a_pass_and_is_not_held_against_the_model() {
+        let mut detector = StallDetector::new(|_| panic!("it was reported"));
+        for rest_of_pass in [Duration::ZERO, SECOND] {
+            let pass = async {
+                advance(3600 * SECOND).await;
+                sleep(rest_of_pass).await;
+            };
+            assert!(detector.watch_pass(Duration::ZERO, pass).await.was_disturbed);
+        }
+    }
+}
