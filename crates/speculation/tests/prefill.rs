@@ -380,3 +380,13 @@ fn a_pass_in_which_the_anchor_was_paused_is_not_learned_as_a_cost() {
     anchor.engine.advance(plan.run(&mut anchor.model, &Clock::stopped()), 20 * SECOND, anchor.now);
     assert_eq!(anchor.engine.load().token_s, before);
 }
+
+#[test]
+fn a_flood_that_is_overdue_still_takes_turns_with_another_account() {
+    let mut anchor = slow();
+    (0..300).for_each(|_| _ = anchor.start(1, 12, 1));
+    anchor.now += 100 * SECOND;
+    let other = anchor.start(2, 80, 1);
+    let wait = anchor.time_to_first_token(other);
+    assert!(wait < 2 * SECOND, "{wait:?}");
+}

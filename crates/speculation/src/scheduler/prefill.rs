@@ -2,9 +2,11 @@
 //!
 //! Callers share prefill time by the virtual clock algorithm. Each prompt moves its caller's clock on
 //! by its cost over the caller's share, and may begin only while that clock is not far ahead of the
-//! real one. What a prompt turns out not to need is given back. Prompts that have begun are served by earliest deadline, which puts short ones first and
-//! lets no long one starve. A prompt's deadline allows for its own account's backlog, so a flood of
-//! prompts delays mostly itself. Streams that have moved here come before them all.
+//! real one. What a prompt turns out not to need is given back.
+//!
+//! Prompts that have begun are served by earliest deadline, which puts short ones first and lets no long
+//! one starve. Accounts take turns, and a prompt's deadline allows for its own account's backlog, so a
+//! flood of prompts delays mostly itself. Streams that have moved here come before them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -190,7 +192,16 @@ pub(super) fn in_turn(streams: &Streams, now: Instant) -> Vec<(&Stream, usize)> 
     });
     let mut waiting: Vec<_> = waiting.collect();
     waiting.sort_by_key(|&(turn, ..)| turn);
-    waiting.into_iter().map(|(_, stream, tokens)| (stream, tokens)).collect()
+    // Accounts take turns with their new prompts: every account's first goes before any one's second.
+    let mut counts = BTreeMap::new();
+    let rounds = waiting.into_iter().map(|(turn, stream, tokens)| {
+        let round = counts.entry(stream.account).or_insert(0);
+        *round += usize::from(turn.is_new);
+        (*round, stream, tokens)
+    });
+    let mut rounds: Vec<_> = rounds.collect();
+    rounds.sort_by_key(|&(round, ..)| round);
+    rounds.into_iter().map(|(_, stream, tokens)| (stream, tokens)).collect()
 }
 
 /// How many tokens a pass prefills, if the rest of it costs as much as `overhead` of them.
