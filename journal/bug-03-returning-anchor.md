@@ -27,7 +27,8 @@ to serve if half of the voters that it must ask are on the other side. A gateway
 Two anchors that cannot reach each other can tell "before the order" from "after" only by clocks. A command counts as earlier only if it
 does so both by the clocks' readings and after allowing for the difference between them. A clock that was set back since the command,
 or that had not been set then, makes the anchor keep its disk. A clock that was slow at the command and was corrected before the
-anchors met can still make a command look earlier than it was, by that much.
+anchors met can still make a command look earlier than it was, by that much. So can a source whose clock was fast, if another anchor
+reports its recovery.
 
 A log whose snapshot lies beyond the fork cannot be cut back. Its files are now set aside, and only when there is a leader to copy
 from. They are deleted once the new log has passed the fork, which keeps the promise on erased text, and are taken back if there is no

@@ -51,7 +51,9 @@ pub(super) struct Survey<'a> {
 impl<'a> Survey<'a> {
     pub(super) fn new(node: &'a Node) -> Self {
         let (best, reports) = (node.log.summary(), BTreeMap::new());
-        let stuck = best.last.is_none() && !node.settings.join.is_empty();
+        // A replica that has yet to reach the branch that it follows may know none of its voters.
+        let is_on_the_way = best.last.is_some() && best.branch() != node.log.branch();
+        let stuck = is_on_the_way || (best.last.is_none() && !node.settings.join.is_empty());
         Self {
             node,
             best,

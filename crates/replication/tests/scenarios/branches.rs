@@ -10,6 +10,7 @@ use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
 use crate::notes::Command;
 use crate::recovery::{carry_out, id, plan, trusting};
+use crate::sockets::Firewall;
 
 /// Commits a text that the test can look for afterwards.
 pub(crate) fn keep(cluster: &mut Cluster, through: usize, text: &str) {
@@ -201,6 +202,26 @@ fn anchors_that_must_copy_the_ledger_afresh_keep_their_own_until_they_have() {
         }
         assert!(cluster.take_restarts().contains(&(first, Error::Forked)));
     }
+}
+
+#[test]
+fn an_anchor_that_knows_no_voter_of_a_recovery_does_not_restart_while_it_waits_for_the_log() {
+    let mut cluster = Cluster::serving(4, 10);
+    cluster.kill(0);
+    cluster.run(2 * COMPACT_EVERY);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    force_recovery(&mut cluster);
+    cluster.set_idle(false);
+    cluster.run(COMPACT_EVERY);
+    cluster.take_restarts();
+    cluster.set_firewall(3, Firewall::SentOver(1_400));
+    cluster.start(0);
+    cluster.run(ms(2_000));
+    cluster.set_firewall(3, Firewall::Open);
+    cluster.commits_through(&[0]);
+    assert_eq!(cluster.take_restarts(), []);
 }
 
 #[test]
