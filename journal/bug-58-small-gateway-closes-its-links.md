@@ -9,7 +9,7 @@ A link's queue had room for four messages for each connection, but a connection 
 gateway queued a `Follow` for every stream at once. A full queue closes the link, and the next link met the same fate.
 
 ## Fix
-The queue has room for four messages for each choice of each connection, and 4,096 more. It takes memory only for what it holds.
+The queue has room for six messages for each choice of each connection, and 4,096 more. It takes memory only for what it holds.
 In the same check, all 24 replies now finish.
 
 ## Test

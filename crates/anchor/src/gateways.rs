@@ -67,11 +67,12 @@ enum CloseReason {
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (sender, receiver) = link.split();
-    let follower = service.ledger.follower();
+    let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let connection = Connection {
         service,
         sender,
         follower,
+        backups,
         preparing: JoinSet::new(),
         working: BTreeSet::new(),
         say_working: Instant::now(),
@@ -88,6 +89,8 @@ struct Connection {
     service: Arc<GatewayService>,
     sender: Sender<ToGateway>,
     follower: Follower,
+    /// The streams that the gateway follows on another anchor.
+    backups: Follower,
     /// Openings that are being tokenized, after which they go to the ledger.
     preparing: JoinSet<(u64, Lookup, Result<StreamRequest, Refusal>)>,
     /// The requests that the tokenizer has, and when the gateway is next told so.
@@ -167,6 +170,9 @@ impl Connection {
                 }
                 message = receiver.recv() => self.on_message(message?).await?,
                 updates = self.follower.next() => self.deliver(updates).await?,
+                Updates { committed, .. } = self.backups.next() => {
+                    self.deliver(Updates { committed, ..Updates::default() }).await?;
+                }
             }
         }
     }
@@ -218,8 +224,10 @@ impl Connection {
                     }
                 });
             }
-            FromGateway::Follow { .. } | FromGateway::Revive { .. }
-                if self.follower.following() >= MAX_FOLLOWS =>
+            FromGateway::Follow { .. }
+            | FromGateway::Revive { .. }
+            | FromGateway::Backup { .. }
+                if self.follower.following().max(self.backups.following()) >= MAX_FOLLOWS =>
             {
                 return Err(CloseReason::TooManyFollows);
             }
@@ -255,6 +263,8 @@ impl Connection {
                 });
             }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
+            FromGateway::Backup { stream, from } => self.backups.follow(stream, from),
+            FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }
         Ok(())

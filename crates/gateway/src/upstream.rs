@@ -1,6 +1,7 @@
 //! The gateway's side of its links to anchors: opening streams, and following them through failovers.
 //! Nothing here knows of HTTP.
 
+mod backup;
 mod catch_up;
 mod connection;
 mod discovery;
@@ -42,9 +43,9 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often the gateway asks again for tokens that it missed, and forgets requests that no client
 /// waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
-/// A link's queue has room for every choice of every client to be opened, followed, unfollowed and
-/// cancelled through one anchor at once. It takes memory only for the messages that are in it.
-const MESSAGES_PER_STREAM: usize = 4;
+/// A link's queue has room for every choice of every client to be opened, followed, backed up,
+/// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
+const MESSAGES_PER_STREAM: usize = 6;
 /// Further room in that queue, for reports and for the streams of clients that have just left.
 const SPARE_MESSAGES: usize = 4096;
 

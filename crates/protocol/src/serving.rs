@@ -106,6 +106,16 @@ pub enum FromGateway {
         /// Comes back with the answer.
         request_id: u64,
     },
+    /// Send a stream's committed tokens although another anchor does so too, in case the link to that
+    /// one fails. This is independent of any `Follow`, and brings no news of migration or erasure.
+    Backup {
+        /// The stream.
+        stream: StreamId,
+        /// The first token wanted, counted from the start of the reply.
+        from: Position,
+    },
+    /// Undo a `Backup`.
+    EndBackup(StreamId),
 }
 
 /// Work for an anchor's tokenizer.

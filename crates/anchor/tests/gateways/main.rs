@@ -345,3 +345,16 @@ fn an_anchor_whose_model_hangs_loses_its_streams_within_seconds_and_is_given_no_
         }
     });
 }
+
+#[test]
+fn any_anchor_sends_a_whole_reply_as_its_backup() {
+    let mut cluster = Cluster::start();
+    let AnchorId(owner) =
+        cluster.with_gateway(0, async |gateway| gateway.open(opening(0)).await.unwrap().owner);
+    cluster.with_gateway((owner + 1) % 3, async |gateway| {
+        gateway.replies.insert(0, Reply::default());
+        gateway.send(FromGateway::Backup { stream: StreamId(0), from: Default::default() }).await;
+        gateway.until_all_end().await;
+        assert_eq!(gateway.replies[&0].tokens, truth(0));
+    });
+}

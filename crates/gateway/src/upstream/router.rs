@@ -11,6 +11,7 @@ use protocol::serving::{Delivery, End, FromGateway, Opened, Refusal, Status, ToG
 use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
+use super::backup::Backup;
 use super::connection::{AnchorConnection, ConnectionId};
 use super::retry::{News, Outcome};
 use super::transcript::{Merge, StreamError, Transcript};
@@ -66,6 +67,7 @@ struct Follow {
     epoch: Epoch,
     /// The connection that was last asked for its tokens, if that is still up.
     via: Option<ConnectionId>,
+    backup: Backup,
     /// The last delivery began beyond the end of the transcript, so some tokens were missed and
     /// must be asked for again.
     gap: bool,
@@ -158,6 +160,7 @@ impl AnchorRouter {
         self.surveys.retain(|_, (asked, _)| *asked != connection);
         for follow in self.follows.values_mut() {
             follow.via.take_if(|via| *via == connection);
+            follow.backup.lose(connection);
         }
         self.reroute();
     }
@@ -283,11 +286,13 @@ impl AnchorRouter {
             owner: opened.owner,
             epoch: Epoch::default(),
             via: None,
+            backup: Backup::default(),
             gap: false,
         });
         follow.readers += 1;
         follow.may_revive |= !opened.ended;
         follow.route(stream, &mut self.connections);
+        follow.back_up(stream, &mut self.connections);
         let transcript = follow.transcript.subscribe();
         self.metrics.followed.set(self.follows.len() as i64);
         transcript
@@ -321,11 +326,13 @@ impl AnchorRouter {
 
     /// Asks again for the tokens that each stream has missed. This runs on a timer: asking as soon
     /// as a gap is seen would repeat the request for every delivery that was already on its way.
+    /// It also replaces backups that have ended.
     pub(super) fn repair_gaps(&mut self) {
         for (&stream, follow) in &mut self.follows {
             if let (true, Some(connection)) = (follow.gap, follow.via) {
                 follow.ask(stream, connection, &mut self.connections);
             }
+            follow.back_up(stream, &mut self.connections);
         }
     }
 
@@ -431,6 +438,7 @@ impl AnchorRouter {
         (follow.epoch, follow.owner) = (epoch, owner);
         if let Some(to) = follow.to_owner(&self.connections).filter(|&to| follow.via != Some(to)) {
             follow.switch(stream, to, &mut self.connections);
+            follow.back_up(stream, &mut self.connections);
         }
     }
 
@@ -440,6 +448,7 @@ impl AnchorRouter {
             if follow.route(stream, &mut self.connections) {
                 self.metrics.moves.inc();
             }
+            follow.back_up(stream, &mut self.connections);
         }
     }
 
@@ -449,6 +458,9 @@ impl AnchorRouter {
         let stream = delivery.stream;
         let Some(follow) = self.follows.get_mut(&stream) else { return };
         let revives = delivery.end.take_if(|end| follow.may_revive && *end == End::Abandoned);
+        if revives.is_some() && follow.via != Some(connection) {
+            follow.backup.lose(connection);
+        }
         let mut merge = Merge::Repeat;
         follow.transcript.send_if_modified(|transcript| {
             merge = transcript.add(delivery);
@@ -476,7 +488,9 @@ impl AnchorRouter {
     }
 
     fn unfollow(&mut self, stream: StreamId) {
-        if let Some(connection) = self.follows.remove(&stream).and_then(|follow| follow.via) {
+        let Some(mut follow) = self.follows.remove(&stream) else { return };
+        follow.backup.end(stream, &mut self.connections);
+        if let Some(connection) = follow.via {
             self.connections[connection.0].send(FromGateway::Unfollow(stream));
         }
         self.metrics.followed.set(self.follows.len() as i64);
@@ -494,6 +508,13 @@ impl Follow {
         let Some(connection) = self.to_owner(connections).or(any) else { return false };
         self.switch(stream, connection, connections);
         true
+    }
+
+    /// A stream that had ended before it was followed is sent all at once, and needs no backup.
+    fn back_up(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) {
+        if let Some(via) = self.via.filter(|_| self.may_revive) {
+            self.backup.maintain((stream, self.transcript.borrow().length()), via, connections);
+        }
     }
 
     fn to_owner(&self, connections: &[AnchorConnection]) -> Option<ConnectionId> {
@@ -521,7 +542,10 @@ impl Follow {
 }
 
 /// The connections whose anchors are serving, starting at index `first` and wrapping around.
-fn serving(connections: &[AnchorConnection], first: usize) -> impl Iterator<Item = ConnectionId> {
+pub(super) fn serving(
+    connections: &[AnchorConnection],
+    first: usize,
+) -> impl Iterator<Item = ConnectionId> {
     let circle = (0..connections.len())
         .map(move |step| (first % connections.len() + step) % connections.len());
     circle.filter(|&index| connections[index].serving().is_some()).map(ConnectionId)

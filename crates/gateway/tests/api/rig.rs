@@ -43,6 +43,8 @@ pub(crate) struct Rig {
     heard: mpsc::UnboundedReceiver<(usize, FromGateway)>,
     /// Whether the anchors leave each `CatchUp` for the test to hear, instead of answering it.
     is_behind: Arc<AtomicBool>,
+    /// What the anchors have heard of backups, which is kept apart from all else.
+    backups: mpsc::UnboundedReceiver<(usize, FromGateway)>,
     registry: Registry,
     stop: Option<oneshot::Sender<()>>,
 }
@@ -63,6 +65,7 @@ impl Rig {
         let (network, identity) = (Arc::new(Memory::default()), Identity::unchecked());
         let links = Links::new(network.clone(), identity.clone());
         let (received, heard) = mpsc::unbounded_channel();
+        let (backed_up, backups) = mpsc::unbounded_channel();
         let (mut to_gateway, is_behind) = (Vec::new(), Arc::<AtomicBool>::default());
         for anchor in 0..3 {
             let (sender, script) = mpsc::unbounded_channel();
@@ -73,6 +76,7 @@ impl Rig {
                 script,
                 received.clone(),
                 is_behind.clone(),
+                backed_up.clone(),
             ));
             to_gateway.push(sender);
         }
@@ -89,7 +93,7 @@ impl Rig {
             draftmesh_gateway::run(settings, network.clone(), identity, &mut registry, stopped);
         let gateway = tokio::spawn(gateway);
         settle().await;
-        Self { gateway, network, to_gateway, heard, is_behind, registry, stop: Some(stop) }
+        Self { gateway, network, to_gateway, heard, is_behind, backups, registry, stop: Some(stop) }
     }
 
     pub(crate) fn stop(&mut self) {
@@ -173,6 +177,14 @@ impl Rig {
     pub(crate) async fn all_heard(&mut self) -> Vec<(usize, FromGateway)> {
         settle().await;
         std::iter::from_fn(|| self.heard.try_recv().ok()).collect()
+    }
+
+    /// The same for the messages that begin and end backups, in the order of the anchors.
+    pub(crate) async fn backups_heard(&mut self) -> Vec<(usize, FromGateway)> {
+        settle().await;
+        let mut heard: Vec<_> = std::iter::from_fn(|| self.backups.try_recv().ok()).collect();
+        heard.sort_by_key(|(anchor, _)| *anchor);
+        heard
     }
 
     pub(crate) async fn hear_open(&mut self) -> Asked {
@@ -285,6 +297,7 @@ async fn play_anchor(
     mut script: mpsc::UnboundedReceiver<ToGateway>,
     received: mpsc::UnboundedSender<(usize, FromGateway)>,
     is_behind: Arc<AtomicBool>,
+    backed_up: mpsc::UnboundedSender<(usize, FromGateway)>,
 ) {
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
@@ -295,6 +308,9 @@ async fn play_anchor(
                 heard = receiver.recv() => match heard {
                     Ok(FromGateway::CatchUp { request_id }) if !is_behind.load(Ordering::Relaxed) => {
                         sender.send(&caught_up(request_id)).await.ok();
+                    }
+                    Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
+                        backed_up.send((anchor, message)).ok();
                     }
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,

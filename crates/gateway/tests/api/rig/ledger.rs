@@ -71,6 +71,7 @@ impl Ledger {
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::Grants(_) | FromGateway::CatchUp { .. } => {}
+            FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
             FromGateway::Open { request_id, opening } => {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {

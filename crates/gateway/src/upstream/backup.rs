@@ -1,0 +1,50 @@
+//! A second anchor that sends a running stream's tokens too.
+//!
+//! A link that has failed silently is noticed only after 400 ms. Meanwhile the stream's tokens come
+//! through its backup, so its clients see no pause. The transcript drops whichever copy comes second.
+
+use protocol::serving::FromGateway;
+use protocol::{Position, StreamId};
+
+use super::connection::{AnchorConnection, ConnectionId};
+use super::router::serving;
+
+/// The connection that backs up one followed stream, if any does.
+#[derive(Default)]
+pub(super) struct Backup(Option<ConnectionId>);
+
+impl Backup {
+    /// Makes sure that a serving anchor other than the one on `via` sends the stream, if there is one.
+    pub(super) fn maintain(
+        &mut self,
+        (stream, from): (StreamId, Position),
+        via: ConnectionId,
+        connections: &mut [AnchorConnection],
+    ) {
+        let first = connections[via.0].serving();
+        let is_fit = |it: &ConnectionId| {
+            connections[it.0].serving().is_some_and(|anchor| Some(anchor) != first)
+        };
+        if self.0.as_ref().is_some_and(is_fit) {
+            return;
+        }
+        // Starting after `via` gives each anchor the backups of one other.
+        let chosen = serving(connections, via.0 + 1).find(is_fit);
+        self.end(stream, connections);
+        if let Some(connection) = chosen {
+            connections[connection.0].send(FromGateway::Backup { stream, from });
+        }
+        self.0 = chosen;
+    }
+
+    /// Notes that nothing more of the stream will come on `connection`.
+    pub(super) fn lose(&mut self, connection: ConnectionId) {
+        self.0.take_if(|it| *it == connection);
+    }
+
+    pub(super) fn end(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) {
+        if let Some(connection) = self.0.take() {
+            connections[connection.0].send(FromGateway::EndBackup(stream));
+        }
+    }
+}
