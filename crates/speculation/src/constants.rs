@@ -54,9 +54,9 @@ pub(crate) mod passes {
     pub(crate) const ORDINARY_SAMPLING: f32 = 2.0;
     /// Measured. The costliest sampling settings take about this many times as long as the cheapest.
     pub(crate) const COSTLIEST_SAMPLING: f32 = 32.0;
-    /// Chosen. A pause in the middle of a reply counts this many times as much as the same wait for
-    /// a first token.
-    pub(crate) const MOVED_STREAM_WEIGHT: f32 = 4.0;
+    /// Derived. If moved streams need more than this many usual passes of prefill, they will pause for
+    /// over 2 s, so passes of a second make no reply's pause the longest.
+    pub(crate) const OUTAGE_PASSES: usize = 8;
 }
 
 /// Which peer drafts for which stream.

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use protocol::AnchorId;
 use protocol::serving::End;
 
 use super::Plan;
@@ -39,10 +40,22 @@ impl Plan<'_> {
         for stream in orphans {
             match self.new_owner(stream) {
                 _ if is_deadly(stream) => self.abort(stream, End::Deadly),
+                Some(owner) if self.may_have_gone_down_too(owner) => {}
                 Some(owner) => self.migrate(stream, owner),
                 None => self.wait_for_room(stream),
             }
         }
+    }
+
+    /// Whether two other anchors have restarted since `anchor` was last heard from. After a loss of
+    /// power every anchor still counts as alive. A stream that went from one dead anchor to the next
+    /// would be blamed for each crash, and then be held back as a suspect. So it waits for this
+    /// anchor's heartbeat, or for its eviction.
+    fn may_have_gone_down_too(&self, anchor: AnchorId) -> bool {
+        let anchors = self.state.anchors();
+        let heard = anchors.get(anchor).map(|it| it.heard);
+        let others = anchors.iter().filter(|it| it.member.id != anchor);
+        others.filter(|it| it.returned >= heard).count() >= 2
     }
 
     /// Keeps new streams from taking the room that an orphan is waiting for.

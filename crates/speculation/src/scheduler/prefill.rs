@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use protocol::{AccountId, LoadReport, StreamId};
 
 use super::cost::CostModel;
-use crate::constants::passes::{MOVED_STREAM_WEIGHT, PREFILL_BURST_TOKENS};
+use crate::constants::passes::{OUTAGE_PASSES, PREFILL_BURST_TOKENS};
 use crate::kv_cache::KvCache;
 use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams, Turn};
@@ -211,21 +211,31 @@ pub(super) fn in_turn(streams: &Streams, now: Instant) -> Vec<(&Stream, usize)> 
 /// with the backlog, so prefill keeps up with any arrivals that the anchor can bear, and it grows with
 /// the overhead, so drafts cannot crowd it out. It is never less than `overhead`, however small the
 /// backlog.
+///
+/// Streams that have moved here are different. It is their longest pause that is promised, and that is
+/// least when they are prefilled in the fewest passes.
 pub(super) fn chunk(waiting: &[(&Stream, usize)], overhead: f32) -> usize {
-    let weight = |stream: &Stream| if stream.is_recovering() { MOVED_STREAM_WEIGHT } else { 1.0 };
-    let backlog: f32 = waiting.iter().map(|&(it, tokens)| weight(it) * tokens as f32).sum();
-    (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize
+    let backlog: f32 = waiting.iter().map(|&(_, tokens)| tokens as f32).sum();
+    let chunk = (backlog * overhead).sqrt().max(overhead).ceil().max(1.0) as usize;
+    chunk.max(moved_tokens(waiting))
 }
 
 /// The most tokens that a pass should prefill, if that is `usual` for new prompts. Streams that have
 /// moved here are paused until the pass ends. So it does no more than they need, and if they need
-/// much, it does the work of two passes at once.
+/// much, it does the work of two passes at once. After an outage, when they need very much, it does the
+/// work of four.
 pub(super) fn most_tokens(waiting: &[(&Stream, usize)], usual: usize) -> usize {
-    let moved = waiting.iter().filter(|(stream, _)| stream.is_recovering());
-    match moved.map(|(stream, _)| stream.unread().len()).sum::<usize>() {
+    match moved_tokens(waiting) {
         0 => usual,
+        tokens if tokens > usual.saturating_mul(OUTAGE_PASSES) => 4 * usual,
         tokens => tokens.min(usual.saturating_mul(2)),
     }
+}
+
+/// What is left to prefill of the streams that have moved here.
+fn moved_tokens(waiting: &[(&Stream, usize)]) -> usize {
+    let moved = waiting.iter().filter(|(stream, _)| stream.is_recovering());
+    moved.map(|(_, tokens)| tokens).sum()
 }
 
 /// Gives `tokens` to the first of the `waiting` streams, and what is left to the next.
