@@ -17,6 +17,8 @@ looked at what the process really held.
 - The gateway's budget counts as free only what is really left of 1,280 MiB. So if an estimate is ever too low again, the account
   that holds most is refused first. An anchor refuses nothing on this ground, since its proper size depends on its model.
 
+The same attack now leaves the gateway at 24 MiB.
+
 ## Test
 `a_body_of_too_many_arrays_or_objects_is_refused`, `memory_that_many_threads_have_freed_goes_back_to_the_system` and
 `as_real_memory_runs_out_the_key_that_holds_most_is_refused_first`.

@@ -16,7 +16,7 @@ A price for readers would have been one more estimate, which covers one kind of 
 - A reader that is far behind gives up its turn after each batch of tokens.
 - The links to the anchors have a runtime of their own.
 
-Afterwards the 3,000 readers left the median TTFT at 0.037 s, against 0.033 s with one reader.
+Afterwards no chat failed beside the patron, and the slowest first token took 0.17 s. The 3,000 readers left the median TTFT at 0.037 s, against 0.033 s with one reader.
 
 ## Test
 `the_connections_of_one_key_or_one_address_leave_threads_for_others` and

@@ -48,6 +48,8 @@ pub(crate) enum Event {
 pub struct KvTransfer {
     mirror: Mirror,
     is_enabled: bool,
+    /// The most that this anchor may send, and receive.
+    pub(crate) tokens_per_s: f64,
     ledger: Ledger,
     links: Links,
     outboxes: BTreeMap<AnchorId, Outbox>,
@@ -79,6 +81,7 @@ impl KvTransfer {
         let transfer = Self {
             mirror,
             is_enabled,
+            tokens_per_s,
             ledger,
             links,
             outboxes,

@@ -309,11 +309,24 @@ impl MainLoop {
         // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
         let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds(stream);
         self.engine.kv_cache().erase(is_erased, now());
+        self.stand_by();
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
         self.status.close_round(&self.engine, now());
         self.report_load();
         self.share_peers();
+    }
+
+    /// Computes the KV blocks that the link is too slow to bring, for streams that would move here.
+    fn stand_by(&mut self) {
+        let is_link_slow = self.engine.outruns_link(self.kv_transfer.tokens_per_s);
+        let streams = if is_link_slow { self.ledger.standby_streams() } else { Vec::new() };
+        for standby in &streams {
+            if !standby.mirrored && self.engine.has_prefilled_as_standby(standby.stream) {
+                self.ledger.report_mirrored(standby.stream, self.redirects.anchor);
+            }
+        }
+        self.engine.prefill_as_standby(streams, now());
     }
 
     fn report_load(&self) {

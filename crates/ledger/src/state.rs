@@ -431,8 +431,8 @@ impl State {
         heartbeat.to_revive.iter().for_each(|&stream| self.ask_for_revival(stream));
         for &(stream, standby) in &heartbeat.mirrored {
             if let Some(mut stream) = self.running.get_mut(stream) {
-                stream.mirrored |=
-                    stream.placement == Placement { owner: anchor, standby: Some(standby) };
+                let is_party = anchor == stream.placement.owner || anchor == standby;
+                stream.mirrored |= is_party && stream.placement.standby == Some(standby);
             }
         }
         self.anchors.hear(&heartbeat, self.now);

@@ -23,7 +23,7 @@ pub use ids::{
     ReaderId, StreamId,
 };
 pub use load::{LoadReport, PeerShare, PeerSupply, SpeedUp};
-pub use ownership::{Append, OwnedStream};
+pub use ownership::{Append, OwnedStream, StandbyStream};
 pub use privacy::Privacy;
 
 use serde::Serialize;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::drafting::TicketKey;
 use crate::serving::{DraftCounts, DraftSource};
-use crate::{AccountId, CacheScope, Epoch, Position, Privacy, StreamId};
+use crate::{AccountId, AnchorId, CacheScope, Epoch, Position, Privacy, StreamId};
 
 /// A stream that the ledger has given to this anchor, with all that is needed to go on with it.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,8 +36,8 @@ pub struct OwnedStream {
 }
 
 impl OwnedStream {
-    /// An open stream with no reply yet, in the default account and cache scope. It is meant for tests
-    /// and rehearsals only, since its ticket key is no secret.
+    /// An open stream with no reply yet, in the default account and cache scope. Its ticket key is no
+    /// secret, so no real peer may be shown it.
     pub fn new(stream: StreamId, request: Request) -> Self {
         let (epoch, account, cache_scope, privacy, ticket_key, reply, pause) = Default::default();
         let (request, lost_a_pass) = (Arc::new(request), false);
@@ -54,6 +54,21 @@ impl OwnedStream {
             lost_a_pass,
         }
     }
+}
+
+/// A stream that runs on another anchor, and would move to this one if that failed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StandbyStream {
+    /// The stream.
+    pub stream: StreamId,
+    /// Where it runs.
+    pub owner: AnchorId,
+    /// Whose KV blocks it may share.
+    pub cache_scope: CacheScope,
+    /// Its prompt, and its committed tokens.
+    pub text: Vec<Token>,
+    /// Whether the ledger knows that this anchor has most of its KV blocks.
+    pub mirrored: bool,
 }
 
 /// Tokens that a pass has verified. No client may see them until the ledger has committed them.

@@ -57,6 +57,12 @@ pub(crate) mod passes {
     /// Derived. If moved streams need more than this many usual passes of prefill, they will pause for
     /// over 2 s, so passes of a second make no reply's pause the longest.
     pub(crate) const OUTAGE_PASSES: usize = 8;
+    /// Derived. A standby prefills ahead until what it lacks of any one anchor's streams would take no
+    /// longer than this. The rest of a failover takes about 0.6 s, of the 1 s that is promised.
+    pub(crate) const STANDBY_BACKLOG: Seconds = Seconds(0.2);
+    /// Measured. At peak load an anchor fills blocks at a third of the speed at which it can prefill.
+    /// A link that is slower than that cannot mirror them all.
+    pub(crate) const SLOW_LINK_SHARE: f32 = 1.0 / 3.0;
 }
 
 /// Which peer drafts for which stream.

@@ -1,6 +1,7 @@
 //! The [`Engine`], which holds one anchor's streams, peers and KV cache, and plans its passes.
 
 mod peer_events;
+mod standby_prefill;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,6 +13,7 @@ use protocol::report::TimeUse;
 use protocol::serving::DraftSource;
 use protocol::{Append, LoadReport, OwnedStream, SpeedUp, StreamId};
 
+use self::standby_prefill::StandbyPrefill;
 use crate::constants::passes::LONGEST_PREFILL;
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
@@ -42,6 +44,7 @@ pub struct Engine {
     cache: KvCache,
     scheduler: Scheduler,
     peers: Peers,
+    standby_prefill: StandbyPrefill,
     /// `None` until the anchor has a draft model.
     own: Option<OwnDrafts>,
     /// The recent speed-up from drafts, and when it was last decayed.
@@ -70,6 +73,7 @@ impl Engine {
             cache,
             scheduler: Scheduler::new(policy),
             peers: Peers::new(probe_text),
+            standby_prefill: StandbyPrefill::default(),
             own: None,
             speed_up: SpeedUp::default(),
             last_tidied: None,
@@ -124,6 +128,7 @@ impl Engine {
     /// Drops a stream, if it is here.
     pub fn release(&mut self, stream: StreamId, now: Instant) {
         let Some(stream) = self.streams.remove(&stream) else { return };
+        self.standby_prefill.running.remove(&stream.id);
         self.peers.stream_ended(&stream);
         self.own.iter_mut().for_each(|own| own.stream_ended(&stream));
         if let Some(table) = stream.table() {
@@ -273,6 +278,11 @@ impl Engine {
             self.cache.grew(part.table, &stream.text, stream.cached);
             return stream.failure().inspect(|_| self.release(part.stream, now));
         }
+        if self.standby_prefill.running.contains(&part.stream) {
+            self.cache.grew(part.table, &stream.text, stream.text.len() - 1);
+            self.release(part.stream, now);
+            return None;
+        }
         stream.sampling.record(tokens.len(), time.into(), now);
         let verified = stream.extend(tokens, segment.drafts.len(), sources);
         self.cache.grew(part.table, &stream.text, stream.cached);
@@ -287,7 +297,7 @@ impl Engine {
     /// How many streams are in the cache, and how many wait for room.
     pub fn stream_counts(&self) -> (usize, usize) {
         let running = self.streams.values().filter(|stream| stream.table().is_some()).count();
-        (running, self.streams.len() - running)
+        (running - self.standby_prefill.running.len(), self.streams.len() - running)
     }
 
     /// The anchor's prefill backlog and measured speeds. The speed of imports is left at zero,

@@ -19,6 +19,7 @@ mod tests;
 mod work;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Instant;
 
 use model::{BlockId, Fingerprint, Token};
@@ -238,6 +239,14 @@ impl KvCache {
     /// The tokens that have a copy in host memory.
     pub fn host_tokens(&self) -> usize {
         self.host.blocks() * self.block_tokens
+    }
+
+    /// How many tokens are in the full blocks that end within `part` of a stream's text, and that have
+    /// no copy in host memory.
+    pub(crate) fn unmirrored_tokens(&self, stream: StreamId, part: Range<usize>) -> usize {
+        let blocks = |tokens: usize| tokens.saturating_sub(1) / self.block_tokens;
+        let first = blocks(part.start).max(self.host.prefix(stream).len());
+        blocks(part.end).saturating_sub(first) * self.block_tokens
     }
 
     /// The share of the blocks that running streams hold.

@@ -24,7 +24,7 @@ impl Caches {
         Box::new(Watched { model: Target::new(weights), anchor, caches: self.clone() })
     }
 
-    fn held(&self) -> usize {
+    pub(crate) fn held(&self) -> usize {
         self.0.lock().unwrap().len()
     }
 }

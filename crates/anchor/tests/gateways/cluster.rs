@@ -147,7 +147,7 @@ pub(crate) fn host(anchor: u32) -> String {
     AnchorId(anchor).to_string()
 }
 
-fn address(anchor: u32) -> Address {
+pub(crate) fn address(anchor: u32) -> Address {
     format!("{}:7000", host(anchor))
 }
 

@@ -5,6 +5,7 @@ mod cluster;
 mod evictions;
 mod mirroring;
 mod other_model;
+mod pauses;
 mod repeats;
 mod stale_copies;
 mod stuck;

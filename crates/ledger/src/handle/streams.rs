@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{AccountId, AnchorId, Append, Position, StreamId};
+use protocol::{AccountId, AnchorId, Append, Position, StandbyStream, StreamId};
 use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
@@ -147,8 +147,8 @@ impl Ledger {
         self.local.outbox.cancel(stream);
     }
 
-    /// Says that `standby` has caught up with the KV cache of one of this anchor's streams, which
-    /// makes the stream cheap to migrate there.
+    /// Says that `standby` has caught up with a stream's KV cache, which makes the stream cheap to
+    /// migrate there. Only the stream's owner and that standby are believed.
     pub fn report_mirrored(&self, stream: StreamId, standby: AnchorId) {
         self.local.outbox.report_mirrored(stream, standby);
     }
@@ -156,6 +156,22 @@ impl Ledger {
     /// Whether this replica has the stream, running or ended.
     pub fn holds(&self, stream: StreamId) -> bool {
         self.local.state().reply(stream).is_some()
+    }
+
+    /// The streams whose replies have begun, and whose standby is this anchor.
+    pub fn standby_streams(&self) -> Vec<StandbyStream> {
+        let (has_joined, state) = (self.has_joined(), self.local.state());
+        let running = state.running().iter().filter(|(_, it)| {
+            has_joined && it.placement.standby == Some(self.local.anchor) && !it.reply.is_empty()
+        });
+        let streams = running.map(|(&stream, it)| StandbyStream {
+            stream,
+            owner: it.placement.owner,
+            cache_scope: it.request.cache_scope,
+            text: [&it.request.generation.prompt[..], &it.reply[..]].concat(),
+            mirrored: it.mirrored,
+        });
+        streams.collect()
     }
 
     /// A new reader of committed tokens.

@@ -1,0 +1,140 @@
+//! How long replies pause at peak load when their KV blocks have to be computed again. Time is
+//! simulated, and passes take as long as the reference cost says.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use link::{Identity, Links, Simulated};
+use protocol::StreamId;
+use protocol::serving::{FromGateway, OpenStream, StreamAction};
+use replication::operator;
+use stand_in::Weights;
+use tokio::time::{Instant, sleep};
+
+use crate::Replies;
+use crate::caches::PROMPTLY;
+use crate::cluster::{Cluster, Gateway, address, host, link_rate, opening, truth_of};
+
+/// What is left of the 8.5 s after a forced recovery, once the command has taken its second.
+const AFTER_RECOVERY: Duration = Duration::from_millis(7500);
+
+fn long(stream: u128, prompt_tokens: usize) -> OpenStream {
+    let mut long = OpenStream { background: true, ..opening(stream) };
+    long.chat.messages[0].content = Weights::built_in().prose(stream as u64, prompt_tokens);
+    long.chat.max_tokens = Some(400);
+    long
+}
+
+/// Starts `streams` with prompts of about `prompt_tokens`, and waits until each has `tokens`.
+fn begin(cluster: &mut Cluster, streams: u128, prompt_tokens: usize, tokens: usize) -> Replies {
+    cluster.with_gateway(0, async move |gateway| {
+        for stream in 0..streams {
+            gateway.open(long(stream, prompt_tokens)).await.unwrap();
+            gateway.follow(stream).await;
+        }
+        gateway.until(|it| it.replies.values().all(|reply| reply.tokens.len() >= tokens)).await;
+        gateway.replies.clone()
+    })
+}
+
+/// The longest that any reply goes without a token, from `since` until each has gained ten.
+async fn longest_pause(gateway: &mut Gateway, begun: Replies, since: Instant) -> Duration {
+    let latest = begun.iter().map(|(&stream, reply)| (stream, (reply.tokens.len(), since)));
+    let (latest, longest) =
+        (RefCell::new(BTreeMap::from_iter(latest)), RefCell::new(Duration::ZERO));
+    gateway.replies = begun.clone();
+    gateway.follow_unfinished().await;
+    let have_gone_on = |gateway: &Gateway| {
+        for (stream, (length, at)) in latest.borrow_mut().iter_mut() {
+            let tokens = gateway.replies[stream].tokens.len();
+            if tokens > *length {
+                longest.replace_with(|longest| at.elapsed().max(*longest));
+                (*length, *at) = (tokens, Instant::now());
+            }
+        }
+        gateway.replies.iter().all(|(id, it)| it.tokens.len() >= begun[id].tokens.len() + 10)
+    };
+    gateway.until(have_gone_on).await;
+    longest.take()
+}
+
+fn pause_after_a_crash(link_gbit: f64) -> Duration {
+    let mut cluster =
+        Cluster::start_with(move |it| it.kv_cache.link_tokens_per_s = link_rate(link_gbit));
+    let begun = begin(&mut cluster, 400, 200, 150);
+    cluster.cut_power(2);
+    cluster.with_gateway(0, async |gateway| {
+        let pause = longest_pause(gateway, begun, Instant::now()).await;
+        for (&stream, reply) in gateway.replies.iter().step_by(10) {
+            assert!(truth_of(&long(stream, 200)).starts_with(&reply.tokens));
+        }
+        pause
+    })
+}
+
+#[test]
+fn on_a_fast_network_one_anchors_crash_pauses_replies_for_under_a_second() {
+    let pause = pause_after_a_crash(25.0);
+    assert!(pause < Duration::from_secs(1), "replies paused for {pause:?}");
+}
+
+#[test]
+fn on_gigabit_ethernet_one_anchors_crash_pauses_replies_for_under_a_second() {
+    let pause = pause_after_a_crash(0.8);
+    assert!(pause < Duration::from_secs(1), "replies paused for {pause:?}");
+}
+
+/// The longest pause from when the anchors serve again, if all lost power and only two have returned.
+fn pause_after_a_forced_recovery(prompt_tokens: usize) -> Duration {
+    let mut cluster = Cluster::start();
+    let begun = begin(&mut cluster, 424, prompt_tokens, 10);
+    (0..3).for_each(|anchor| cluster.cut_power(anchor));
+    (0..2).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+    cluster.run(async move {
+        sleep(Duration::from_secs(5)).await;
+        tokio::spawn(async {
+            let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+            let anchors = [0, 1].map(address);
+            let plan = operator::plan_recovery(&links, &anchors).await.unwrap();
+            operator::recover(&links, &anchors, &plan, Duration::from_secs(30)).await.unwrap();
+        });
+        let mut gateway = Gateway::served_by(0).await;
+        longest_pause(&mut gateway, begun, Instant::now()).await
+    })
+}
+
+/// Each of the two anchors has about 105,000 tokens to prefill, as is usual at peak load.
+#[test]
+fn after_a_forced_recovery_replies_go_on_in_time() {
+    let pause = pause_after_a_forced_recovery(470);
+    assert!(pause < AFTER_RECOVERY, "replies paused for {pause:?}");
+}
+
+/// With a tenth more text, the prefill alone takes nearly all the time that is allowed.
+#[test]
+#[should_panic(expected = "replies paused for")]
+fn after_a_forced_recovery_replies_with_more_text_than_usual_go_on_in_time() {
+    let pause = pause_after_a_forced_recovery(520);
+    assert!(pause < AFTER_RECOVERY, "replies paused for {pause:?}");
+}
+
+#[test]
+fn what_a_standby_has_prefilled_is_erased_with_its_stream() {
+    let mut cluster = Cluster::start_with(|it| it.kv_cache.link_tokens_per_s = link_rate(0.01));
+    begin(&mut cluster, 3, 7000, 100);
+    let (metrics, caches) = (cluster.metrics.clone(), cluster.caches.clone());
+    let prefilled = |anchor| metrics.read(anchor, r#"draftmesh_pass_tokens_total{kind="prompt"}"#);
+    let prefilled: f64 = (0..3).map(prefilled).sum();
+    assert!(prefilled > 1.8 * 3.0 * 7000.0, "{prefilled} tokens were prefilled");
+    cluster.with_gateway(0, async move |gateway| {
+        for stream in (0..3).map(StreamId) {
+            let action = StreamAction::Erase;
+            gateway.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+            gateway.answer().await.unwrap_err();
+        }
+        sleep(PROMPTLY).await;
+        assert_eq!(caches.held(), 0);
+    });
+}
