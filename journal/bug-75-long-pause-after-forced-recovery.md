@@ -23,6 +23,10 @@ tenth more text it fell from 8.30 to 8.07 s, which is still too long once the co
 no scheduling can keep the limit for every amount of text. That would take prefilling during the outage, from a ledger that
 is not yet known to be the one that survives, or keeping KV blocks on disk. Neither was built.
 
+With real processes, on a machine whose load was two to three times its cores, the check still failed: five of eight losses passed the
+limit, by up to 1.6 s. The command itself took up to 2.1 s there. In one loss, one anchor had a quarter more text to prefill than
+the other. The leader evens that out only to within a second, and the reason for the uneven start was not found.
+
 ## Test
 `after_a_forced_recovery_replies_go_on_in_time` passes.
 `after_a_forced_recovery_replies_with_more_text_than_usual_go_on_in_time` is expected to fail.

@@ -14,7 +14,8 @@ in its prefix cache. It does so only if the link is slower than a third of its s
 streams would take over 0.2 s to prefill. It then tells the ledger that the stream is mirrored. Without that, the leader moved such streams
 on to an anchor that had nothing of them.
 
-In a simulation with 400 streams the longest pause is 0.68 s, against 0.62 s at 25 Gbit/s.
+In a simulation with 400 streams the longest pause is 0.68 s, against 1.85 s before and 0.62 s at 25 Gbit/s. With real
+processes, one run of the same check gave 0.48 s.
 
 A standby that has run too few passes to know its own speed does not yet prefill, and `--link-gbit 0` turns this off along with mirroring.
 
