@@ -20,7 +20,6 @@ use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, Re
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "opening is the commonest of them")]
 pub enum FromGateway {
     /// Start a stream, or find it if it has been started. Answered by [`ToGateway::Answer`].
     Open {
