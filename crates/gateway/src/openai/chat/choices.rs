@@ -78,7 +78,8 @@ pub(super) async fn open_all(
     let reading = Reading { seen: Position(0), ..reading };
     let first =
         open(gateway, caller, opening.clone(), names, reading, WhichChoice::First { of: choices })
-            .await?;
+            .await
+            .map_err(|error| objection.explain(error))?;
     let (opening, seed, prepaid) = (&opening, first.opened.seed, first.opened.committed);
     let others = (1..choices).map(|index| async move {
         let turn = caller.permit.turn_at_ledger().await?;
