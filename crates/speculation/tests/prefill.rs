@@ -358,7 +358,7 @@ fn an_account_pays_for_what_was_prefilled_before_it_cancelled() {
 #[test]
 fn a_flood_of_short_prompts_delays_another_accounts_by_about_as_much_as_it_needs_itself() {
     let mut anchor = slow();
-    (0..300).for_each(|_| _ = anchor.start(1, 12, 1));
+    (0..60).for_each(|_| _ = anchor.start(1, 60, 1));
     anchor.run_for(2 * SECOND);
     let other = anchor.start(2, 80, 1);
     // The flood's tokens cost 19 s, and its own 0.4 s.
