@@ -86,6 +86,7 @@ mod tests {
     use std::sync::mpsc;
 
     use futures::FutureExt;
+    use tokio::task::coop::unconstrained;
 
     use super::*;
 
@@ -111,7 +112,8 @@ mod tests {
         let ((names, answers, _), name) = (scripted(), "mesh0:7400".to_owned());
         answers.send(Ok(host(1))).unwrap();
         assert_eq!(names.resolve(&name).await.unwrap(), host(1));
-        let at_once = || names.resolve(&name).now_or_never().unwrap().unwrap();
+        // Without `unconstrained`, tokio would have a task that never waits yield now and then.
+        let at_once = || unconstrained(names.resolve(&name)).now_or_never().unwrap().unwrap();
         assert_eq!(at_once(), host(1));
         answers.send(Err(io::ErrorKind::TimedOut.into())).unwrap();
         answers.send(Ok(host(2))).unwrap();
