@@ -22,3 +22,7 @@ Refusing to start while a reply was unfinished would have saved that reply. But 
 
 ## Cost
 The ledger's `Join` command and its state have new fields.
+
+## Independent check
+An independent check followed the documented procedure to a real model and back, and started one anchor with a wrong file or folder, before and after the others. No stored reply changed. With `--trust-disk`, an anchor that started first
+was never refused, and waited for ever with no word about its model. It now stops with the usual message (`an_anchor_with_a_trusted_disk_and_another_model_is_refused_although_it_started_first`).

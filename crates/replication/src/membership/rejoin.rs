@@ -101,7 +101,8 @@ async fn lower_floor(node: &Node) -> Error {
 }
 
 /// Resolves if this replica is removed, or is left behind by a forced recovery. It has to ask,
-/// because the leader does not tell it but only stops calling.
+/// because the leader does not tell it but only stops calling. It also resolves if most voters have
+/// another model, which a replica with a trusted disk cannot know if it has started before them.
 pub(crate) async fn await_removal(node: &Node) -> Error {
     let mut status = node.status.subscribe();
     loop {
@@ -111,6 +112,9 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
             let mut survey = Survey::new(node);
             let asking = async {
                 survey.round().await?;
+                if survey.refusal() == Some(Error::OtherModel) {
+                    return Err(Error::OtherModel);
+                }
                 register(node, &survey, false).await
             };
             if let Err(refusal) = asking.await {

@@ -73,6 +73,21 @@ fn an_anchor_with_another_model_is_refused_and_the_others_go_on() {
 }
 
 #[test]
+fn an_anchor_with_a_trusted_disk_and_another_model_is_refused_although_it_started_first() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.anchors().for_each(|anchor| cluster.configure(anchor, |it| it.trust_disk = true));
+    cluster.recovers();
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.configure(0, |settings| settings.model = Fingerprint([1; 16]));
+    cluster.start(0);
+    cluster.run(ms(3_000));
+    cluster.start(1);
+    cluster.start(2);
+    cluster.commits_through(&[1, 2]);
+    cluster.until(|cluster| cluster.failure(0) == Some(Error::OtherModel));
+}
+
+#[test]
 fn a_founder_with_another_model_is_refused_and_the_others_found_the_cluster() {
     let mut cluster = Cluster::new(3, 4);
     cluster.configure(0, |settings| settings.model = Fingerprint([1; 16]));
