@@ -17,11 +17,10 @@ That alone would not do. A thief could put off the revocation for ever by joinin
 with a changed program could alter the ledger's record. So `--recipients` lets the operator name the anchors that get the certificates. It needs no quorum
 and believes no list, and every other anchor is shut out. The runbook now uses it.
 
-It is also the only defence if the thief forces a recovery on the stolen server while the others are stopped. They then follow that recovery, which undoes the
-removal and its record.
+A thief's forced recovery could undo the ledger's record, so each anchor also keeps it in its secrets folder ([bug 85](bug-85-forced-recovery-hides-a-removal.md)).
 
-All anchors still share one certificate. So a thief who can also intercept the command's connection to one of the recipients can answer in its place.
-Only a key for each server would prevent that.
+All anchors still share one certificate. So a thief who can also intercept the command's connection to one of the recipients can answer in its place
+([bug 86](bug-86-thief-answers-for-a-recipient.md), which is open).
 
 ## Test
 - `the_runbook_for_a_stolen_server_shuts_out_a_thief_who_keeps_dialling`
@@ -32,3 +31,6 @@ Only a key for each server would prevent that.
 ## Cost
 The ledger has two more commands and one more record, and a removal commits more entries. After a server has been replaced, the next `--revoke-old` must
 be given `--recipients`.
+
+## Independent check
+An independent check got the new certificates in two more ways: by a forced recovery (bug 85, now fixed), and by intercepting the command (bug 86).

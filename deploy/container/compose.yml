@@ -40,16 +40,16 @@ services:
     volumes:
       - settings:/etc/draftmesh
 
-  # Opens a secrets folder of an earlier release to the gateway's group. It does so only once, because a
-  # gateway that can write in the folder could give the anchor's key the name of its own.
+  # Opens a secrets folder of an earlier release to the gateway's group. The folder is made sticky, so
+  # that the gateway can replace none of the anchor's files. That also marks this as done.
   permissions:
     <<: *node
     restart: "no"
     entrypoint: [sh, -c]
     command:
       - >-
-        cd /etc/draftmesh/secrets && find . -maxdepth 0 ! -perm -g+w -exec chmod g+r gateway.pem ';'
-        -exec chmod g+rwx . ';' || true
+        cd /etc/draftmesh/secrets && find . -maxdepth 0 ! -perm -1000 -exec chmod g+r gateway.pem ';'
+        -exec chmod g+rwx,+t . ';' || true
     volumes:
       - settings:/etc/draftmesh
 

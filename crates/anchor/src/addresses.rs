@@ -4,7 +4,8 @@
 //! anchor if it loses its disk. No one has to correct a setting when an anchor is added or removed.
 //!
 //! The folder also records which membership is in force. That outlasts the data folder, and keeps an
-//! erased anchor from taking up a copy of the ledger from before its own removal.
+//! erased anchor from taking up a copy of the ledger from before its own removal. And it records
+//! which anchors predate a removal, where the removed server cannot undo that.
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// Rewrites the list whenever the cluster's anchors change. Never returns.
 pub(crate) async fn record(folder: Folder, ledger: Ledger) {
     let mut list = Record::of_anchors(folder.clone());
+    let mut survivors = Record::new("a removal", folder.clone(), Folder::note_survivors);
     let mut members_in_force = Record::new("the membership", folder, Folder::set_membership);
     loop {
         // List only anchors that have joined, since only those are known to have a copy of the
@@ -26,6 +28,7 @@ pub(crate) async fn record(folder: Folder, ledger: Ledger) {
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
         let listed = members.iter().filter_map(|member| listings.get(&member.id));
         let anchors: Vec<_> = listed.map(|listing| listing.address.clone()).collect();
+        survivors.update(ledger.survivors()).await;
         if !anchors.is_empty() && *ledger.serving().borrow() {
             list.update(anchors).await;
         }

@@ -115,9 +115,16 @@ impl Maintenance {
         let listings = self.ledger.listings().borrow().clone();
         let own = self.ledger.members().into_iter().find(|member| member.id == self.id);
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let generation = match self.secrets.clone() {
-            Some(folder) => spawn_blocking(move || folder.generation().ok()).await.ok().flatten(),
-            None => None,
+        let survivors = self.ledger.survivors();
+        let in_ledger = survivors.clone();
+        let read = move |folder: Folder| {
+            // A revocation may follow at once, and it clears only what was recorded before it.
+            folder.note_survivors(in_ledger).ok();
+            (folder.generation().ok(), folder.survivors())
+        };
+        let (generation, survivors_in_folder) = match self.secrets.clone() {
+            Some(folder) => spawn_blocking(move || read(folder)).await.unwrap_or_default(),
+            None => (None, None),
         };
         let Generation { number, oldest_valid } = generation.unwrap_or_default();
         Inspection {
@@ -127,7 +134,8 @@ impl Maintenance {
             clock_ms: clock.as_millis() as u64,
             serving: *self.ledger.serving().borrow(),
             anchors: listings.into_iter().map(|(id, listing)| (id, listing.address)).collect(),
-            survivors: self.ledger.survivors(),
+            survivors,
+            survivors_in_folder,
             peer_address: own.map(|member| member.peer_address),
             running_streams: self.ledger.report().running_streams,
             model: self.model,

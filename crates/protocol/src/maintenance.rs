@@ -89,6 +89,8 @@ pub struct Inspection {
     pub anchors: BTreeMap<AnchorId, Address>,
     /// `None` if no anchor has been removed since the last revocation of certificates.
     pub survivors: Option<Survivors>,
+    /// The same anchors as its secrets folder records them, whatever has become of the ledger.
+    pub survivors_in_folder: Option<BTreeMap<AnchorId, Address>>,
     /// Where it tells peers to reach it, once it has joined.
     pub peer_address: Option<Address>,
     /// How many streams are running in the whole cluster.

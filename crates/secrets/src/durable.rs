@@ -43,6 +43,18 @@ pub(crate) fn is_shared_with_group(folder: &Path) -> bool {
     return false;
 }
 
+/// Whether a file in a shared folder was made by a member of the group, and not by root or the
+/// folder's owner. A symbolic link is judged by who made it, and not by what it leads to.
+pub(crate) fn is_made_by_group(path: &Path) -> io::Result<bool> {
+    let folder = path.with_file_name(".");
+    #[cfg(unix)]
+    if is_shared_with_group(&folder) {
+        use std::os::unix::fs::MetadataExt;
+        return Ok(![0, folder.metadata()?.uid()].contains(&path.symlink_metadata()?.uid()));
+    }
+    folder.metadata().map(|_| false)
+}
+
 pub(crate) fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     replace(path, text, mode).map_err(|reason| Error::Write(path.into(), reason))
 }
@@ -57,7 +69,7 @@ fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
     let mut file = create(OpenOptions::new().write(true).create_new(true), &draft, mode)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
-    fs::rename(draft, path)?;
+    fs::rename(&draft, path).inspect_err(|_| drop(fs::remove_file(&draft)))?;
     sync_name(path)
 }
 

@@ -1,5 +1,7 @@
 //! The folder that `--secrets` names.
 
+mod removals;
+
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -18,6 +20,8 @@ const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
 const GRANTS: &str = "grants.json";
+/// The keys that a gateway has heard of, if it may not replace the anchor's list.
+const GATEWAY_GRANTS: &str = "gateway-grants.json";
 const MEMBERSHIP: &str = "membership.json";
 /// Every file but the authority's certificate, which is written last since it marks a folder as
 /// complete.
@@ -81,7 +85,7 @@ impl Folder {
     /// The name and text of every file, for a new server.
     pub fn files(&self) -> Result<Vec<(String, String)>, Error> {
         let present = NODE_FILES.into_iter().filter(|name| self.0.join(name).exists());
-        present.chain([AUTHORITY]).map(|name| Ok((name.into(), self.read(name)?))).collect()
+        present.chain([AUTHORITY]).map(|name| Ok((name.into(), self.read_own(name)?))).collect()
     }
 
     /// Whether a secrets folder has a file of this name.
@@ -93,6 +97,7 @@ impl Folder {
     /// another machine, check first that a folder [`holds`](Self::holds) each.
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
         create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        fs::remove_file(self.0.join(GATEWAY_GRANTS)).ok();
         files.iter().try_for_each(|(name, text)| self.write(name, text))
     }
 
@@ -187,7 +192,12 @@ impl Folder {
 
     /// Every key and token that this folder has heard of.
     pub fn grants(&self) -> Result<Grants, Error> {
-        serde_json::from_str(&self.read(GRANTS)?).map_err(|reason| self.damaged(GRANTS, reason))
+        // In this order, since the gateway's file is deleted once the other has all that it held.
+        let gateways = self.read(GATEWAY_GRANTS).unwrap_or_default();
+        let grants = serde_json::from_str::<Grants>(&self.read(GRANTS)?);
+        let mut grants = grants.map_err(|reason| self.damaged(GRANTS, reason))?;
+        grants.merge(serde_json::from_str::<Vec<Grant>>(&gateways).unwrap_or_default());
+        Ok(grants)
     }
 
     /// Makes a key or token, and returns its secret. The secret cannot be shown again, since only
@@ -267,9 +277,24 @@ impl Folder {
         locked.map_err(|reason| Error::Read(self.0.clone(), reason))
     }
 
+    /// A shared folder is sticky, so that a gateway can replace none of the anchor's files. It keeps
+    /// the keys in a file of its own instead, until the anchor next writes them.
     fn write_grants(&self, grants: &Grants) -> Result<(), Error> {
-        let json = serde_json::to_string_pretty(grants).expect("grants are plain data");
-        self.write(GRANTS, &(json + "\n"))
+        let json = serde_json::to_string_pretty(grants).expect("grants are plain data") + "\n";
+        match self.write(GRANTS, &json) {
+            Err(_) if durable::is_shared_with_group(&self.0) => self.write(GATEWAY_GRANTS, &json),
+            written => written.map(|()| drop(fs::remove_file(self.0.join(GATEWAY_GRANTS)))),
+        }
+    }
+
+    /// Reads a file for a new server. A gateway can make a file that is missing, and so give the
+    /// anchor's key a second name.
+    fn read_own(&self, name: &str) -> Result<String, Error> {
+        let path = self.0.join(name);
+        match durable::is_made_by_group(&path).map_err(|reason| Error::Read(path, reason))? {
+            true => Err(self.damaged(name, "it does not belong to the folder's owner")),
+            false => self.read(name),
+        }
     }
 
     fn read(&self, name: &str) -> Result<String, Error> {

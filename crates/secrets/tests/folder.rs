@@ -4,6 +4,8 @@ use std::fs;
 
 use draftmesh_secrets::{Error, Folder, KeyLimits, Kind};
 use link::Generation;
+use protocol::AnchorId;
+use protocol::maintenance::Survivors;
 use tempfile::TempDir;
 
 const KINDS: [Kind; 3] = [Kind::ApiKey, Kind::JoinToken, Kind::OperatorKey];
@@ -82,4 +84,51 @@ fn a_folder_takes_only_later_certificates_that_undo_no_revocation() {
         assert!(matches!(refusal, Err(Error::Refused(_))), "{number}, {oldest_valid}");
     }
     folder.install(&issue(6, 4)).unwrap();
+}
+
+#[test]
+fn only_a_later_revocation_clears_the_record_of_a_removal() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = Folder::at(root.path());
+    let authority = folder.create(&[]).unwrap();
+    let install = |number, oldest_valid| {
+        folder.install(&authority.issue(Generation { number, oldest_valid }).unwrap()).unwrap()
+    };
+    let note = |revision, ids: &[u32]| {
+        let anchors = ids.iter().map(|&id| (AnchorId(id), format!("mesh{id}"))).collect();
+        folder.note_survivors(Some(Survivors { anchors, revision })).unwrap()
+    };
+    let recorded = || folder.survivors().map(|it| Vec::from_iter(it.keys().map(|id| id.0)));
+    note(1, &[0, 1]);
+    folder.note_survivors(None).unwrap();
+    note(1, &[0, 2]);
+    install(1, 0);
+    assert_eq!(recorded(), Some(vec![0]));
+
+    install(2, 1);
+    note(1, &[0, 2]);
+    assert_eq!(recorded(), None);
+    // This removal comes between the two steps of a revocation, whose first the server has had.
+    install(3, 1);
+    note(2, &[0, 2]);
+    install(4, 3);
+    assert_eq!(recorded(), Some(vec![0, 2]));
+}
+
+#[cfg(unix)]
+#[test]
+fn a_gateway_that_may_not_replace_the_list_of_keys_still_records_a_revocation() {
+    use std::os::unix::fs::PermissionsExt;
+    let (root, folder, [api_key, ..]) = folder();
+    fs::set_permissions(root.path(), fs::Permissions::from_mode(0o1775)).unwrap();
+    // A folder in the place of the temporary file stops even root from replacing the list.
+    let obstacle = root.path().join("grants.new");
+    fs::create_dir(&obstacle).unwrap();
+    folder.revoke("api-key").unwrap();
+    assert!(folder.grants().unwrap().find(&api_key).is_none());
+
+    fs::remove_dir(obstacle).unwrap();
+    folder.revoke("join-token").unwrap();
+    assert!(!root.path().join("gateway-grants.json").exists());
+    assert!(folder.grants().unwrap().find(&api_key).is_none());
 }

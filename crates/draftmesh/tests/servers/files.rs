@@ -80,11 +80,16 @@ fn gateway_may(flag: &str, server: &Server, name: &str) -> bool {
         let bit = if flag == "-r" { 0o040 } else { 0o020 };
         return file.gid() == folder.gid() && file.mode() & bit != 0;
     }
-    // The folder is passed as standard input, since the folders above it are the test's own.
-    let mut test = Command::new("/bin/sh");
-    test.args(["-c", &format!("test {flag} /dev/stdin/{name}")]);
-    test.stdin(fs::File::open(secrets).unwrap()).uid(65532).gid(folder.gid());
-    test.status().unwrap().success()
+    as_gateway(server, &format!("test {flag} /dev/stdin/{name}"))
+}
+
+/// Whether a shell command succeeds for such a user. The secrets folder is its standard input, since
+/// the folders above that are the test's own.
+fn as_gateway(server: &Server, command: &str) -> bool {
+    let folder = fs::File::open(server.path("/etc/draftmesh/secrets")).unwrap();
+    let mut shell = Command::new("/bin/sh");
+    shell.args(["-c", command]).uid(65532).gid(folder.metadata().unwrap().gid()).stdin(folder);
+    shell.status().unwrap().success()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -111,5 +116,26 @@ async fn a_gateway_can_read_its_own_key_and_not_the_anchors_before_and_after_a_r
             assert!(gateway_may("-w", server, "."));
         }
         servers[0].run("secrets rotate DIR").await;
+    }
+}
+
+/// Otherwise it could put an authority of its own in the place of `authority.pem`, or give the anchor's
+/// key the name of a file that others may read.
+#[tokio::test]
+async fn a_gateway_cannot_replace_the_anchors_files() {
+    let server = Server::bare();
+    let (mut init, _) = server.begin(&format!("init {} mesh1 --stand-in", server.name)).await;
+    init.kill().await.unwrap();
+    let secrets = server.path("/etc/draftmesh/secrets");
+    let folder = secrets.metadata().unwrap();
+    assert_ne!(folder.mode() & 0o1000, 0, "the folder is not sticky");
+    if folder.uid() == 0 {
+        for name in ["anchor.pem", "authority.pem", "gateway.pem", "anchors"] {
+            let attack = format!("mv /dev/stdin/{name} /dev/stdin/taken");
+            assert!(!as_gateway(&server, &attack), "{name}");
+        }
+        // It can make a file that is missing, but no new server may be sent what that leads to.
+        assert!(as_gateway(&server, "ln -s anchor.pem /dev/stdin/cluster-id"));
+        assert!(server.secrets().files().is_err());
     }
 }

@@ -3,6 +3,9 @@
 use std::fs;
 use std::time::Duration;
 
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+
 use crate::rig::{Server, cluster, until};
 
 const REVOKE: &str = "secrets rotate DIR --revoke-old";
@@ -85,4 +88,100 @@ async fn an_anchor_that_joined_after_a_removal_gets_certificates_once_it_is_conf
     assert!(replacement.read("secrets/anchor.pem") == first.read("secrets/anchor.pem"));
     // The removed server has no good certificate now, so the next revocation need not ask.
     until(async || first.try_run(REVOKE).await.status.success()).await;
+}
+
+async fn recover_alone(stolen: &Server) {
+    let recover = format!("anchors recover --yes --anchors {}", stolen.address());
+    until(async || {
+        stolen.try_run(&recover).await;
+        stolen.metric("draftmesh_serving").await == 1.0
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thief_who_undoes_the_removal_by_a_forced_recovery_gets_no_certificates() {
+    let [mut first, mut second, mut stolen] = cluster("--stand-in").await;
+    let certificate = stolen.read("secrets/anchor.pem");
+    stolen.stop().await;
+    first.run("anchors remove 2").await;
+    for server in [&mut first, &mut second] {
+        until(async || server.secrets().survivors().is_some()).await;
+        until(async || !server.secrets().anchors().contains(&stolen.address())).await;
+        server.stop().await;
+    }
+
+    stolen.start();
+    recover_alone(&stolen).await;
+    // One at a time, since together they could serve before the thief had called them.
+    for server in [&mut first, &mut second] {
+        server.start();
+        until(async || server.secrets().anchors().contains(&stolen.address())).await;
+    }
+
+    // This copy holds no record of the removal, so only the anchors can tell.
+    let copy = first.copy_of_secrets();
+    let revoke = format!("{REVOKE} --authority-key {}", first.secrets().authority_path().display());
+    let doubt = format!("removal: anchor-2 at {}", stolen.address());
+    until(async || copy.refusal(&revoke).await.contains(&doubt)).await;
+    // And if only the thief answers, the command's own folder can.
+    first.stop().await;
+    second.stop().await;
+    stolen.stop().await;
+    stolen.start();
+    recover_alone(&stolen).await;
+    until(async || first.refusal(REVOKE).await.contains(&doubt)).await;
+    assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+}
+
+/// Returns an address at which the command expects one of the operator's servers, and reaches `stolen`.
+async fn intercepted_by(stolen: &Server) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, thief) = (listener.local_addr().unwrap().to_string(), stolen.address());
+    tokio::spawn(async move {
+        while let Ok((mut command, _)) = listener.accept().await {
+            let mut thief = TcpStream::connect(&thief).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut command, &mut thief).await });
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the thief got a new one")]
+async fn a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates() {
+    let [first, _second, mut stolen] = cluster("--stand-in").await;
+    let certificate = stolen.read("secrets/anchor.pem");
+    stolen.stop().await;
+    first.run("anchors remove 2").await;
+    // The thief takes the recipient's number too, and begins a ledger of its own with it.
+    fs::remove_dir_all(stolen.path("/var/lib/draftmesh")).unwrap();
+    for name in ["anchors", "cluster-id", "membership.json"] {
+        fs::remove_file(stolen.path("/etc/draftmesh/secrets").join(name)).ok();
+    }
+    let alone = format!("anchor --id 1 --no-standby --anchors 1={}", stolen.address());
+    stolen.anchor = stolen.command(&alone).spawn().ok();
+    until(async || stolen.metric("draftmesh_serving").await == 1.0).await;
+
+    let recipients = [first.address(), intercepted_by(&stolen).await].join(",");
+    first.try_run(&format!("{REVOKE} --recipients {recipients}")).await;
+    assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn certificates_can_be_revoked_without_sending_the_new_ones_over_the_network() {
+    let [first, second, mut stolen] = cluster("--stand-in").await;
+    stolen.stop().await;
+    first.run("anchors remove 2").await;
+
+    first.run(&format!("{REVOKE} --recipients {}", first.address())).await;
+    assert!(second.read("secrets/anchor.pem") == stolen.read("secrets/anchor.pem"));
+    for name in ["secrets/gateway.pem", "secrets/anchor.pem", "secrets/authority.pem"] {
+        fs::write(second.path("/etc/draftmesh").join(name), first.read(name)).unwrap();
+    }
+    for server in [&first, &second] {
+        until(async || !stolen.is_accepted_by(server).await).await;
+    }
+    let key = first.run("secrets add DIR api-key afterwards").await;
+    until(async || second.answers(&key).await == 200).await;
 }

@@ -4,7 +4,7 @@
 //! cluster, or answer with a list of anchors of its own. So one anchor's doubt is enough to stop the
 //! command, and the operator can then name the recipients, which no thief can influence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -36,7 +36,12 @@ pub(super) async fn named(links: &Links, addresses: &[Address]) -> Result<Vec<Se
 }
 
 /// Opens a session with every anchor of the cluster, unless one of them may be a removed server.
-pub(super) async fn undoubted(links: &Links, known: &[Address]) -> Result<Vec<Session>> {
+/// `survivors` is the record in the command's own folder, which counts even if only a thief answers.
+pub(super) async fn undoubted(
+    links: &Links,
+    known: &[Address],
+    survivors: Option<BTreeMap<AnchorId, Address>>,
+) -> Result<Vec<Session>> {
     let open_some = async |addresses: BTreeSet<Address>| {
         let answers = join_all(addresses.iter().map(|address| Session::open(links, address))).await;
         Vec::from_iter(answers.into_iter().flatten())
@@ -47,9 +52,9 @@ pub(super) async fn undoubted(links: &Links, known: &[Address]) -> Result<Vec<Se
     let listed = listed_by(witnesses.iter().filter(|witness| witness.found.serving));
     ensure!(!listed.is_empty(), "no anchor is serving; `draftmesh status` says why");
 
-    let (doubted, trusted): (Vec<_>, Vec<_>) = listed
-        .into_iter()
-        .partition(|(id, address)| witnesses.iter().any(|it| doubts(&it.found, id, address)));
+    let lists = || witnesses.iter().flat_map(|it| lists_of(&it.found)).chain(&survivors);
+    let (doubted, trusted): (Vec<_>, Vec<_>) =
+        listed.into_iter().partition(|(id, at)| lists().any(|list| list.get(id) != Some(at)));
     let doubted = Vec::from_iter(doubted.iter().map(|(id, address)| format!("{id} at {address}")));
     let trusted = Vec::from_iter(trusted.into_iter().map(|(_, address)| address));
     ensure!(
@@ -88,11 +93,12 @@ fn listed_by<'a>(sessions: impl Iterator<Item = &'a Session>) -> BTreeSet<(Ancho
     sessions.flat_map(|session| session.found.anchors.clone()).collect()
 }
 
-/// An anchor that has no ledger yet lists no one, and doubts no one.
-fn doubts(witness: &Inspection, id: &AnchorId, address: &Address) -> bool {
+/// A witness doubts every anchor that is missing from one of these. One that has no ledger yet lists
+/// no members, and doubts no one for that.
+fn lists_of(witness: &Inspection) -> impl Iterator<Item = &BTreeMap<AnchorId, Address>> {
     let members = Some(&witness.anchors).filter(|anchors| !anchors.is_empty());
     let survivors = witness.survivors.as_ref().map(|survivors| &survivors.anchors);
-    members.into_iter().chain(survivors).any(|anchors| anchors.get(id) != Some(address))
+    members.into_iter().chain(survivors).chain(&witness.survivors_in_folder)
 }
 
 async fn open_each(

@@ -97,7 +97,9 @@ impl Flags {
             return recipients::named(&links, &self.recipients).await;
         }
         match known_anchors(&self.anchors, &self.dir) {
-            Ok(known) if self.revoke_old => recipients::undoubted(&links, &known).await,
+            Ok(known) if self.revoke_old => {
+                recipients::undoubted(&links, &known, Folder::at(&self.dir).survivors()).await
+            }
             Ok(known) => Session::open_all(&links, &known).await,
             Err(error) if self.revoke_old => Err(error.context("nothing was revoked")),
             Err(_) => Ok(Vec::new()),

@@ -70,10 +70,11 @@ impl Installation {
     }
 
     /// Makes the secrets folder, and lets its group write in it. The gateway runs as a user of its
-    /// own in that group, and records revoked keys there.
+    /// own in that group, and records revoked keys there. The folder is sticky, since a gateway that
+    /// could replace `authority.pem` could have the anchor take it for another anchor.
     pub(super) fn prepare_secrets(&self) -> Result<()> {
         let path = self.secrets_path();
-        let shared = Permissions::from_mode(0o775);
+        let shared = Permissions::from_mode(0o1775);
         let made = create_folder(&path).and_then(|()| fs::set_permissions(&path, shared));
         made.with_context(|| format!("cannot make {}", path.display()))
     }
