@@ -23,3 +23,6 @@ made anew, and a pilot that has a cluster's id but no settings is completed.
 - `settings_are_replaced_whole_and_never_written_in_place`. It cannot see the syncs themselves, since cutting a disk's power needs root.
 - `a_pilots_init_that_was_cut_short_can_be_run_again`
 - `a_list_that_could_not_be_written_is_written_later`
+
+## Independent check
+An independent check repeated the power cut and read how the settings and secrets are written, and found nothing.

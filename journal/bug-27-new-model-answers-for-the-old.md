@@ -18,3 +18,6 @@ another model than its stream's gets 422, like any other change of the body. `/t
 
 ## Cost
 `OpenStream`, `Opened` and the ledger's record of a stream carry the name, and there is a new kind of refusal.
+
+## Independent check
+An independent check repeated the case, and asked for the old model's name after a change by hand, which got 404. It found nothing.

@@ -18,3 +18,6 @@ Before it writes anything, `join` checks that each secret has one of the six nam
 - `join_says_nothing_to_another_holder_of_the_anchors_certificate`
 - `a_bundle_may_name_only_plain_files_and_known_secrets`
 - `join_leaves_a_server_of_another_cluster_as_it_is` guards a check that had to move, since the invitation no longer names the cluster.
+
+## Independent check
+An independent check repeated the attack and read what else `join` takes from the inviter, and found nothing. But a gateway could choose what `invite` sent ([bug 87](bug-87-gateway-replaces-the-anchors-files.md)).

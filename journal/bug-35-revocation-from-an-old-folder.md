@@ -26,3 +26,6 @@ not look at whether they lowered the oldest valid one.
 ## Cost
 An anchor's answer to an operator's command has two more fields. `--revoke-old` takes a second longer, since it now lets the anchors notice the
 revocation before it reports it.
+
+## Independent check
+An independent check repeated the revocation from an old folder, and read how generations are chosen and installed. It found nothing.

@@ -14,3 +14,6 @@ write anything. The next `secrets rotate` drops any invalid name that an earlier
 ## Test
 - `a_mistyped_host_is_refused_and_changes_nothing`
 - `a_rotation_drops_the_mistyped_hosts_that_an_earlier_release_accepted`
+
+## Independent check
+An independent check repeated the mistakes, and gave more odd names to `secrets rotate`. Each was refused, or left an authority that still worked.

@@ -18,3 +18,6 @@ therefore always gets the settings of one that joins. A server that is invited t
 
 ## Cost
 The ledger has one more command. Inviting a new server now fails while the cluster has no quorum; before, it waited. Setting up a listed server again still needs none.
+
+## Independent check
+An independent check repeated the case, and read how numbers are chosen after removals and repeated invitations. It found nothing.

@@ -15,3 +15,6 @@ but an operator still can.
 
 ## Test
 `a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_number`
+
+## Independent check
+An independent check repeated the case with real processes, and every gateway kept all three anchors.

@@ -20,3 +20,6 @@ Nothing tied a change to the anchors that had tried the new model, and a replica
 
 ## Cost
 The ledger has a new command, `CheckModel`. Its `Join` and `ChangeModel` commands, and the maintenance protocol, have new fields.
+
+## Independent check
+An independent check repeated the case, and read the orders in which a join and a change can reach the ledger. It found nothing.

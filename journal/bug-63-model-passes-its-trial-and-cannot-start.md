@@ -20,3 +20,6 @@ model, provided that no anchor has joined with the new one. Otherwise that ancho
 
 ## Cost
 A trial takes as long as a start. The ledger's `Join` command and its state have new fields, and the models' folder has a file `changing` during a change.
+
+## Independent check
+An independent check repeated the case, and read what happens when only some anchors go back, or are down meanwhile. It found nothing.

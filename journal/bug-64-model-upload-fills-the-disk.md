@@ -15,3 +15,6 @@ disk that is smaller than 4 GiB. It checks again before each part, in case somet
 
 ## Cost
 There is a new maintenance request. A model that would only just fit is refused.
+
+## Independent check
+An independent check repeated the upload to a small disk 40 times, and no anchor stopped.

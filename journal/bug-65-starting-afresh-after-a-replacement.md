@@ -18,3 +18,6 @@ never been in a cluster. An anchor that once joined is not marked as a founder, 
 
 ## Cost
 Founding again now waits for every former member, and not only for those that will vote. The command says how to leave one out.
+
+## Independent check
+An independent check repeated the case, and read how `found` chooses the members. It found nothing.
