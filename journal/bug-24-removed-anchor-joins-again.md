@@ -12,14 +12,15 @@ An anchor with an empty log asked to be added at every survey, and the cluster k
 Before an anchor asks to be added, it writes the index of the present membership on its disk. The membership records when each anchor was
 removed, and the leader refuses a request that is older than that. So a removal holds even for an anchor that never heard that it had been
 added. An operator who empties the data folder erases the index, and the anchor can then join under its old id. An anchor that empties its own
-disk, because that is corrupt or a recovery has left it behind, writes the index 0 and stays out.
+disk, because that is corrupt, has diverged or was left behind by a recovery, writes the index 0 and stays out.
 
 `anchors remove` now fails for an id that has never been listed, and still succeeds when it is repeated. An anchor that is removed while it runs
 exits with status 0, whether or not it has served. The simulated operator again orders a removal at once, and repeats an order that is refused.
 
 ## Test
 `an_anchor_that_is_removed_before_it_has_the_log_joins_again_only_once_it_is_emptied`,
-`a_removed_anchor_that_empties_its_own_corrupt_disk_does_not_join_again` and
+`a_removed_anchor_that_empties_its_own_corrupt_disk_does_not_join_again`,
+`an_anchor_that_is_removed_just_after_it_has_emptied_a_diverged_disk_does_not_join_again` and
 `a_removal_is_remembered_after_the_leader_that_made_it_has_been_removed_too`.
 
 ## Cost

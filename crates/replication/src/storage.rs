@@ -28,6 +28,10 @@ use crate::clock::Clock;
 use crate::machine::Encoder;
 use crate::raft::SnapshotMeta;
 
+/// An empty file that stands in for a log which this replica has deleted, until it makes a new one.
+/// Without it, the disk would look like one that an operator has emptied.
+const DISCARDED: &str = "discarded";
+
 /// Why a file could not be read.
 #[derive(Debug)]
 enum Unread {
@@ -61,7 +65,7 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recover
     let (file, contents, data) = on_disk(&disk, |disk| match choose_and_read(disk) {
         // The last run may have stopped before it repeated its last commit.
         Ok(Some(found)) => Ok(found.0.repeat_commit().map(|()| found)?),
-        Ok(None) => Ok(start_afresh(disk, aside::exists(disk)?)?),
+        Ok(None) => Ok(start_afresh(disk, aside::exists(disk)? || was_discarded(disk)?)?),
         Err(Unread::Corrupt(reason)) => {
             tracing::warn!(reason, "the disk is corrupt; emptying it");
             Ok(start_afresh(disk, true)?)
@@ -80,11 +84,19 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recover
 pub(crate) async fn discard(disk: &Arc<dyn Disk>, error: &Error) -> io::Result<()> {
     match error {
         Error::Forked => on_disk(disk, aside::put).await,
-        _ => {
-            on_disk(disk, |disk| aside::delete(disk).and_then(|()| disk.remove(log_file::NAME)))
-                .await
-        }
+        _ => on_disk(disk, delete_logs).await,
     }
+}
+
+fn delete_logs(disk: &dyn Disk) -> io::Result<()> {
+    // The mark is of use only after a removal, so a disk that is too full for it is still emptied.
+    disk.open(DISCARDED).ok();
+    aside::delete(disk)?;
+    disk.remove(log_file::NAME)
+}
+
+fn was_discarded(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == DISCARDED))
 }
 
 /// Whether the disk has a log that was set aside.
@@ -128,6 +140,9 @@ fn start_afresh(disk: &dyn Disk, was_used: bool) -> io::Result<Found> {
     let mut file = LogFile::create(disk)?;
     let header = Header { joining_since: was_used.then_some(0), ..Header::default() };
     file.commit(disk, Some(&header), None)?;
+    if was_discarded(disk)? {
+        disk.remove(DISCARDED)?;
+    }
     Ok((file, Contents { header, entries: Vec::new() }, None))
 }
 

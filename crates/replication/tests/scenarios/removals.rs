@@ -132,6 +132,22 @@ fn a_removed_anchor_that_empties_its_own_corrupt_disk_does_not_join_again() {
 }
 
 #[test]
+fn an_anchor_that_is_removed_just_after_it_has_emptied_a_diverged_disk_does_not_join_again() {
+    let mut cluster = founded(3, 1, 10);
+    cluster.start(3);
+    cluster.recovers();
+    cluster.corrupt_state(3);
+    cluster.until(|cluster| !cluster.disk(3).list().unwrap().contains(&"log".into()));
+    cluster.cut_power(3);
+    cluster.take_restarts();
+    cluster.tell(0, Action::Remove(3));
+    cluster.until(|cluster| cluster.members(0)[1].is_empty());
+    cluster.start(3);
+    cluster.always(ms(3_000), |cluster| cluster.members(0)[1].is_empty());
+    assert_eq!(cluster.failure(3), Some(Error::Removed));
+}
+
+#[test]
 fn a_removal_is_remembered_after_the_leader_that_made_it_has_been_removed_too() {
     let mut cluster = founded(3, 1, 4);
     let [leader] = cluster.roles();
