@@ -199,7 +199,8 @@ impl Ledger {
     /// Stops serving, and hands over this anchor's streams and any leadership. Takes a bounded time.
     pub async fn leave(&self) {
         self.depart(Departure::HandingOver);
-        let _ = timeout(HANDOVER_TIME, self.until_handed_over()).await;
+        let handed_over = timeout(HANDOVER_TIME, self.until_handed_over());
+        _ = tokio::join!(handed_over, self.replica.prepare_to_stop());
         self.depart(Departure::Leaving);
         let mut departure = self.departure.subscribe();
         let left = departure.wait_for(|&departure| departure == Departure::Left);

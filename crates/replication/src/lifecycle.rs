@@ -68,6 +68,7 @@ pub(crate) async fn start(
         bootstrap: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
+        is_stopping: Default::default(),
         was_member: Default::default(),
         awaited: Default::default(),
         rivals: Default::default(),

@@ -51,6 +51,8 @@ pub(crate) struct Node {
     pub(crate) confirmed: Mutex<Option<TokioInstant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
+    /// Whether this replica has been told that it is about to be stopped.
+    pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::applier::Raft;
+use crate::membership::silence;
 use crate::node::Node;
 use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
@@ -127,6 +128,12 @@ impl<M: Machine> Replica<M> {
         let is_present = |id| id == settings.id || is_following(&metrics, id);
         metrics.state.is_leader()
             && (settings.trust_disk || consulted.all(|(id, _)| is_present(*id)))
+    }
+
+    /// Tells the others that this replica is about to be stopped, so that its restart need not wait
+    /// for a voter that has long been hung. It takes up to four seconds if there is one.
+    pub async fn prepare_to_stop(&self) {
+        silence::prepare_to_stop(&self.node).await;
     }
 
     /// If this replica leads, has another take over, and waits up to a second for that.

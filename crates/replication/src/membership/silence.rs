@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -40,6 +41,13 @@ enum Heard {
     NotSince(Instant),
 }
 
+impl Heard {
+    fn silence(self) -> Duration {
+        let (Self::At(at) | Self::NotSince(at)) = self;
+        at.elapsed()
+    }
+}
+
 /// One voter's word that another has not answered it lately, and does not now.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Silence {
@@ -49,6 +57,8 @@ pub(crate) struct Silence {
     is_listening: bool,
     /// The voter that says so would not wait for the silent one after a restart.
     trusts_disk: bool,
+    /// The voter that says so is about to be stopped, most likely to be restarted.
+    is_stopping: bool,
 }
 
 /// How long a voter goes on calling another before it gives up.
@@ -109,11 +119,23 @@ pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
     let port = connections.links.is_listening(connections.address(id, &member), time);
     let stays_silent = async { if answers(node, id, &member).await { Err(()) } else { Ok(()) } };
     let ((), is_listening) = try_join(stays_silent, port.map(Ok)).await.ok()?;
-    let time = match lock(&node.hearing.0).get(&id) {
-        Some(Heard::At(at) | Heard::NotSince(at)) => at.elapsed(),
-        None => Duration::ZERO,
-    };
-    Some(Silence { time, is_listening, trusts_disk: node.settings.trust_disk })
+    let time = lock(&node.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
+    let is_stopping = node.is_stopping.load(Ordering::Relaxed);
+    Some(Silence { time, is_listening, trusts_disk: node.settings.trust_disk, is_stopping })
+}
+
+/// Has the leader take the vote of any voter that keeps it only because its process still exists,
+/// since this replica's restart would wait for that voter. Gives up after a few seconds.
+pub(crate) async fn prepare_to_stop(node: &Node) {
+    node.is_stopping.store(true, Ordering::Relaxed);
+    let mut silent = lock(&node.hearing.0).clone();
+    silent.retain(|_, heard| heard.silence() >= node.settings.replace_after);
+    let is_awaited = |id| node.members.borrow().get_node(id).is_some_and(|it| it.consulted);
+    let can_change = || !node.settings.trust_disk && node.status.borrow().leader.is_some();
+    let deadline = Instant::now() + 4 * attempt_time(&node.settings);
+    while silent.keys().any(is_awaited) && can_change() && Instant::now() < deadline {
+        sleep(HEARTBEAT).await;
+    }
 }
 
 /// The voters that are [`Health::Lost`] or [`Health::Away`]. It takes about a second if any voter is
@@ -144,6 +166,8 @@ async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
         return None;
     }
     let is_stopped = longest < LONGEST_STOP && silences.iter().any(|it| it.is_listening);
+    let is_restart_coming = silences.iter().any(|it| it.is_stopping);
     let delays_no_restart = silences.iter().all(|it| it.trusts_disk);
-    Some(if is_stopped || delays_no_restart { Health::Away } else { Health::Lost })
+    let may_keep_vote = (is_stopped && !is_restart_coming) || delays_no_restart;
+    Some(if may_keep_vote { Health::Away } else { Health::Lost })
 }

@@ -63,6 +63,8 @@ struct World {
 pub(crate) enum Action {
     Propose(Command),
     TransferLeadership,
+    /// The anchor proposes nothing until it is ready to be stopped.
+    PrepareToStop,
     Remove(usize),
     /// As an operator would who gives up after the first try.
     RemoveOnce(usize),
@@ -467,6 +469,7 @@ async fn load(anchor: usize, replica: Replica<Notes>, notes: Notes, world: Rc<Re
                         sleep(ms(20)).await;
                     }
                 }
+                Action::PrepareToStop => replica.prepare_to_stop().await,
                 Action::TransferLeadership => replica.transfer_leadership().await,
             }
         }

@@ -139,6 +139,22 @@ fn an_anchor_that_dies_after_it_was_stopped_for_long_loses_its_vote_at_once() {
     assert!(cluster.until(|cluster| cluster.members(leader)[1] == [stopped]) < ms(3_000));
 }
 
+#[test]
+fn an_anchor_can_be_restarted_in_good_order_once_another_has_been_hung_for_15_s() {
+    for role in 0..2 {
+        let mut cluster = Cluster::serving(3, 13);
+        let [leader, follower, hung] = cluster.roles();
+        let restarted = [leader, follower][role];
+        cluster.set_firewall(hung, Firewall::AllData);
+        cluster.run(ms(15_000));
+        cluster.tell(restarted, Action::PrepareToStop);
+        cluster.run(ms(40));
+        assert!(cluster.commits_through(&[restarted]) < ms(3_000));
+        cluster.restart_after(restarted, |_| {});
+        two_serve(cluster, hung);
+    }
+}
+
 /// Two anchors run and reach each other, and one is dead. They must serve within ten seconds.
 fn two_serve(mut cluster: Cluster, dead: usize) {
     let living = Vec::from_iter(cluster.others(dead));
@@ -189,6 +205,18 @@ fn with_trusted_disks_any_two_of_three_serve() {
 #[should_panic(expected = "two of three serve nothing")]
 fn an_anchor_that_was_cut_off_for_long_serves_with_a_second_when_the_third_has_died() {
     death_after_a_long_partition(with_trust(false));
+}
+
+/// `journal/bug-89-crash-beside-a-hung-voter.md` shows why this and bug 78 cannot both be cured.
+#[test]
+#[should_panic(expected = "two of three serve nothing")]
+fn two_of_three_serve_if_one_crashes_and_restarts_while_the_third_is_hung() {
+    let mut cluster = Cluster::serving(3, 14);
+    let [restarted, hung] = cluster.roles();
+    cluster.set_firewall(hung, Firewall::AllData);
+    cluster.run(ms(15_000));
+    cluster.restart_after(restarted, |_| {});
+    two_serve(cluster, hung);
 }
 
 /// `journal/bug-79-restart-after-a-death.md` shows why this and the next cannot be done safely.
