@@ -320,9 +320,17 @@ fn restore_copies(cache: &mut KvCache, path: &Path, model: Fingerprint) {
     }
 }
 
-/// After a change of model, deletes the other model once this anchor has joined with its own.
+/// After a change of model, deletes the other model once most anchors have joined with this one's.
 async fn finish_change(folder: ModelFolder, ledger: Ledger) {
     ledger.joined().await;
+    if !ledger.is_model_settled() {
+        let folder = folder.clone();
+        // If this fails, the only harm is that later restarts count as failures of the model.
+        tokio::task::spawn_blocking(move || folder.forget_starts()).await.ok();
+    }
+    while !ledger.is_model_settled() {
+        sleep(Duration::from_millis(100)).await;
+    }
     if let Ok(Err(error)) = tokio::task::spawn_blocking(move || folder.finish_change()).await {
         tracing::warn!("cannot delete the model that is no longer used: {error}");
     }

@@ -5,7 +5,7 @@
 //! 5f0c.../NAME.gguf         the target model, in one file or several. With none, the stand-in runs
 //! 5f0c.../draft.gguf        the draft model
 //! 91ab.../                  a model that has been tried, named by its fingerprint
-//! changing                  a note that is kept, with the old model, until the new one has served
+//! changing                  a note that is kept, with the old model, until most anchors have the new one
 //! ```
 
 use std::fs::{self, File};
@@ -26,7 +26,7 @@ const CHANGING: &str = "changing";
 /// How often an anchor is started with a new model, before it goes back to the old one.
 const STARTS_OF_A_NEW_MODEL: u32 = 3;
 
-/// A change of model after which the anchor has not joined the ledger yet.
+/// A change of model that may yet be undone.
 #[derive(Serialize, Deserialize)]
 struct Change {
     old_model: Fingerprint,
@@ -128,7 +128,12 @@ impl ModelFolder {
         self.note(&change).map(|()| false)
     }
 
-    /// Deletes the model that a change has left unused. Call it once the ledger has accepted the
+    /// Notes that the current model has started, so that no earlier start counts against it.
+    pub fn forget_starts(&self) -> io::Result<()> {
+        self.change().map_or(Ok(()), |change| self.note(&Change { starts: 0, ..change }))
+    }
+
+    /// Deletes the model that a change has left unused. Call it once the ledger has settled on the
     /// current one.
     pub fn finish_change(&self) -> io::Result<()> {
         let Some(Change { old, new, .. }) = self.change() else { return Ok(()) };

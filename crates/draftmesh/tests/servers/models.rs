@@ -223,3 +223,39 @@ async fn the_old_model_comes_back_if_the_new_one_will_not_start_after_all() {
     assert_eq!(pilot.http("POST /v1/responses", &key, &question.to_string()).await.0, 200);
     until(async || !tried.exists()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_old_model_comes_back_if_only_one_anchor_of_three_can_start_the_new_one() {
+    let mut servers = cluster("--stand-in").await;
+    let key = servers[0].run("secrets add DIR api-key catalogue").await;
+    until(async || servers[0].answers(&key).await == 200).await;
+    let (_change, cancel) = waiting_change(&servers[0], &key).await;
+    let name = Path::new(&small_model()).file_name().unwrap().to_owned();
+    for server in &servers[..2] {
+        let folders = server.path("/var/lib/draftmesh-models").read_dir().unwrap();
+        let mut files = folders.map(|it| it.unwrap().path().join(&name));
+        fs::write(files.find(|it| it.exists()).unwrap(), "damaged").unwrap();
+    }
+    servers[0].http(&cancel, &key, "").await;
+
+    let mut failures = 0;
+    until(async || {
+        for server in &mut servers {
+            if server.anchor.as_mut().unwrap().try_wait().unwrap().is_some() {
+                failures += 1;
+                assert!(failures < 60, "they never go back");
+                server.anchor = server.command("anchor").spawn().ok();
+            }
+        }
+        let has_gone_back = |server: &Server| {
+            let models = server.path("/var/lib/draftmesh-models");
+            !models.join("changing").exists() && !models.join("current").join(&name).exists()
+        };
+        failures > 0
+            && servers.iter().all(has_gone_back)
+            && servers[0].http("GET /health", "", "").await.1["anchors_serving"] == 3
+    })
+    .await;
+    let question = json!({"model": "stand-in", "input": "Hello.", "max_output_tokens": 16});
+    assert_eq!(servers[0].http("POST /v1/responses", &key, &question.to_string()).await.0, 200);
+}

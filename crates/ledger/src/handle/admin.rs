@@ -78,6 +78,11 @@ impl Ledger {
         self.local.state().target.intended()
     }
 
+    /// Whether the cluster serves this anchor's model, and can no longer go back to the one before.
+    pub fn is_model_settled(&self) -> bool {
+        self.local.state().target.has_settled_on(self.local.model.fingerprint)
+    }
+
     /// Watches the chat page's settings.
     pub fn page(&self) -> watch::Receiver<Arc<Page>> {
         self.local.page.subscribe()

@@ -3,7 +3,8 @@
 //! A change has two steps. First the operator's order stops new streams being admitted. Once no
 //! stream is running, the leader completes the change, which ends every anchor's session. An anchor
 //! then joins again only with the new model, so no stream is ever run by two different models.
-//! Until the first has done so, an anchor that could not start the new model may bring the old one back.
+//! Until most have done so, an anchor that could not start the new model may bring the old one back,
+//! since the rest could not keep a quorum.
 //!
 //! Anchors whose model is a plain file are changed by hand instead. They share a ledger only if
 //! their models are equal, so one that joins with another model has a quorum that was restarted with
@@ -27,7 +28,7 @@ use crate::decision::Expired;
 pub(crate) struct Target {
     /// `None` until the first anchor has joined.
     pub model: Option<Fingerprint>,
-    /// The model before the latest change, until an anchor has joined with the new one.
+    /// The model before the latest change, until most anchors have joined with the new one.
     previous: Option<Fingerprint>,
     /// The vocabulary in which the stored replies are written.
     vocabulary: Option<Fingerprint>,
@@ -44,6 +45,11 @@ impl Target {
     /// The model that the cluster is changing to, or else the one that it serves.
     pub(crate) fn intended(&self) -> Option<Fingerprint> {
         self.change.map(|change| change.to).or(self.model)
+    }
+
+    /// Whether the cluster serves `model`, and can no longer go back to the one before.
+    pub(crate) fn has_settled_on(&self, model: Fingerprint) -> bool {
+        self.model == Some(model) && self.previous.is_none()
     }
 
     /// Refuses a request for a new stream unless it was tokenized for the cluster's model, and names
@@ -83,23 +89,29 @@ impl State {
         let goes_back = loaded.is_fallback
             && !join.after_eviction
             && self.target.previous == Some(loaded.fingerprint);
+        let same_vocabulary = self.target.vocabulary == Some(loaded.vocabulary);
         match self.target.model {
             Some(served) if served == loaded.fingerprint => {}
-            Some(served) if loaded.is_changeable && !goes_back => {
+            Some(served) if loaded.is_changeable && !(goes_back && self.has_no_streams()) => {
+                // Going back waits for the replies of the new model, like any other change.
+                let back = ModelChange { from: served, to: loaded.fingerprint, same_vocabulary };
+                self.target.change = self.target.change.or(goes_back.then_some(back));
                 self.target.holders.remove(&join.anchor);
                 return Err(served);
             }
-            Some(_) => {
-                let same_vocabulary = self.target.vocabulary == Some(loaded.vocabulary);
-                self.switch_model(loaded.fingerprint, same_vocabulary);
-            }
+            Some(_) => self.switch_model(loaded.fingerprint, same_vocabulary),
             None => self.target.model = Some(loaded.fingerprint),
         }
         // A server that was set up while a change was waiting has only the old model, and could not
         // follow the others. The change is called off.
         self.target.change.take_if(|it| !join.after_eviction && !loaded.tried.contains(&it.to));
-        self.target.previous = None;
         self.target.holders.insert(join.anchor);
+        let holders = &self.target.holders;
+        let others = self.anchors.members().filter(|member| !holders.contains(&member.id)).count();
+        if !loaded.is_changeable || holders.len() > others {
+            let previous = self.target.previous.take();
+            self.target.change.take_if(|back| Some(back.to) == previous);
+        }
         self.target.vocabulary = Some(loaded.vocabulary);
         self.target.names.insert(loaded.name.clone());
         Ok(())
@@ -108,10 +120,14 @@ impl State {
     /// Completes the change. `None` if that change has not been ordered, or a stream still needs
     /// the old model.
     pub(super) fn complete_change(&mut self, to: Fingerprint) -> Option<()> {
-        let is_idle = self.running.is_empty() && self.pending.is_empty();
+        let is_idle = self.has_no_streams();
         let change = self.target.change.take_if(|change| change.to == to && is_idle)?;
         self.switch_model(to, change.same_vocabulary);
         Some(())
+    }
+
+    fn has_no_streams(&self) -> bool {
+        self.running.is_empty() && self.pending.is_empty()
     }
 
     /// Ends all that belongs to the old model: its streams, and its anchors' sessions.

@@ -127,8 +127,8 @@ fn an_anchor_that_lacks_the_new_model_stops_a_change_whether_it_joins_before_the
 }
 
 #[test]
-fn an_anchor_that_cannot_start_the_new_model_brings_the_old_one_back_unless_the_new_has_served() {
-    for has_served in [false, true] {
+fn an_anchor_that_cannot_start_the_new_model_brings_the_old_one_back_unless_most_have_the_new() {
+    for (started, expected) in [(0, OLD), (1, OLD), (2, NEW)] {
         let mut cluster = serving();
         cluster.finish(0);
         cluster.order(OLD, NEW, true);
@@ -136,11 +136,33 @@ fn an_anchor_that_cannot_start_the_new_model_brings_the_old_one_back_unless_the_
         let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
         let not_restarted = Join { model: Some(fallback.clone()), after_eviction: true, ..join(2) };
         assert_eq!(cluster.apply(Command::Join(not_restarted)), Outcome::OtherModel(NEW));
-        if has_served {
+        (1..=started).for_each(|anchor| drop(cluster.join_with(anchor, NEW)));
+        cluster.join_loaded(0, fallback);
+        assert_eq!(cluster.state.target.intended(), Some(expected));
+        assert_eq!(cluster.state.target.model, Some(expected));
+    }
+}
+
+#[test]
+fn going_back_waits_for_the_new_models_replies_and_is_called_off_if_most_start_it_meanwhile() {
+    for expected in [OLD, NEW] {
+        let mut cluster = serving();
+        cluster.finish(0);
+        cluster.order(OLD, NEW, true);
+        cluster.run(3 * SECOND, &[0, 1, 2]);
+        cluster.join_with(2, NEW);
+        cluster.open_with(1, NEW).unwrap();
+
+        let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
+        assert_eq!(cluster.join_loaded(0, fallback.clone()), Outcome::OtherModel(NEW));
+        assert!(matches!(cluster.open_with(2, NEW), Err(Refusal::Full { .. })));
+        if expected == NEW {
             cluster.join_with(1, NEW);
         }
+        cluster.finish(1);
         cluster.join_loaded(0, fallback);
-        assert_eq!(cluster.state.target.model, Some(if has_served { NEW } else { OLD }));
+        assert_eq!(cluster.state.target.intended(), Some(expected));
+        assert_eq!(cluster.progress(1).unwrap().1, finished(Finish::Stop));
     }
 }
 
