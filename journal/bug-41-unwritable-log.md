@@ -9,7 +9,8 @@ also blocked whichever thread logged, so a reader that stalled would have stoppe
 
 ## Fix
 Lines go through a bounded queue to a thread of their own (`crates/cli/src/log.rs`). A failed write or a full queue loses the line. A program that
-ends, restarts or panics waits at most 2 s for the queue.
+ends, restarts or panics waits at most 2 s for the queue. That thread at first kept its priority when a peer lowered its own, which the
+test of terminals noticed, so a peer now lowers the priority of every thread.
 
 ## Test
 `nodes_serve_although_their_log_is_full` and `a_log_that_nobody_reads_holds_up_no_one`.

@@ -71,10 +71,19 @@ impl Availability {
     }
 }
 
-/// Gives this process the lowest CPU priority. Call it before starting any thread: on Linux a
-/// priority belongs to a thread, and to those that it starts later.
+/// Gives this process the lowest CPU priority. On Linux a priority belongs to a thread, and to those
+/// that it starts later, so each thread that is already running is given it too.
 #[cfg(unix)]
 pub fn lower_priority() -> std::io::Result<()> {
     const NICEST: i32 = 19;
+    #[cfg(target_os = "linux")]
+    for thread in std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
+        let id = thread.file_name().to_str().and_then(|id| id.parse().ok());
+        // The thread may have ended meanwhile.
+        _ = rustix::process::setpriority_process(
+            id.and_then(rustix::process::Pid::from_raw),
+            NICEST,
+        );
+    }
     Ok(rustix::process::setpriority_process(None, NICEST)?)
 }
