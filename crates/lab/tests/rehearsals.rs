@@ -77,6 +77,38 @@ fn peers_that_rush_three_short_replies_in_four_hardly_slow_the_fourth() {
     }
 }
 
+/// Compares anchors that have these peers with the same anchors alone.
+fn assert_hardly_slowed(plain: &Rehearsal, fleet: Fleet) {
+    let attacked = Rehearsal { fleet: Some(fleet), ..plain.clone() };
+    let speed_ups = speed_ups(&plain.run(), &attacked.run());
+    assert!(speed_ups.iter().all(|&speed_up| speed_up >= 1.0 / 1.2), "{speed_ups:?}");
+}
+
+#[test]
+fn liars_that_keep_reconnecting_do_not_stop_an_anchors_own_drafts() {
+    let mut liars = Fleet { churn_per_minute: 40.0, ..fleet("attacks/deep-liar") };
+    liars.peers[0].count = 600;
+    assert_hardly_slowed(&Rehearsal { policy: Policy::default(), ..alone(12, 100) }, liars);
+}
+
+#[test]
+fn peers_that_rush_short_replies_hardly_slow_the_others_beside_private_chats() {
+    let requests =
+        Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), ..alone(48, 3_000) };
+    assert_hardly_slowed(&plain, fleet("attacks/selective"));
+}
+
+#[test]
+fn peers_that_rush_very_short_replies_hardly_slow_the_others() {
+    for (tokens, clients, self_draft) in [(12, 36, false), (8, 48, true)] {
+        let requests = Requests { max_reply_tokens: Some(tokens), ..Requests::default() };
+        let policy = Policy { self_draft, ..Policy::default() };
+        let plain = Rehearsal { requests, policy, ..alone(clients, 3_000) };
+        assert_hardly_slowed(&plain, fleet("attacks/selective"));
+    }
+}
+
 #[test]
 fn useless_peers_hardly_slow_a_quiet_hour() {
     assert!(assert_promise_4("all-bad", &alone(12, 60)) > 0);

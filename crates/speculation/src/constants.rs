@@ -26,8 +26,11 @@ pub(crate) mod passes {
     pub(crate) const MAX_WEIGHT: f32 = 12.0;
     /// Derived. Promise 4 says that no stream is slowed by more than this share.
     pub(crate) const PROMISED_TOLERANCE: f32 = 0.2;
-    /// Derived from promise 4, which is kept for any reply of at least this many tokens.
-    pub(crate) const SHORT_REPLY_TOKENS: f32 = 32.0;
+    /// Chosen. A young stream may borrow the slack of its reply's first tokens, up to this many. With
+    /// none, the streams that keep arriving at a busy anchor would hold every pass to a few drafts.
+    pub(crate) const LENT_TOKENS: usize = 8;
+    /// Chosen. The same, for the slack that is lost only if drafts cost far more than was expected.
+    pub(crate) const LENT_TOKENS_FOR_ERRORS: usize = 32;
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
@@ -35,6 +38,8 @@ pub(crate) mod passes {
     /// Hostile ones could end short replies in a single pass, so that their clients' next prompts
     /// crowded the passes of the streams for which they draft nothing.
     pub(crate) const MAX_PEER_DEPTH: usize = 6;
+    /// Chosen. For the same reason, a peer's draft is no deeper than a reply's `max_tokens` divided by this.
+    pub(crate) const FEWEST_PASSES: usize = 8;
     /// Chosen. The share of a pass's fixed cost that drafts may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;
     /// Chosen. The most credit that the waste cap can save up, in passes. This much can be lost at

@@ -238,11 +238,11 @@ impl Engine {
             weight += part.weight * f32::from(segment.samples);
             weighted_tokens += part.weight * outcome.tokens.len() as f32;
             let sources: Vec<_> = outcome.path.iter().map(|&draft| part.sources[draft]).collect();
+            let path = outcome.path.clone();
             let gained = self.advance_stream(part, segment, outcome, &sources, now);
-            counts.add(
-                segment,
-                &sources[..gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1))],
-            );
+            let accepted = gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
+            counts.add(segment, &sources[..accepted]);
+            counts.add_unaided(part, &path[..accepted]);
             verified.extend(gained);
         }
         let time = self.scheduler.learn(&counts, weighted_tokens / weight, elapsed);

@@ -28,11 +28,11 @@ use protocol::LoadReport;
 use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
 use self::draft_budget::DraftBudget;
-use self::draft_passes::{DraftPasses, Need, Prices};
+use self::draft_passes::{DraftPasses, Need, Prices, Spent};
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::sampling::SamplingQueue;
-use self::waste_cap::WasteCap;
+use self::waste_cap::{ByOrigin, WasteCap};
 use crate::constants::assignment::TENURE;
 use crate::constants::passes::{
     LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE,
@@ -42,7 +42,7 @@ use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::{Conditions, Demand, Peers};
 use crate::policy::Policy;
 use crate::seconds::Seconds;
-use crate::stream::{Phase, Stream, Streams};
+use crate::stream::{Phase, Stream, Streams, Timing};
 use crate::verify::{PassPlan, TokenCounts};
 
 #[derive(Debug)]
@@ -51,7 +51,7 @@ pub(crate) struct Scheduler {
     cost: CostModel,
     prefill: PrefillQueue,
     sampling: SamplingQueue,
-    waste_cap: WasteCap,
+    waste_caps: ByOrigin<WasteCap>,
     usual: Averages,
     pub(crate) draft_passes: DraftPasses,
     /// What the streams' TPOTs are compared with, to give them their weights.
@@ -62,14 +62,14 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub(crate) fn new(policy: Policy) -> Self {
-        let (cost, prefill, sampling, waste_cap, usual, draft_passes, typical_tpot) =
+        let (cost, prefill, sampling, waste_caps, usual, draft_passes, typical_tpot) =
             Default::default();
         Self {
             policy,
             cost,
             prefill,
             sampling,
-            waste_cap,
+            waste_caps,
             usual,
             draft_passes,
             typical_tpot,
@@ -113,14 +113,19 @@ impl Scheduler {
         let Averages { pass, decoding, weighted_tokens, tokens_in_all, .. } = self.usual;
         // Wait until the waste cap has enough credit for a full draft pass. A pass that the cap had cut
         // short would not repay its fixed cost, so the credit would never build up.
-        if self.allowance() < self.waste_cap.one_pass() || decoding == Seconds::ZERO {
+        let allowances = self.allowances();
+        if allowances.own < self.waste_caps.own.one_pass() || decoding == Seconds::ZERO {
             return None;
         }
-        let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| Need {
-            stream,
-            offers: offers::gather(stream, peers, Some(own)),
-            weight: self.weight(stream, now),
-            passes_until_peer: peers.of(stream).ready_in(now).map(|wait| wait / pass),
+        // Peers whose drafts have used up their credit must not keep the anchor from drafting.
+        let counts_on_peers = allowances.peers >= self.waste_caps.peers.one_pass();
+        let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| {
+            let (offers, wait) = match counts_on_peers {
+                true => (offers::gather(stream, peers, Some(own)), peers.of(stream).ready_in(now)),
+                false => (offers::gather_without_peers(stream, own), None),
+            };
+            let passes_until_peer = wait.map(|wait| wait / pass);
+            Need { stream, offers, weight: self.weight(stream, now), passes_until_peer }
         });
         let needs: Vec<_> = needs.collect();
         let prices = Prices {
@@ -156,6 +161,7 @@ impl Scheduler {
                 weight: self.weight_of_all(streams, now),
                 spent: self.draft_passes.spent.total(),
                 limit: self.limit_on_drafts(streams, own),
+                allowances: self.allowances(),
             };
             let trees = chosen.iter().map(|(stream, _)| offers::gather(stream, peers, own));
             budget.spend(&mut plan, &trees.collect::<Vec<_>>());
@@ -209,11 +215,11 @@ impl Scheduler {
     fn least_slack(
         &self,
         streams: &Streams,
-        tolerance: f32,
+        left: impl Fn(&Timing) -> Seconds,
         own_tokens: &impl Fn(&Stream) -> f32,
     ) -> Seconds {
         let slack = |stream: &Stream| {
-            let left = slack::left(&stream.timing, self.usual.baseline, tolerance);
+            let left = left(&stream.timing);
             let coming = self.usual.baseline * own_tokens(stream);
             if coming > Seconds::ZERO { left.max(coming) } else { left }
         };
@@ -223,21 +229,28 @@ impl Scheduler {
 
     /// What one pass, of either model, may plan to spend on drafts: half of the least slack.
     fn time_to_spare(&self, streams: &Streams, own_tokens: &impl Fn(&Stream) -> f32) -> Seconds {
-        self.least_slack(streams, self.policy.tolerance, own_tokens) / 2.0
+        let left =
+            |timing: &Timing| slack::left(timing, self.usual.baseline, self.policy.tolerance);
+        self.least_slack(streams, left, own_tokens) / 2.0
     }
 
-    /// What the waste cap allows, after the draft passes since the last pass.
-    fn allowance(&self) -> Seconds {
-        self.waste_cap.allowance() - self.draft_passes.spent.drafting
+    /// What the waste caps allow, after the draft passes since the last pass.
+    fn allowances(&self) -> ByOrigin<Seconds> {
+        let (ByOrigin { own, peers }, spent) = (&self.waste_caps, self.draft_passes.spent);
+        ByOrigin {
+            own: own.allowance() - (spent.drafting - spent.after_peers),
+            peers: peers.allowance() - spent.drafting,
+        }
     }
 
     /// The most that the next pass may spend on verifying drafts, however good they look.
     fn limit_on_drafts(&self, streams: &Streams, own: Option<&OwnDrafts>) -> Seconds {
         let own_tokens = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
-        let promised =
-            self.least_slack(streams, self.policy.tolerance.max(PROMISED_TOLERANCE), &own_tokens);
+        let tolerance = self.policy.tolerance.max(PROMISED_TOLERANCE);
+        let left = |timing: &Timing| slack::left_for_errors(timing, self.usual.baseline, tolerance);
+        let promised = self.least_slack(streams, left, &own_tokens);
         let safe = self.time_to_spare(streams, &own_tokens).min(promised / MAX_COST_ERROR);
-        let limit = safe.max(waste_cap::tolerated(&self.cost)).min(self.allowance());
+        let limit = safe.max(waste_cap::tolerated(&self.cost));
         limit.min(self.time_before_moved_streams_are_late(streams))
     }
 
@@ -265,8 +278,7 @@ impl Scheduler {
         let times = (elapsed.into(), own.total());
         let time = PassTime::new(counts, times, &self.cost, self.usual.tokens_each);
         if self.cost.is_settled() {
-            let saved = time.plain * (counts.tokens_each() - 1.0);
-            self.waste_cap.settle(time.drafts + own.drafting, saved, time.plain, &self.cost);
+            self.settle_waste_caps(counts, &time, own);
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());
@@ -275,6 +287,21 @@ impl Scheduler {
             self.usual.add(counts, weighted_tokens, &time);
         }
         time
+    }
+
+    /// Charges a pass's drafts, and credits what they saved, each to the cap of its origin.
+    fn settle_waste_caps(&mut self, counts: &TokenCounts, time: &PassTime, spent: Spent) {
+        let saving = |tokens: usize| time.plain * (tokens as f32 / counts.decode.max(1) as f32);
+        let unaided = counts.unaided_drafts as f32 / counts.drafts().max(1) as f32;
+        let own_spent = time.drafts * unaided + spent.drafting - spent.after_peers;
+        // A lie costs little to verify, but the anchor did not draft where it believed one.
+        let has_draft_model = self.draft_passes.has_model();
+        let forgone = saving(if has_draft_model { counts.let_down } else { 0 });
+        let peers_spent = time.drafts + spent.drafting - own_spent + forgone;
+        let peers_saved = saving(counts.draft_accepted - counts.unaided_accepted);
+        let ByOrigin { own, peers } = &mut self.waste_caps;
+        own.settle(own_spent, saving(counts.unaided_accepted), time.plain, &self.cost);
+        peers.settle(peers_spent, peers_saved, time.plain, &self.cost);
     }
 
     /// Takes in the passes that were run before any stream's.

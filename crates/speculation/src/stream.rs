@@ -58,6 +58,8 @@ pub(crate) struct Timing {
     pub(crate) taken: Seconds,
     /// What they would have taken with no drafts for any stream.
     pub(crate) baseline: Seconds,
+    /// The most that `tokens` can come to, if that is known.
+    pub(crate) most_tokens: Option<usize>,
 }
 
 /// What a stream's sampling costs, and how much of it the scheduler allows.
@@ -105,6 +107,7 @@ impl Stream {
             stream, epoch, account, cache_scope, privacy, request, reply, pause, ..
         } = owned;
         let sampler = StreamSampler::new(&request, &*tokenizer, &reply, account, cache_scope);
+        let most_tokens = (request.max_tokens as usize).checked_sub(reply.len() + 1);
         let mut ending = Ending::new(&request, tokenizer);
         for &token in &reply {
             assert!(ending.push(token).is_none(), "stream {stream} was handed over after its end");
@@ -124,7 +127,7 @@ impl Stream {
             arrived: now.checked_sub(pause).unwrap_or(now),
             phase: Phase::WaitingForCache,
             cached: 0,
-            timing: Timing::default(),
+            timing: Timing { most_tokens, ..Timing::default() },
             sampling: SamplingMeter::default(),
             counts: DraftCounts::default(),
         }

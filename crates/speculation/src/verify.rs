@@ -39,6 +39,8 @@ pub(crate) struct Part {
     pub(crate) weight: f32,
     /// Who made each of its draft tokens.
     pub(crate) sources: Vec<DraftSource>,
+    /// Whether the anchor would have had each of them with no peers.
+    pub(crate) are_own: Vec<bool>,
 }
 
 /// A pass that has run.
@@ -75,6 +77,12 @@ pub struct TokenCounts {
     pub own_accepted: usize,
     /// Draft tokens that gave nothing.
     pub draft_rejected: usize,
+    /// The draft tokens that the anchor would have had with no peers, right or wrong.
+    pub unaided_drafts: usize,
+    /// How many of those were right.
+    pub unaided_accepted: usize,
+    /// The streams that had drafts from peers alone, none of which was right.
+    pub let_down: usize,
     /// Tokens already cached for the streams in the pass.
     pub context: usize,
 }
@@ -100,6 +108,15 @@ impl TokenCounts {
         self.draft_rejected += segment.drafts.len() - accepted;
         self.context += segment.cached;
     }
+
+    /// Counts the drafts of `part` that owe nothing to peers. `accepted` has the indexes of the right ones.
+    pub(crate) fn add_unaided(&mut self, part: &Part, accepted: &[usize]) {
+        let unaided = part.are_own.iter().filter(|&&is_own| is_own).count();
+        self.unaided_drafts += unaided;
+        self.unaided_accepted += accepted.iter().filter(|&&draft| part.are_own[draft]).count();
+        self.let_down +=
+            usize::from(unaided == 0 && !part.are_own.is_empty() && accepted.is_empty());
+    }
 }
 
 impl AddAssign for TokenCounts {
@@ -109,6 +126,9 @@ impl AddAssign for TokenCounts {
         self.draft_accepted += other.draft_accepted;
         self.own_accepted += other.own_accepted;
         self.draft_rejected += other.draft_rejected;
+        self.unaided_drafts += other.unaided_drafts;
+        self.unaided_accepted += other.unaided_accepted;
+        self.let_down += other.let_down;
         self.context += other.context;
     }
 }
@@ -123,6 +143,7 @@ impl PassPlan {
             room: stream.room_for_drafts(),
             weight,
             sources: Vec::new(),
+            are_own: Vec::new(),
         });
         self.batch.push(Segment {
             blocks: Vec::new(),
@@ -139,8 +160,10 @@ impl PassPlan {
         segment: usize,
         draft: DraftNode,
         source: DraftSource,
+        is_own: bool,
     ) -> usize {
         self.parts[segment].sources.push(source);
+        self.parts[segment].are_own.push(is_own);
         self.batch[segment].drafts.push(draft);
         self.batch[segment].drafts.len() - 1
     }

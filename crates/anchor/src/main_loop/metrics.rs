@@ -102,8 +102,15 @@ impl PassMetrics {
     }
 
     pub(super) fn count_pass(&self, counts: &TokenCounts, time: Duration) {
-        let TokenCounts { prompt, decode, draft_accepted, own_accepted, draft_rejected, context } =
-            *counts;
+        let TokenCounts {
+            prompt,
+            decode,
+            draft_accepted,
+            own_accepted,
+            draft_rejected,
+            context,
+            ..
+        } = *counts;
         self.passes.inc();
         self.seconds.inc_by(time.as_secs_f64());
         self.own_accepted.inc_by(own_accepted as u64);

@@ -82,10 +82,8 @@ impl Plan<'_> {
         let speed_up = self.gains.speed_up(supply);
         let decoding = self.loads.speeds.pass_cost + self.work(holding, 0.0);
         // A stream whose peers fail it bears prefill in full, so peers must not be able to draw a burst
-        // of prompts to their anchor. With private streams about, the uneven load is wanted instead.
-        let has_private = self.loads.anchors.values().any(|it| it.holding.private_streams > 0);
-        let prefill = prefill / self.policy.prefill_passes;
-        decoding / speed_up + if has_private { prefill / speed_up } else { prefill }
+        // of prompts to their anchor.
+        decoding / speed_up + prefill / self.policy.prefill_passes
     }
 
     /// The cost that these streams and this prefill add to each pass, with no drafts.

@@ -9,6 +9,7 @@ use protocol::serving::DraftSource;
 
 use super::cost::{CostModel, PassShape};
 use super::offers::Offer;
+use super::waste_cap::ByOrigin;
 use crate::constants::passes::MAX_PEER_DEPTH;
 use crate::seconds::Seconds;
 use crate::tree::{NodeId, Tree};
@@ -23,6 +24,8 @@ pub(super) struct DraftBudget<'a> {
     pub(super) spent: Seconds,
     /// The most that all drafts together may add.
     pub(super) limit: Seconds,
+    /// What the waste caps allow for each kind of draft.
+    pub(super) allowances: ByOrigin<Seconds>,
 }
 
 /// A pass as it grows.
@@ -69,10 +72,20 @@ impl<'a> DraftBudget<'a> {
             candidates
                 .extend(Candidate::root(segment, part.weight).children(tree, None, part.room));
         }
-        while let Some(best) = candidates.pop().filter(|best| purchase.buy(best.value())) {
+        let mut allowances = self.allowances;
+        while let Some(best) = candidates.pop() {
             let tree = &trees[best.segment];
-            let source = tree[best.node].source.expect("only the root has none");
-            let index = plan.add_draft(best.segment, best.draft, source);
+            let Offer { source, is_own, .. } = tree[best.node];
+            let (price, allowance) =
+                (self.cost.further_token(purchase.tokens), allowances.of(is_own));
+            if price > *allowance {
+                continue;
+            } else if !purchase.buy(best.value()) {
+                break;
+            }
+            *allowance = *allowance - price;
+            let source = source.expect("only the root has none");
+            let index = plan.add_draft(best.segment, best.draft, source, is_own);
             let room = plan.parts[best.segment].room;
             candidates.extend(best.children(tree, Some(index), room));
         }
@@ -105,7 +118,7 @@ impl Candidate {
         room: usize,
     ) -> impl Iterator<Item = Self> {
         let is_allowed = move |&(node, _): &(NodeId, Token)| {
-            let is_peers = tree[node].source == Some(DraftSource::Peer);
+            let is_peers = tree[node].source == Some(DraftSource::Peer) && !tree[node].is_own;
             self.depth < if is_peers { room.min(MAX_PEER_DEPTH) } else { room }
         };
         tree.children(self.node).filter(is_allowed).map(move |(node, token)| Self {

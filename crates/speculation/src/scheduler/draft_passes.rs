@@ -30,6 +30,8 @@ pub(crate) struct DraftPasses {
     pub(super) spent: Spent,
     /// How often the anchor has lately gone on drafting for a stream whose peer was ready.
     beside_peers: f32,
+    /// The share of the latest planned pass's paths that go on from a peer's token.
+    after_peers: f32,
 }
 
 /// Time that the draft model has taken.
@@ -39,6 +41,8 @@ pub(super) struct Spent {
     /// however bad the drafts are, and the reading is repaid over many passes.
     prefill: Seconds,
     pub(super) drafting: Seconds,
+    /// The part of `drafting` that went on from peers' tokens.
+    pub(super) after_peers: Seconds,
 }
 
 impl Spent {
@@ -77,6 +81,8 @@ struct Bid<'a> {
     context: usize,
     unread: usize,
     paths: Vec<Vec<Token>>,
+    /// How many of those go on from a peer's token.
+    after_peers: usize,
     /// The weighted tokens that it is expected to gain, less all its costs.
     gain: f32,
 }
@@ -90,6 +96,10 @@ impl DraftPasses {
         }
     }
 
+    pub(super) fn has_model(&self) -> bool {
+        self.cost.is_settled()
+    }
+
     /// Learns from a draft pass, which has delayed the next pass of the target model.
     pub(crate) fn learn(&mut self, work: DraftWork, elapsed: Duration) {
         let (shape, elapsed) = (PassShape::drafted(work), Seconds::from(elapsed).nonzero());
@@ -97,6 +107,7 @@ impl DraftPasses {
         let prefill = (self.cost.prefill_token() * shape.prefill as f32).min(elapsed);
         self.spent.prefill += prefill;
         self.spent.drafting += elapsed - prefill;
+        self.spent.after_peers += (elapsed - prefill) * self.after_peers;
     }
 
     /// The next draft pass, if there is one that pays.
@@ -114,6 +125,10 @@ impl DraftPasses {
             self.end_round(needs, own);
             return None;
         }
+        let paths: usize = chosen.iter().map(|bid| bid.paths.len()).sum();
+        let after_peers: usize =
+            chosen.iter().map(|bid| bid.after_peers.min(bid.paths.len())).sum();
+        self.after_peers = after_peers as f32 / paths.max(1) as f32;
         let mut plan = DraftPlan::default();
         for bid in chosen {
             own.add(&mut plan, bid.stream, bid.window, bid.unread, bid.paths);
@@ -193,8 +208,9 @@ impl DraftPasses {
             (drafting * window.accuracy_kept().powf(levels) - price, window, context, unread)
         });
         let (gain, window, context, unread) = gains.max_by(|a, b| a.0.total_cmp(&b.0))?;
-        let paths = places.into_iter().map(|(place, _)| need.offers.path(place));
-        (gain > 0.0).then(|| Bid { stream, window, context, unread, paths: paths.collect(), gain })
+        let after_peers = places.iter().filter(|(place, _)| !need.offers[*place].is_own).count();
+        let paths = places.into_iter().map(|(place, _)| need.offers.path(place)).collect();
+        (gain > 0.0).then_some(Bid { stream, window, context, unread, paths, after_peers, gain })
     }
 
     /// For how many passes a stream is expected to use the draft model. They share the cost of its prefill.

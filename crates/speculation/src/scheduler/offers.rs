@@ -4,6 +4,7 @@ use model::Token;
 use protocol::drafting::MAX_DEPTH;
 use protocol::serving::DraftSource;
 
+use crate::constants::passes::{FEWEST_PASSES, MAX_PEER_DEPTH};
 use crate::own_drafts::OwnDrafts;
 use crate::peers::{Node, Peers};
 use crate::stream::Stream;
@@ -16,6 +17,8 @@ pub(super) struct Offer {
     pub(super) chance: f32,
     /// Who offered it first. A forced token is always the anchor's.
     pub(super) source: Option<DraftSource>,
+    /// The anchor has offered it and all the tokens before it, so it owes nothing to a peer.
+    pub(super) is_own: bool,
     /// The anchor's own draft model has drafted the token after it.
     pub(super) is_extended_by_anchor: bool,
 }
@@ -25,10 +28,25 @@ pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) ->
     let offer = |node: &Node| Offer {
         chance: node.chance,
         source: Some(node.source()),
-        is_extended_by_anchor: false,
+        ..Offer::default()
     };
     let best = peers.of(stream).best_tree();
     let mut tree = best.map(|(tree, end)| tree.subtree(end, offer)).unwrap_or_default();
+    let depth = (stream.request.max_tokens as usize / FEWEST_PASSES).max(1);
+    if depth < MAX_PEER_DEPTH {
+        let too_deep: Vec<_> = tree.nodes().filter(|&it| tree.path(it).len() > depth).collect();
+        too_deep.into_iter().for_each(|node| tree[node].chance = 0.0);
+    }
+    lay_over(tree, stream, own)
+}
+
+/// What would be on offer if the stream had no peers.
+pub(super) fn gather_without_peers(stream: &Stream, own: &OwnDrafts) -> Tree<Offer> {
+    lay_over(Tree::default(), stream, Some(own))
+}
+
+fn lay_over(mut tree: Tree<Offer>, stream: &Stream, own: Option<&OwnDrafts>) -> Tree<Offer> {
+    tree[NodeId::ROOT].is_own = true;
     let mut place = NodeId::ROOT;
     for token in stream.sampler.forced().into_iter().take(MAX_DEPTH) {
         overrule(&mut tree, place, [(token, 1.0)].into_iter());
@@ -54,6 +72,7 @@ fn overrule(tree: &mut Tree<Offer>, place: NodeId, children: impl Iterator<Item 
         let child = tree.grow(place, token);
         others.retain(|&other| other != child);
         tree[child].source.get_or_insert(DraftSource::Anchor);
+        tree[child].is_own = tree[place].is_own;
         tree[child].chance = chance.min(unclaimed);
         unclaimed -= tree[child].chance;
     }

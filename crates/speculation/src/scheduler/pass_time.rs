@@ -84,6 +84,9 @@ mod tests {
         draft_accepted: 20,
         own_accepted: 5,
         draft_rejected: 10,
+        unaided_drafts: 0,
+        unaided_accepted: 0,
+        let_down: 0,
         context: 0,
     };
 

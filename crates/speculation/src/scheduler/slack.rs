@@ -3,14 +3,25 @@
 //! A stream's slack is how much longer its reply could take without passing `1 + tolerance` times
 //! what it would take with no drafts. No pass may spend more on drafts than every stream can spare.
 
-use crate::constants::passes::SHORT_REPLY_TOKENS;
+use crate::constants::passes::{LENT_TOKENS, LENT_TOKENS_FOR_ERRORS};
 use crate::seconds::Seconds;
 use crate::stream::Timing;
 
-/// A stream's slack. `baseline` is the present TPOT with no drafts. A young stream may borrow the slack
-/// of the tokens that even a short reply still has to come.
+/// A stream's slack. `baseline` is the present TPOT with no drafts.
 pub(super) fn left(timing: &Timing, baseline: Seconds, tolerance: f32) -> Seconds {
-    let to_go = (SHORT_REPLY_TOKENS - timing.tokens as f32).max(0.0);
+    with_loan(timing, baseline, tolerance, LENT_TOKENS)
+}
+
+/// What a stream can spare if a pass turns out to cost far more than was expected.
+pub(super) fn left_for_errors(timing: &Timing, baseline: Seconds, tolerance: f32) -> Seconds {
+    with_loan(timing, baseline, tolerance, LENT_TOKENS_FOR_ERRORS)
+}
+
+/// The next pass earns the slack of one token. A young stream may also borrow that of its first
+/// `lent_tokens`, but never of tokens that its `max_tokens` rules out.
+fn with_loan(timing: &Timing, baseline: Seconds, tolerance: f32, lent_tokens: usize) -> Seconds {
+    let horizon = timing.most_tokens.map_or(lent_tokens, |most| most.min(lent_tokens));
+    let to_go = horizon.saturating_sub(timing.tokens).max(1) as f32;
     timing.baseline * (1.0 + tolerance) + baseline * (tolerance * to_go) - timing.taken
 }
 
@@ -21,6 +32,18 @@ mod tests {
     use super::*;
 
     const BASELINE: Seconds = Seconds(0.045);
+
+    /// Bug 71, which is still open for a reply that ends long before its `max_tokens`.
+    #[test]
+    #[should_panic(expected = "a reply that ended early was slowed")]
+    fn a_reply_that_ends_early_stays_within_promise_4() {
+        let (mut timing, now) = (Timing::default(), Instant::now());
+        for _ in 0..=3 {
+            timing.record(1, BASELINE + left(&timing, BASELINE, 0.14) / 2.0, BASELINE, now);
+        }
+        let slowdown = timing.taken / timing.baseline;
+        assert!(slowdown <= 1.2, "a reply that ended early was slowed {slowdown} times");
+    }
 
     #[test]
     fn a_stream_that_gets_no_drafts_stays_within_its_tolerance_however_much_others_want() {

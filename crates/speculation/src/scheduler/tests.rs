@@ -9,7 +9,6 @@ use protocol::{OwnedStream, Privacy};
 use super::*;
 use crate::fixtures::{assert_near, cache, ms, owned, queued, tokens};
 use crate::peers::scene::Scene;
-use crate::stream::Timing;
 use crate::tree::Tree;
 
 /// Offers from peers, each a path and the chance of its last token. Parents come first.
@@ -142,6 +141,14 @@ fn the_waste_cap_stops_the_anchors_own_draft_model_too_until_it_has_refilled() {
 }
 
 #[test]
+fn peers_whose_drafts_are_always_wrong_leave_the_anchors_own_drafts_their_credit() {
+    let mut anchor = Anchor::new(1).with_drafts();
+    let mut own = anchor.draft_model();
+    (0..200).for_each(|_| _ = anchor.pass(false));
+    assert!(anchor.plans_own_drafts(&mut own));
+}
+
+#[test]
 fn one_stream_with_no_slack_stops_the_peers_drafts_for_all_but_not_the_anchors_own() {
     let mut anchor = Anchor::new(2).with_drafts();
     let mut own = anchor.draft_model();
@@ -270,6 +277,7 @@ fn a_stream_that_is_about_to_run_out_of_slack_comes_before_all_others() {
 fn drafts_that_took_ten_times_as_long_as_expected_would_still_keep_promise_4() {
     let mut anchor = Anchor::new(1).with_drafts();
     anchor.scheduler.policy.tolerance = PROMISED_TOLERANCE;
+    anchor.scene.stream(0).timing.tokens = 100;
     anchor.set_slack(0, ms(22.0));
     assert_eq!(anchor.drafts(), 2);
 }
@@ -289,7 +297,9 @@ fn a_stream_counts_on_the_anchors_own_drafts_if_they_would_save_more_than_its_sl
         let mut anchor = Anchor::new(1);
         anchor.set_slack(0, slack);
         let Anchor { scheduler, scene } = &anchor;
-        scheduler.least_slack(&scene.streams, scheduler.policy.tolerance, &|_| own_tokens).0
+        let (baseline, tolerance) = (scheduler.usual.baseline, scheduler.policy.tolerance);
+        let left = |timing: &Timing| slack::left(timing, baseline, tolerance);
+        scheduler.least_slack(&scene.streams, left, &|_| own_tokens).0
     };
     // Each token that is accepted saves a pass of 21 ms.
     assert_near(least_slack(ms(-100.0), 2.0), 0.042);

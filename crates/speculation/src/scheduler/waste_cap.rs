@@ -1,5 +1,8 @@
 //! The hard cap on time lost to drafts, which holds whatever peers do and however wrong the
 //! scheduler's estimates are.
+//!
+//! There are two caps, so that peers can neither spend what the anchor's own drafts have saved, nor
+//! leave them with no credit.
 
 use super::cost::{CostModel, PassShape};
 use crate::constants::passes::{MAX_CREDIT_PASSES, WASTE_SHARE};
@@ -9,6 +12,20 @@ use crate::seconds::Seconds;
 /// open-loop arrivals a stream's TPOT is proportional to that cost, however busy the anchor is.
 pub(super) fn tolerated(cost: &CostModel) -> Seconds {
     cost.time(PassShape::ONE_TOKEN) * WASTE_SHARE
+}
+
+/// One value for the drafts that the anchor would have with no peers, and one for all others. Those
+/// include what the anchor drafts after a peer's token, which is wasted if the peer has lied.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ByOrigin<T> {
+    pub(super) own: T,
+    pub(super) peers: T,
+}
+
+impl<T> ByOrigin<T> {
+    pub(super) fn of(&mut self, is_own: bool) -> &mut T {
+        if is_own { &mut self.own } else { &mut self.peers }
+    }
 }
 
 /// A token bucket from which every draft is paid before it runs.

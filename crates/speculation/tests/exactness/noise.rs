@@ -116,6 +116,17 @@ fn no_reply_is_a_fifth_slower_when_drafts_suddenly_cost_ten_times_more() {
 }
 
 #[test]
+fn a_very_short_reply_borrows_no_slack_beyond_its_max_tokens() {
+    for reply_tokens in [4, 8, 12, 16] {
+        for seed in 0..6 {
+            let mut rehearsal = Rehearsal { reply_tokens, ..Rehearsal::at_ease(seed, 1) };
+            let time = rehearsal.wave(1, dear_drafts(1, 0), 0.1);
+            assert!(time < 1.2, "{time} for {reply_tokens} tokens, with seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn caution_leaves_a_lone_stream_its_gain() {
     let times = (0..6).map(|seed| Rehearsal::at_ease(seed, 1).wave(1, quiet_seconds, 0.1));
     let mean = times.sum::<f64>() / 6.0;

@@ -49,7 +49,8 @@ impl Pass {
         let Self { spent, limit, .. } = self;
         let weight = self.plan.parts.iter().map(|part| part.weight).sum();
         let cost = &self.cost;
-        DraftBudget { cost, weight, spent, limit }.spend(&mut self.plan, &self.trees);
+        let allowances = ByOrigin { own: Seconds::FOREVER, peers: Seconds::FOREVER };
+        DraftBudget { cost, weight, spent, limit, allowances }.spend(&mut self.plan, &self.trees);
         let paths = |drafts: &[DraftNode]| {
             let path = |last: &DraftNode| {
                 let up = successors(Some(last), |node| Some(&drafts[node.parent?]));
