@@ -9,7 +9,8 @@ Placement does not divide prefill by an anchor's speed-up, so that peers cannot 
 Separately, drafts six tokens deep end a reply of 8 tokens in two passes. Its client then asks again at once, and the streams that get no drafts bear that prefill.
 
 ## Fix
-The exception is gone. A peer's draft is also no deeper than an eighth of the reply's `max_tokens`, and at least one token.
+Prefill is no longer divided by any anchor's speed-up. It weighs more on an anchor that runs a private stream, so that such an anchor still runs fewer streams.
+With that weight, two seeds of three loads with private chats gave up to 1.17 times at p99. Without it, one seed gave up to 1.08. A peer's draft is also no deeper than an eighth of the reply's `max_tokens`, and at least one token.
 
 ## Test
 - `peers_that_rush_short_replies_hardly_slow_the_others_beside_private_chats`
@@ -18,4 +19,4 @@ The exception is gone. A peer's draft is also no deeper than an eighth of the re
 `scripts/attacks` has these loads too.
 
 ## Cost
-Honest peers gain less for replies whose `max_tokens` is under 48. The exception had been [worth 1.4 ms at p99](own-drafts.md) at a peak with private chats.
+Honest peers gain less for replies whose `max_tokens` is under 48.

@@ -82,8 +82,14 @@ impl Plan<'_> {
         let speed_up = self.gains.speed_up(supply);
         let decoding = self.loads.speeds.pass_cost + self.work(holding, 0.0);
         // A stream whose peers fail it bears prefill in full, so peers must not be able to draw a burst
-        // of prompts to their anchor.
-        decoding / speed_up + prefill / self.policy.prefill_passes
+        // of prompts to their anchor. A private stream needs more passes for its tokens than others do,
+        // so prefill weighs more on an anchor that runs one.
+        let supplies = self.loads.anchors.values().map(|it| peer_supply(it, it.holding));
+        let weight = match holding.private_streams {
+            0 => 1.0,
+            _ => self.gains.speed_up(supplies.fold(0.0, f64::max)) / speed_up,
+        };
+        decoding / speed_up + weight * prefill / self.policy.prefill_passes
     }
 
     /// The cost that these streams and this prefill add to each pass, with no drafts.
