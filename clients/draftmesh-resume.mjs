@@ -50,6 +50,7 @@ class Call {
   deadline;
   // Events since the last one with an id. A repeat sends those again.
   unnumbered = 0;
+  hasSteppedBack = false;
   hasEnded = false;
 
   constructor(shared, url, init) {
@@ -109,7 +110,7 @@ class Call {
       if (partial.endsWith(": ping\n")) this.deadline = undefined;
       for (const event of events) {
         this.hasEnded ||= LAST_EVENT.test(event);
-        if (toSkip-- > 0) continue;
+        if (toSkip-- > 0 && !this.isEarlyEnd(event)) continue;
         const id = event.match(/(?:^|\n)id: (\d+)/)?.[1];
         if (id) this.headers.set("last-event-id", id);
         [this.deadline, this.unnumbered] = [undefined, id ? 0 : this.unnumbered + 1];
@@ -125,7 +126,13 @@ class Call {
     const after = Number(this.url.searchParams.get("starting_after"));
     if (!(after > 0) || this.unnumbered > 0) return;
     this.url.searchParams.set("starting_after", after - 1);
-    this.unnumbered = 1;
+    [this.unnumbered, this.hasSteppedBack] = [1, true];
+  }
+
+  /** A repeat may end before the point that the caller had reached, and the caller must hear. */
+  isEarlyEnd(event) {
+    const isExpected = this.hasSteppedBack && event.includes("event: response.");
+    return LAST_EVENT.test(event) && !isExpected;
   }
 
   unlessSilent(promise) {

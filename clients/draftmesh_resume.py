@@ -50,7 +50,7 @@ class _Call:
         self.deadline = None
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
-        self.url, self.has_ended = request.url, False
+        self.url, self.has_stepped_back, self.has_ended = request.url, False, False
 
     def attempt(self):
         self.began = time.monotonic()
@@ -81,6 +81,12 @@ class _Call:
         after = int(self.url.params.get("starting_after", 0))
         if after > 0 and self.unnumbered == 0:
             self.url, self.unnumbered = self.url.copy_set_param("starting_after", after - 1), 1
+            self.has_stepped_back = True
+
+    def is_early_end(self, event):
+        """A repeat may end before the point that the caller had reached, and the caller must hear."""
+        is_expected = self.has_stepped_back and b"event: response." in event
+        return LAST_EVENT.search(event) and not is_expected
 
     def new_events(self, chunk):
         """The whole events that `chunk` completes, and that the caller has not had."""
@@ -88,7 +94,7 @@ class _Call:
         self.has_ended |= any(map(LAST_EVENT.search, events))
         if self.partial.endswith(b": ping\n"):
             self.deadline = None
-        skipped = min(self.to_skip, len(events))
+        skipped = sum(not self.is_early_end(event) for event in events[: self.to_skip])
         self.to_skip -= skipped
         for event in events[skipped:]:
             self.deadline, self.unnumbered = None, self.unnumbered + 1

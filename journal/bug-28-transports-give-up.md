@@ -12,3 +12,7 @@ proxy's 502 counts as such a break. Refusals and timeouts never restart it, so t
 
 ## Test
 `the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_throughout`, in both languages.
+
+## Independent check
+The runs of [bug 18](bug-18-transports-end-early.md) cut many requests several times, and none was given up. By reading,
+a whole reply that outlasts a proxy's timeout twice still gets that proxy's 504.
