@@ -221,6 +221,14 @@ impl Folder {
         })
     }
 
+    /// Adds a key of this name that no one holds, and that is already revoked. The ledger cannot have
+    /// it yet, so once this folder shows it as committed, the folder shows every earlier change too.
+    pub fn add_marker(&self, name: &str) -> Result<(), Error> {
+        let secret = new_secret(Kind::ApiKey, &[]);
+        let marker = Grant::new(name, Kind::ApiKey, KeyLimits::default(), &secret).revoked();
+        self.change_grants(|_| Ok(vec![marker]))
+    }
+
     /// A keyring that is kept in step with this folder, both ways, for as long as the process lives.
     pub fn keyring(&self) -> Result<Keyring, Error> {
         let keyring = Keyring::default();

@@ -142,6 +142,9 @@ async fn revoke(folder: &Folder, name: &str) -> Result<()> {
              of it still accepts `{name}`. Revoke it on one of that cluster's servers, or on its \
              dashboard. A cluster that is founded from this folder later will refuse it"
         );
+        // A node that is catching up may show an earlier revocation of the same key before it shows
+        // that the name has passed to another.
+        folder.add_marker(name)?;
         ensure!(
             until_committed(folder).await?,
             "the ledger does not have this yet, so other servers may still accept it. It will once a \
@@ -245,5 +248,24 @@ mod tests {
             () = node => {}
         }
         assert!(folder.grants().unwrap().find("new").is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_earlier_revocation_of_the_name_is_not_taken_for_the_commit_of_this_one() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, _) = folder_with_key(&root);
+        folder.set_cluster(protocol::ClusterId(1)).unwrap();
+        let earlier: Vec<_> =
+            folder.grants().unwrap().iter().map(|it| it.revoked().committed()).collect();
+        // A node that replays the log as far as that revocation, and never reaches what follows.
+        let node = async {
+            sleep(Duration::from_millis(200)).await;
+            let mut grants = folder.grants().unwrap();
+            grants.merge(earlier);
+            let json = serde_json::to_string(&grants).unwrap();
+            std::fs::write(root.path().join("secrets/grants.json"), json).unwrap();
+        };
+        let (revoked, ()) = tokio::join!(revoke(&folder, "catalogue"), node);
+        assert!(revoked.unwrap_err().to_string().contains("the ledger does not have this yet"));
     }
 }
