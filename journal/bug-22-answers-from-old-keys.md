@@ -39,3 +39,9 @@ page can still draw itself in an outage.
 The link has two new messages. A chat that gets the operator's system prompt waits for one or two round trips to the
 leader before it is opened. That was not measured. Other requests to start or read a stream wait no longer than before.
 During an outage, `/v1/models`, the list of keys and the page's settings get 503, and so does a wrong key.
+
+## Independent check
+
+It read every route for answers from the old copy. Every key that a command or the dashboard makes has a form that the
+gateway waits for. `/operator/status` still listed the keys at a gateway that was cut off, and now lists none unless a
+serving anchor has just reported (`the_status_names_no_keys_while_no_anchor_reports_that_it_serves`).

@@ -17,7 +17,7 @@ admits or revives a stream. A lookup catches up with the leader and then makes t
 
 A reader that was connected before the revocation could also be sent the tokens that its gateway had missed, in the half
 second before its connection was closed. A reply now checks its key before it gives any token, and the tokenizer's
-routes check it before they answer.
+routes catch up with the ledger first, and check it again before they answer.
 
 ## Test
 
@@ -27,7 +27,14 @@ routes check it before they answer.
 - `every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts`
 - `the_ledger_is_told_who_erases_a_stream_and_may_refuse_the_key`
 - `a_reader_gets_none_of_the_tokens_that_arrive_just_after_its_keys_revocation`
+- `a_key_that_was_just_revoked_elsewhere_cannot_use_the_tokenizer`
 
 ## Cost
 
-The link's `Act`, and the log's `Act` and `Resume`, now say who asks. There is a new refusal, `Revoked`.
+The link's `Act`, and the log's `Act` and `Resume`, now say who asks. There is a new refusal, `Revoked`. A request to the
+tokenizer waits for one or two round trips to the leader.
+
+## Independent check
+
+The tokenizer's routes trusted the keys of whichever anchor answered, which could be behind. They now catch up first. No
+other way in was found by reading.

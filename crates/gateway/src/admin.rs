@@ -40,14 +40,19 @@ pub(crate) struct Search {
 /// `GET /operator/status`.
 pub(crate) async fn status(
     State(gateway): State<Arc<Gateway>>,
-    _: Operator,
+    operator: Operator,
     search: Result<Query<Search>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let search = search.ok().filter(|search| search.peer.len() <= MAX_SEARCH_BYTES);
     let search = search.ok_or_else(|| ApiError::invalid("peer", "give a part of a peer's name"))?;
     let reports = gateway.upstream.survey(&search.peer).await;
-    let overview =
+    // An anchor sends its keys before its report. Unless one that serves has reported, the gateway's
+    // keys may be old, the operator's among them, so they are left out.
+    gateway.check_key(operator.0).map_err(|_| Operator::refusal())?;
+    let is_current = reports.iter().any(|report| report.serving);
+    let mut overview =
         gateway.monitor().overview(&gateway.upstream, &gateway.keys, reports, unix_seconds());
+    overview.keys.retain(|row| is_current || row.kind.is_none());
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(overview)))
 }
 

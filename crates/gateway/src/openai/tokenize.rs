@@ -99,6 +99,7 @@ async fn run(
     model: Option<String>,
     task: TokenizerTask,
 ) -> Result<Tokenized, ApiError> {
+    gateway.catch_up_for(caller.id).await?;
     gateway.model(model.as_deref()).await?;
     caller.permit.reserve_memory(match &task {
         TokenizerTask::Encode(chat) => ANSWER_BYTES_PER_TOKEN * protocol::encoded_len(chat),

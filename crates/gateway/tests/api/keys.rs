@@ -106,6 +106,24 @@ async fn a_gateway_that_cannot_catch_up_gives_no_answer_from_its_old_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_status_names_no_keys_while_no_anchor_reports_that_it_serves() {
+    let rig = Rig::start().await;
+    let status = rig.send("GET /operator/status", &OPERATOR, vec![]).await.unwrap().json().await;
+    let rows = status["keys"].as_array().unwrap();
+    assert!(rows.iter().all(|row| row["kind"].is_null()), "{rows:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_was_just_revoked_elsewhere_cannot_use_the_tokenizer() {
+    let mut keys = Keyring::default();
+    let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
+    rig.fall_behind();
+    let response = rig.send("POST /detokenize", &[], br#"{"tokens": [1]}"#.into());
+    bring_up_to_date(&mut rig, with(&keys, api_key("key").revoked().committed())).await;
+    assert_eq!(response.await.unwrap().status, 401);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_key_that_was_just_added_elsewhere_is_accepted() {
     let mut keys = Keyring::default();
     let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
