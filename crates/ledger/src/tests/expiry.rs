@@ -104,7 +104,8 @@ fn a_flood_of_erasures_and_private_chats_displaces_no_other_accounts() {
     let mut ask_in_private = |caller, stream| {
         let private =
             OpenStream { privacy: Privacy::Private, ..opening_by(CallerId(caller), stream) };
-        if cluster.open(&private).is_err() {
+        if let Err(refusal) = cluster.open(&private) {
+            assert!(matches!(refusal, Refusal::Full { .. }) && stream > 30, "{stream}: {refusal}");
             cluster.open(&OpenStream { privacy: Privacy::Open, ..private }).unwrap();
         }
         cluster.act(stream, StreamAction::Erase).unwrap_err();
