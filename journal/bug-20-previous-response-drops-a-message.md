@@ -12,3 +12,6 @@ A stored input is taken as it is. Only the items that follow it are merged.
 
 ## Test
 `an_id_continues_assistant_messages_in_a_row_as_the_history_spelt_out_does`.
+
+## Independent check
+It read how stored inputs, outputs and quoted items are merged, and found no other way to lose a message.

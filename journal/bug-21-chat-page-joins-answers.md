@@ -14,3 +14,7 @@ repeat is refused as too long.
 
 ## Test
 "a reply that is asked for again is kept, and never joined to another", in `crates/draftmesh/tests/browser/chat.test.js`.
+
+## Independent check
+It read the page for repeats that are shorter, differ only in their reasoning, or are broken by a reload or a second
+lapse, and found no way to join two answers.

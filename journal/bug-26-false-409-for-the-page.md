@@ -24,3 +24,7 @@ one's answer and undoes nothing.
 ## Cost
 
 A change of the page has a new form on the link and in the log, and takes one more round trip to the leader.
+
+## Independent check
+
+It read the change for late copies, repeats by the client, and a failover between two copies, and found no false 409.

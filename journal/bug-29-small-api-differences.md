@@ -18,3 +18,6 @@ held text. Log probabilities wait for the message to open, unless their tokens t
 
 ## Cost
 Such a resume gets its headers only once the gateway has read the tokens that the client has seen.
+
+## Independent check
+It read the three changes, with replies that are cancelled or fail during a resume, and found nothing more.

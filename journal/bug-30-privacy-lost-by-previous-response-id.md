@@ -25,3 +25,8 @@ private if its instructions change.
 
 The description of a stream has a new field, on the link and in the ledger. Two chats of one caller that differ only in
 their system messages now count as one, so if either is private, both lose the peers' drafts.
+
+## Independent check
+
+It read the ways to continue a chat: by id, by a quoted item, spelt out, and from an earlier turn. Each inherits the
+level.

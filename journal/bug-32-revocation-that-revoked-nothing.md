@@ -28,3 +28,8 @@ had been answered when it was first sent, so the ledger can ignore a copy that i
 ## Cost
 
 A change of keys has a new form on the link and in the log, and takes one more round trip to the leader.
+
+## Independent check
+
+It read the change for late copies, for a revocation of the asker's own key, and for keys that only a folder has, and
+found no false 204.

@@ -31,3 +31,7 @@ An account that begins about 240,000 private chats in a day, with the default st
 expire. The other addresses in a greedy patron's group are refused with it. Behind a proxy all patrons are one account,
 so the proxy must limit each of them. Several greedy accounts together can use all the room, and then no one can begin a
 private chat that needs a record.
+
+## Independent check
+
+It found no way, by reading, to drop a record early. The refusals that are listed under Cost remain.

@@ -17,3 +17,7 @@ test of terminals noticed, so a peer now lowers the priority of every thread.
 
 ## Cost
 A node that is killed may lose the lines that it had only just logged.
+
+## Independent check
+It read the log for other writes to standard error in a running node, and for lines whose length a stranger chooses, and
+found none.

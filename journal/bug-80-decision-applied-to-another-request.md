@@ -22,3 +22,7 @@ is no longer pending.
 ## Cost
 
 The two decisions and each request have one more field in the log.
+
+## Independent check
+
+It read the change, and found that a number is never used twice, since the count is part of the replicated state.
