@@ -112,11 +112,13 @@ async fn start_nginx(cluster: &Cluster, folder: &Path) -> (Child, PathBuf) {
 /// What a script prints when it asks a cluster of two gateways for each body.
 async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value], route: Route) -> Value {
     let folder = tempfile::tempdir().unwrap();
+    // A reply in the background gets a grace far shorter than itself, so that it would be abandoned if
+    // it could be. One that a transport resumes must wait for its script, however slowly that runs.
+    let grace = if script.starts_with("sdk_resuming") { "5m" } else { "2s" };
     let settings = Settings {
         gateways: 2,
-        // The grace is far shorter than a reply, so that one in the background would be abandoned if it
-        // could be. With drafts, the replies would be over before the scripts had killed anything.
-        anchor_flags: ["--grace", "2s", "--policy", r#"{"self_draft": false}"#]
+        // With drafts, the replies would be over before the scripts had killed anything.
+        anchor_flags: ["--grace", grace, "--policy", r#"{"self_draft": false}"#]
             .map(String::from)
             .into(),
         ..Settings::new(PROGRAM, folder.path())
