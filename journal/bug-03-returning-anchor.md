@@ -26,9 +26,8 @@ to serve if half of the voters that it must ask are on the other side. A gateway
 
 Two anchors that cannot reach each other can tell "before the order" from "after" only by clocks. A command counts as earlier only if it
 does so both by the clocks' readings and after allowing for the difference between them. A clock that was set back since the command,
-or that had not been set then, makes the anchor keep its disk. A clock that was slow at the command and was corrected before the
-anchors met can still make a command look earlier than it was, by that much. So can a source whose clock was fast, if another anchor
-reports its recovery.
+or that had not been set then, makes the anchor keep its disk. [Bug 93](bug-93-wrong-clock-in-a-recovery.md) deals with clocks that are put right
+before the anchors meet.
 
 A log whose snapshot lies beyond the fork cannot be cut back. Its files are now set aside, and only when there is a leader to copy
 from. They are deleted once the new log has passed the fork, which keeps the promise on erased text, and are taken back if there is no
@@ -52,3 +51,7 @@ seeds, apart from those with a lasting fault, now end with a recovery that may f
 - A split needs an operator. An anchor cannot always know that its last commands were never committed, so it may report a split
   in which nothing is at stake.
 - The log's header is written with a commit up to ten times a second, for the time of the last command. That adds no sync.
+
+## Independent check
+Wrong clocks lost commits ([bug 93](bug-93-wrong-clock-in-a-recovery.md)), and so did a recovery while a log was set aside
+([bug 94](bug-94-recovery-overlooks-a-log-set-aside.md)). A real leader that was stopped under load throughout a recovery rejoined without a split.

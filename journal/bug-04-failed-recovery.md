@@ -23,3 +23,6 @@ to that one. It first writes the caller's address to its disk, so that the next 
 
 ## Cost
 A running anchor takes up to 200 ms longer to notice a recovery. The changes of format are those of bug 3.
+
+## Independent check
+Further seeded searches, with wider faults, moving members and recoveries that are cut short, found no loss and no endless restart.

@@ -18,3 +18,6 @@ first entry has the source's whole log. [Bug 3](bug-03-returning-anchor.md) has 
 
 ## Cost
 A survivor that had started to follow a source which then dies restarts once. The changes of format are those of bug 3.
+
+## Independent check
+The fix held in the searches that were run for bug 4. A source that dies while a survivor has its log set aside is [bug 94](bug-94-recovery-overlooks-a-log-set-aside.md).

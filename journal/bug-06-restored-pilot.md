@@ -22,3 +22,7 @@ alone meanwhile is given up, since it could not know that it was old. If it has 
 
 ## Cost
 A newcomer that is still copying the ledger when the pilot restarts must begin its copy again. The changes of format are those of bug 3.
+
+## Independent check
+The rule also cleared a pilot whose disk was good ([bug 95](bug-95-good-pilot-taken-for-an-old-copy.md)). What a restored pilot gives up does leave its disk in time, as
+`the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk` now checks.

@@ -20,3 +20,6 @@ the two, or ran without the flag.
 ## Cost
 With `--trust-disk`, each commit takes two syncs in place of one, so the disk's share of a token's delay doubles. That was not
 measured on a real disk. Without the flag, the only cost is one more sync at each start.
+
+## Independent check
+About 4,100 single bits were flipped throughout two logs and a snapshot. Each was either reported as corruption or changed nothing that was read.

@@ -60,6 +60,8 @@ pub struct Settings {
     /// The date at start-up, from which streams' creation times are computed. The ledger never
     /// reads the system's date itself, so that a simulation can set it.
     pub started: SystemTime,
+    /// See [`replication::Settings::system_clock`].
+    pub system_clock: Option<fn() -> SystemTime>,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
     /// The source of the keys that sign peers' tickets. Outside a simulation it must be random.
@@ -92,6 +94,7 @@ impl Settings {
             grace: Duration::from_secs(30),
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,
+            system_clock: None,
             seed: 0,
             secret: [0; 32],
         }
@@ -109,6 +112,7 @@ impl Settings {
             found: self.found,
             trust_disk: self.trust_disk,
             started: self.started,
+            system_clock: self.system_clock,
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

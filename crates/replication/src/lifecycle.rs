@@ -39,11 +39,12 @@ pub(crate) async fn start(
     settings.check()?;
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
-    let clock = Clock::starting_at(settings.started);
+    let clock = Clock::new(settings.started, settings.system_clock);
     let Recovered { log, writer, snapshots, data } = storage::recover(disk.clone(), clock).await?;
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
+    let has_aside = storage::has_aside(&disk).await?;
     let machine_version = machine.version();
     let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
@@ -70,6 +71,7 @@ pub(crate) async fn start(
         stalled: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),
+        has_aside: has_aside.into(),
         awaited: Default::default(),
         rivals: Default::default(),
         crashed: Default::default(),

@@ -10,7 +10,8 @@
 //!   cancels it.
 //! - A *completed* fork gives up the entries of the old branch that it did not keep, but only in a
 //!   log that has had no command since the operator gave the order.
-//! - A replica that was the whole cluster yields to the cluster that grew out of it.
+//! - A replica that was the whole cluster yields to the cluster that grew out of it. If that never
+//!   had a second voter before a recovery, the rule for forks holds instead.
 //!
 //! Two logs of which neither yields are *rivals*. Both are kept until an operator chooses.
 
@@ -46,6 +47,8 @@ pub(crate) struct Fork {
     pub(crate) kept: LogId,
     /// When it was ordered, by the clock of the replica that took the order.
     pub(crate) ordered: WallTime,
+    /// Only one replica had voted until then, and that one may go on alone with a good disk.
+    pub(crate) was_lone: bool,
 }
 
 /// The way from the founding of a cluster to one branch.
@@ -145,8 +148,15 @@ impl LogSummary {
             return self.last < other.last;
         }
         let Some(shared) = own.shared_forks(its) else {
-            let is_later = other.has_grown() || its.origin.number > own.origin.number;
-            return is_later && !self.has_grown() && its.forks.starts_with(&own.forks);
+            let is_later = match its.forks.get(own.forks.len()) {
+                Some(&fork) if fork.was_lone => {
+                    its.completed > own.forks.len() && self.has_no_command_since(fork, other)
+                }
+                _ => other.has_grown() || its.origin.number > own.origin.number,
+            };
+            // After a recovery, removals can leave one member of a cluster that had grown.
+            let has_grown = self.has_grown() || own.forks.iter().any(|fork| !fork.was_lone);
+            return is_later && !has_grown && its.forks.starts_with(&own.forks);
         };
         let (own_end, its_end) = (self.end_after(shared), other.end_after(shared));
         if own.completed > shared {
@@ -171,9 +181,10 @@ impl LogSummary {
     /// the two machines' clocks differ, both readings must agree on that.
     fn has_no_command_since(&self, fork: Fork, other: &Self) -> bool {
         let was_set_since = is_plausible(self.taken) && !is_plausible(self.commands_until);
+        let was_source_fast = other.taken < fork.ordered;
         let behind_by = other.taken.saturating_sub(self.taken);
         self.commands_until.is_zero()
-            || !was_set_since && self.commands_until + behind_by < fork.ordered
+            || !was_set_since && !was_source_fast && self.commands_until + behind_by < fork.ordered
     }
 }
 
@@ -182,6 +193,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::membership::bootstrap::founders;
 
     const NOON: Duration = Duration::from_secs(1_800_000_000);
     const MINUTE: Duration = Duration::from_secs(60);
@@ -207,7 +219,7 @@ mod tests {
     fn recovered(generation: u64, is_completed: bool) -> LogSummary {
         let mut log = LogSummary { last: Some(entry(2, 10)), ..unforked(10, NOON - MINUTE) };
         let lineage = log.lineage.as_mut().unwrap();
-        lineage.forks.push(Fork { generation, kept: entry(1, 9), ordered: NOON });
+        lineage.forks.push(Fork { generation, kept: entry(1, 9), ordered: NOON, was_lone: false });
         lineage.completed = is_completed.into();
         log
     }
@@ -224,6 +236,18 @@ mod tests {
         assert!(unforked(11, NOON - MINUTE).yields_to(&recovered(1, true)));
         assert!(unforked(11, NOON + MINUTE / 2).is_rival_of(&recovered(1, true)));
         assert!(recovered(1, true).is_rival_of(&recovered(2, true)));
+    }
+
+    #[test]
+    fn the_last_member_of_a_recovered_cluster_does_not_yield_to_one_that_it_removed() {
+        let members = |count| {
+            let anchors = (0..count).map(|id| (AnchorId(id), format!("anchor-{id}:1"))).collect();
+            Members::new(Some(entry(2, 10)), founders(&anchors))
+        };
+        let removed = LogSummary { members: members(2), ..recovered(1, true) };
+        let mut last = LogSummary { members: members(1), ..recovered(1, true) };
+        last.lineage.as_mut().unwrap().origin.number += 1;
+        assert!(!last.yields_to(&removed));
     }
 
     #[test]

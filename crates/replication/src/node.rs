@@ -1,7 +1,7 @@
 //! What the parts of one replica share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -55,6 +55,8 @@ pub(crate) struct Node {
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
+    /// Whether the disk has a log that was set aside.
+    pub(crate) has_aside: AtomicBool,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
     /// The replicas that have lately called this one, and whose logs are rivals of its own.
     pub(crate) rivals: watch::Sender<Vec<AnchorId>>,
@@ -81,6 +83,7 @@ impl Node {
             cluster: self.settings.cluster,
             last_membership: self.settings.last_membership,
             serving: self.status.borrow().serving,
+            has_aside: self.has_aside.load(Ordering::Relaxed),
             boot_id: self.settings.seed,
             model: self.settings.model,
             summary: self.log.summary(),

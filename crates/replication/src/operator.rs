@@ -51,6 +51,12 @@ pub enum Refusal {
         names(.0), names(.1)
     )]
     Split(Vec<AnchorId>, Vec<AnchorId>),
+    /// An anchor has set its log aside to copy another, so a recovery would overlook that log.
+    #[error(
+        "{0} has set its ledger aside to copy another, and takes it back if it cannot; try again \
+         in 10 s"
+    )]
+    Copying(AnchorId),
     /// The anchors have a ledger, and none serves yet.
     #[error("the anchors have a ledger and do not serve yet; `draftmesh status` says why")]
     NotServing,
@@ -225,6 +231,9 @@ fn plan(answers: &[Answer]) -> Result<(Recovery, &Answer), Refusal> {
         return Err(Refusal::Serving(answer.report.id));
     }
     let reports = || answers.iter().map(|answer| &answer.report);
+    if let Some(report) = reports().find(|report| report.has_aside) {
+        return Err(Refusal::Copying(report.id));
+    }
     let best = best_of(&LogSummary::default(), reports()).ok_or(Refusal::NoLedger)?;
     let newest = &best.summary;
     let lineage = newest.lineage.clone().ok_or(Refusal::NoLedger)?;

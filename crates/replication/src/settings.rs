@@ -40,6 +40,9 @@ pub struct Settings {
     /// The time of day at this start. It tells the commands that were logged before a forced
     /// recovery was ordered from those that were logged after.
     pub started: SystemTime,
+    /// The machine's clock, which shows when the time of day has been set anew, or the machine has
+    /// been suspended. A simulation may do without it.
+    pub system_clock: Option<fn() -> SystemTime>,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
 }
@@ -60,6 +63,7 @@ impl Settings {
             compact_every: Duration::from_secs(300),
             compact_after_bytes: 128 << 20,
             started: SystemTime::UNIX_EPOCH,
+            system_clock: None,
             seed: 0,
         }
     }

@@ -208,7 +208,7 @@ mod tests {
     /// disk takes `delay`.
     async fn in_mid_write(delay: Duration) -> JoinHandle<Error> {
         let disk = MemoryDisk::new();
-        let clock = Clock::starting_at(std::time::UNIX_EPOCH);
+        let clock = Clock::new(std::time::UNIX_EPOCH, None);
         let Recovered { log, writer, .. } = recover(Arc::new(disk.clone()), clock).await.unwrap();
         disk.set_delay(delay);
         let writing = tokio::spawn(writer.run(false, Histogram::new([1.0])));

@@ -355,6 +355,7 @@ impl Flags {
             storage_bytes: u64::from(self.storage_mib) << 20,
             grace: self.grace,
             started: SystemTime::now(),
+            system_clock: Some(SystemTime::now),
             seed: rand::random(),
             secret: rand::random(),
             ..ledger::Settings::new(id, anchors, cache_tokens)

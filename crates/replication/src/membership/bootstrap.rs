@@ -81,6 +81,7 @@ fn begin(
     members: Membership<AnchorId, Member>,
 ) {
     let (own, seed) = (node.log.summary(), node.settings.seed);
+    let was_lone = !own.has_grown();
     let lineage = match own.lineage.zip(own.last) {
         None => {
             let version = node.machine_version;
@@ -93,7 +94,7 @@ fn begin(
             // begin the same generation.
             let previous = lineage.branch().ledger.generation >> 32;
             let generation = ordered.as_secs().max(previous + 1) << 32 | u64::from(seed as u32);
-            lineage.forks.push(Fork { generation, kept, ordered });
+            lineage.forks.push(Fork { generation, kept, ordered, was_lone });
             lineage
         }
     };

@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -98,7 +99,7 @@ pub(super) fn can_copy(node: &Node, best: &LogSummary, answers: &[&Report]) -> b
 /// Deletes a log that was set aside, once the new one has passed the fork. If there is no leader to
 /// copy from before then, stops the replica, whose next start takes the old log back.
 pub(crate) async fn watch_aside(node: &Node, disk: &Arc<dyn Disk>) -> Result<Infallible, Error> {
-    if storage::has_aside(disk).await? {
+    if node.has_aside.load(Ordering::Relaxed) {
         let mut led = Instant::now();
         while node.log.summary().branch().is_none_or(|own| Some(own) != node.log.branch()) {
             if node.status.borrow().leader.is_some() {
@@ -110,6 +111,7 @@ pub(crate) async fn watch_aside(node: &Node, disk: &Arc<dyn Disk>) -> Result<Inf
         }
         node.log.flush().await;
         storage::delete_aside(disk).await?;
+        node.has_aside.store(false, Ordering::Relaxed);
     }
     std::future::pending().await
 }

@@ -114,6 +114,8 @@ pub(crate) struct Report {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) last_membership: Option<MembershipId>,
     pub(crate) serving: bool,
+    /// It has set a log aside, which may hold more than `summary` says.
+    pub(crate) has_aside: bool,
     /// A random number that differs at every start, by which others can tell that it has restarted.
     pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,

@@ -18,7 +18,7 @@ pub(crate) fn keep(cluster: &mut Cluster, through: usize, text: &str) {
     cluster.until(|cluster| cluster.state(through).kept.iter().any(|kept| kept == text));
 }
 
-fn force_recovery(cluster: &mut Cluster) {
+pub(crate) fn force_recovery(cluster: &mut Cluster) {
     cluster.run(ms(1_500));
     let plan = plan(cluster).unwrap();
     carry_out(cluster, plan);
@@ -202,6 +202,32 @@ fn anchors_that_must_copy_the_ledger_afresh_keep_their_own_until_they_have() {
         }
         assert!(cluster.take_restarts().contains(&(first, Error::Forked)));
     }
+}
+
+#[test]
+fn a_recovery_waits_for_a_survivor_to_take_back_the_log_that_it_has_set_aside() {
+    let mut cluster = Cluster::serving(3, 11);
+    let [copying, emptied, source] = cluster.roles();
+    let old = cluster.disk(emptied).copy();
+    keep(&mut cluster, source, "on every disk");
+    cluster.allow_splits();
+    cluster.isolate(source);
+    cluster.run(COMPACT_EVERY);
+    [copying, emptied].into_iter().for_each(|anchor| cluster.kill(anchor));
+    force_recovery(&mut cluster);
+    cluster.heal();
+    cluster.start(copying);
+    cluster.until(|cluster| cluster.stored(copying).kept.is_empty());
+    cluster.kill(source);
+    cluster.restart_after(emptied, |disk| disk.roll_back(&old));
+
+    cluster.run(ms(500));
+    assert_eq!(plan(&mut cluster), Err(Refusal::Copying(id(copying))));
+    cluster.run(ms(5_000));
+    force_recovery(&mut cluster);
+    cluster.commits_through(&[copying, emptied]);
+    assert_eq!(cluster.state(copying).kept, ["on every disk"]);
+    cluster.take_restarts();
 }
 
 #[test]

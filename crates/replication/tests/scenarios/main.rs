@@ -1,6 +1,7 @@
 //! Failures, as scenarios in a simulated cluster under load.
 
 mod branches;
+mod clocks;
 mod cluster;
 mod dead_voters;
 mod disks;
@@ -8,6 +9,7 @@ mod divergence;
 mod elections;
 mod erasure;
 mod founding;
+mod lone_anchors;
 mod membership;
 mod notes;
 mod partial_failures;

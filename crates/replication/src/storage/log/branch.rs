@@ -18,7 +18,7 @@ const RECORD_AHEAD: Duration = Duration::from_millis(100);
 
 impl Memory {
     pub(super) fn note_command(&mut self) {
-        let now = self.clock.now();
+        let now = self.clock.latest();
         if !(now..=now + RECORD_AHEAD).contains(&self.header.commands_until) {
             self.header.commands_until = now + RECORD_AHEAD;
             self.unwritten.header = true;
@@ -41,8 +41,24 @@ impl Memory {
 }
 
 impl Log {
+    /// The time of day. If the machine's clock has jumped forward, it may have been slow at the last
+    /// command, so the time of that moves with it.
     pub(crate) fn now(&self) -> WallTime {
-        lock(&self.0.memory).clock.now()
+        let mut memory = lock(&self.0.memory);
+        let step = memory.clock.follow_system();
+        if !step.is_zero() && !memory.header.commands_until.is_zero() {
+            let latest = memory.clock.latest() + RECORD_AHEAD;
+            let until = &mut memory.header.commands_until;
+            *until = (*until + step).min(latest).max(*until);
+            memory.unwritten.header = true;
+            self.0.changed.notify_one();
+        }
+        memory.clock.now()
+    }
+
+    /// See [`Clock::hear`](crate::clock::Clock::hear).
+    pub(crate) fn hear_time(&self, time: WallTime) {
+        lock(&self.0.memory).clock.hear(time);
     }
 
     /// The branch that this replica follows, whether or not its log has reached it.

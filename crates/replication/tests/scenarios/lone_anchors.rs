@@ -1,0 +1,63 @@
+//! A lone anchor that meets the newcomers of an earlier run.
+
+use protocol::ClusterId;
+
+use crate::branches::{force_recovery, keep};
+use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::membership::founded;
+
+fn about_to_grow(seed: u64) -> Cluster {
+    let mut cluster = founded(1, 1, seed);
+    cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
+    cluster.restart_after(0, |_| {});
+    cluster.recovers_on(&[0]);
+    cluster
+}
+
+#[test]
+fn a_recovery_on_a_newcomer_does_not_give_up_what_the_lone_anchor_commits_after_its_order() {
+    for commits_again in [true, false] {
+        let mut cluster = about_to_grow(2);
+        cluster.start(1);
+        cluster.until(|cluster| !cluster.state(1).notes.is_empty());
+        cluster.run(ms(20));
+        assert_eq!(cluster.members(1), [[0], [1]]);
+        cluster.allow_splits();
+        cluster.kill(0);
+        force_recovery(&mut cluster);
+        keep(&mut cluster, 1, "recovered");
+        cluster.set_idle(true);
+        if commits_again {
+            cluster.isolate(0);
+            cluster.start(0);
+            keep(&mut cluster, 0, "after the order");
+            cluster.heal();
+            cluster.run(ms(3_000));
+            assert_eq!(cluster.stored(0).kept, ["after the order"]);
+            assert_eq!(cluster.stored(1).kept, ["recovered"]);
+        } else {
+            cluster.start(0);
+            cluster.until(|cluster| cluster.state(0).kept == ["recovered"]);
+        }
+        cluster.take_restarts();
+    }
+}
+
+#[test]
+fn the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk() {
+    let mut cluster = about_to_grow(3);
+    let image = cluster.disk(0).copy();
+    cluster.start(1);
+    cluster.until(|cluster| cluster.members(1)[0] == [0, 1]);
+    cluster.allow_splits();
+    cluster.isolate(0);
+    cluster.restart_after(0, |disk| disk.roll_back(&image));
+    keep(&mut cluster, 0, "given up");
+    cluster.run(COMPACT_EVERY);
+    keep(&mut cluster, 0, "given up as well");
+    cluster.set_idle(true);
+    cluster.heal();
+    cluster.run(2 * COMPACT_EVERY);
+    assert!(!cluster.disk(0).contains(b"given up"));
+    cluster.take_restarts();
+}
