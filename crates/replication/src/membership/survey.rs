@@ -3,9 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use protocol::AnchorId;
 use protocol::cluster::{Awaited, MembershipId};
+use tokio::time::timeout;
 
 use crate::Error;
 use crate::clock::WallTime;
@@ -14,7 +15,7 @@ use crate::membership::bootstrap::founders;
 use crate::membership::branches::{best_of, can_copy, follow, may_interrupt};
 use crate::membership::policy::Member;
 use crate::node::Node;
-use crate::raft::{Ballot, LogId};
+use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
 
@@ -114,9 +115,10 @@ impl<'a> Survey<'a> {
             leads.extend(callers.filter(|(id, _)| !self.reports.contains_key(id)).map(|it| it.1));
         }
         let introductions = leads.iter().map(|address| introduce(&node.connections.links, address));
-        let (reports, introductions) = join(join_all(calls), join_all(introductions)).await;
+        let (reports, introductions, recovered) =
+            join3(join_all(calls), join_all(introductions), self.recovered_learners(&asked)).await;
         let mut reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
-        let answers = reports.values().chain(introductions.iter().flatten());
+        let answers = reports.values().chain(introductions.iter().flatten()).chain(&recovered);
         let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
         self.choose_best(&answers, taken);
         let can_copy = can_copy(node, &self.best, &answers);
@@ -131,6 +133,24 @@ impl<'a> Survey<'a> {
         self.is_following = follow(node, &self.best, can_copy)?;
         self.stuck = self.awaited().is_some();
         Ok(())
+    }
+
+    /// The reports of learners that have been through a later recovery, of which no voter may know.
+    /// Only a voter that is starting asks, and not for long, since a learner may well be dead.
+    async fn recovered_learners(&self, asked: &BTreeMap<AnchorId, Member>) -> Vec<Report> {
+        let node = self.node;
+        let Some(own) = self.best.ledger().filter(|_| self.is_voter() && node.raft.get().is_none())
+        else {
+            return Vec::new();
+        };
+        let is_left = |id: &AnchorId| *id != node.settings.id && !asked.contains_key(id);
+        let learners = self.best.members.nodes().filter(|(id, _)| is_left(id));
+        let calls = learners.map(async |(id, member)| {
+            let call = node.connections.get(*id, member).control.call(Request::Report);
+            let Ok(Ok(Reply::Report(report))) = timeout(LEASE, call).await else { return None };
+            report.summary.ledger()?.supersedes(own).then_some(*report)
+        });
+        join_all(calls).await.into_iter().flatten().collect()
     }
 
     /// Takes in the answers to a round that began at `taken`. A log from an earlier round is

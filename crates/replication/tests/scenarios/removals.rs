@@ -70,6 +70,36 @@ fn erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_rec
 }
 
 #[test]
+fn voters_that_died_together_follow_the_learner_that_was_recovered_when_they_return_together() {
+    for (size, trust_disk) in [(3, false), (4, false), (4, true)] {
+        let mut cluster = Cluster::new(size, 11);
+        cluster.anchors().for_each(|it| cluster.configure(it, |it| it.trust_disk = trust_disk));
+        cluster.recovers();
+        // Of three, one has no vote only after a long absence.
+        let (learner, voters) = (size - 1, 0..size - 1);
+        cluster.kill(learner);
+        cluster.run(ms(13_000));
+        voters.clone().for_each(|anchor| cluster.kill(anchor));
+        cluster.accept_loss(cluster.stored(learner).notes.len());
+        cluster.start(learner);
+        cluster.run(ms(1_000));
+        let plan = plan(&mut cluster).unwrap();
+        carry_out(&mut cluster, plan);
+        cluster.run(ms(3_000));
+
+        voters.for_each(|anchor| cluster.start(anchor));
+        let recovered = cluster.ledger(learner);
+        cluster.always(ms(5_000), |cluster| {
+            cluster
+                .anchors()
+                .all(|it| cluster.status(it).leader.is_none() || cluster.ledger(it) == recovered)
+        });
+        cluster.recovers();
+        cluster.take_restarts();
+    }
+}
+
+#[test]
 fn two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date() {
     let mut cluster = founded(3, 1, 2);
     cluster.record_memberships();
