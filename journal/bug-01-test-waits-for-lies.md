@@ -17,3 +17,7 @@ before the kill. Its requests, limits and assertions are unchanged.
 ## Test
 The test itself, and `an_anchor_is_left_idle_only_while_streams_are_faster_beside_their_cached_prompt` for placement. The test passed 24
 of 24 runs, two at a time on two cores of a busy machine.
+
+## Independent check
+The diagnosis fits the code, and no assertion or limit was changed. All three peers now share one anchor, so the kill may hit an anchor that has none, which the test never required.
+It passed three runs of three on two cores, and its whole story is under one time limit.

@@ -15,3 +15,6 @@ stops. A failure drops the lock, so the test exits.
 
 ## Test
 The test itself. It passed 600 of 600 runs, 16 at once on two cores.
+
+## Independent check
+The diagnosis is right, and the new test is stricter: it knows that a stored snapshot is stalled, and every wait has a limit. It passed 320 of 320 runs, 16 at once on two cores.

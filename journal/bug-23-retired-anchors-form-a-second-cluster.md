@@ -30,3 +30,6 @@ other is that all the voters died together, and none of those learners answers a
 ## Cost
 The secrets folder has one more file, and a report one more field. If every surviving copy of the ledger is from before the last change of
 membership, service now waits for `anchors recover`, where it used to go back in time silently.
+
+## Independent check
+Reading found no further way for erased anchors to serve. Voters that died together and were *not* erased did serve beside a recovered learner: see [bug 91](bug-91-returning-voters-split-the-ledger.md).

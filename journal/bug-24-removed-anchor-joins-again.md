@@ -25,3 +25,7 @@ exits with status 0, whether or not it has served. The simulated operator again 
 
 ## Cost
 The log file's header and the membership have new fields, in format 6. Joining takes one more round trip and sync, about 0.2 s.
+
+## Independent check
+An anchor that was removed between emptying a diverged disk and its next start joined again. It now leaves a file named `discarded` until it has a new log. The simulated
+operator orders a removal as early as it did before 013b4ab.

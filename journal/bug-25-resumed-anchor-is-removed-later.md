@@ -20,3 +20,6 @@ for example in a paused anchor, cannot mark the anchor again afterwards.
 
 ## Cost
 Replicas have one new request. Each `resume` commits one more entry.
+
+## Independent check
+A reading of the races between `remove`, `resume` and the leader's own steps found none that removes a resumed anchor.

@@ -17,3 +17,6 @@ second to reach the silent voter. The vote is taken only if most voters report t
 ## Cost
 Replicas have two new requests. Each voter that does not lead calls each other such voter twice a second. While a voter's silence is in
 doubt, other changes of membership take up to 1.3 s longer for each step.
+
+## Independent check
+A reading for other ways in which one faulty anchor could take a healthy one's vote found none.

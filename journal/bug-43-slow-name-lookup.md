@@ -15,3 +15,6 @@ the background. Only a name's first lookup is waited for, and that wait is not c
 
 ## Cost
 When a name moves to another address, the first dial after that still goes to the old one.
+
+## Independent check
+The fix held on reading. Its test of a name's addresses failed in 12 of 300 runs on two busy cores, since it used up tokio's budget for a task, and has been mended.

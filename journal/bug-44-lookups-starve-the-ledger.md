@@ -11,3 +11,6 @@ A name has at most one lookup under way, on a thread that is not of that pool. S
 
 ## Test
 `any_number_of_dials_share_one_lookup`.
+
+## Independent check
+No other lookup on a dial's path was found.

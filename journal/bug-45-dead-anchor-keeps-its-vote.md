@@ -16,3 +16,6 @@ A change of model restarts every anchor, and relied on the same 15 s. It now als
 ## Test
 `a_dead_anchor_loses_its_vote_in_time_whatever_stalls_or_elections_come_meanwhile` and
 `a_change_waits_for_as_long_as_a_silent_anchor_keeps_its_vote`.
+
+## Independent check
+In simulated time, a survivor was stalled for 1 s at fifteen moments between 8.5 and 13.5 s after a death, and two of five anchors died at once. A restart at 15 s was always safe.

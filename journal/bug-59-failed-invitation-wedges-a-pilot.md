@@ -18,3 +18,6 @@ folder lists it, and the pilot waits as before.
 
 ## Cost
 The membership has a new field, in format 6.
+
+## Independent check
+A reading of repeated invitations, removals and restarts found no wedge. A newcomer that dies after it has been consulted counts as a second voter, which the pilot then waits for.

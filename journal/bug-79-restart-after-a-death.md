@@ -36,3 +36,8 @@ an ordinary restart or a short partition would then meet. So the time stays as i
 `two_of_three_serve_if_one_restarts_just_after_the_third_has_died` and `two_of_three_serve_if_the_third_does_not_return_from_a_power_cut` are
 expected to fail. `with_trusted_disks_any_two_of_three_serve` runs the same steps with `--trust-disk`, and passes. The model check
 `ceasing_to_wait_for_a_dead_voter_that_keeps_its_vote_loses_a_commit` finds the lost token.
+
+## Independent check
+The argument holds for a power cut, and for a restart right after a death. But the 10 s could safely be shortened for a voter whose port refuses every other voter: it must hear from all
+when it restarts, so its vote can stand in for no one. A trial of that, in 15 lines, cured the restart after 3 s in simulated time. It was not kept, because every restart of over a second would then move a
+vote, and so would a partition that refuses connections. Two scenarios of recovery failed on that, before [bug 91](bug-91-returning-voters-split-the-ledger.md) was fixed.

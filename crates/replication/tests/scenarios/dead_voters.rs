@@ -219,6 +219,18 @@ fn two_of_three_serve_if_one_crashes_and_restarts_while_the_third_is_hung() {
     two_serve(cluster, hung);
 }
 
+/// See `journal/bug-90-trusted-disk-lost-beside-a-dead-voter.md`.
+#[test]
+#[should_panic(expected = "two of three serve nothing")]
+fn with_trusted_disks_two_of_three_serve_if_one_is_emptied_long_after_the_third_has_died() {
+    let mut cluster = with_trust(true);
+    let [dead, emptied] = cluster.roles();
+    cluster.kill(dead);
+    cluster.run(ms(15_000));
+    cluster.restart_after(emptied, MemoryDisk::wipe);
+    two_serve(cluster, dead);
+}
+
 /// `journal/bug-79-restart-after-a-death.md` shows why this and the next cannot be done safely.
 #[test]
 #[should_panic(expected = "two of three serve nothing")]
