@@ -240,7 +240,7 @@ impl State {
     pub(crate) fn describe(&self, stream: StreamId) -> Result<Opened, Refusal> {
         match self.running.get(&stream) {
             Some(running) => Ok(running.opened()),
-            None => self.ended.get(stream).map(|ended| ended.opened.clone()).ok_or(Refusal::Erased),
+            None => Ok(self.describe_ended(stream, self.ended.get(stream).ok_or(Refusal::Erased)?)),
         }
     }
 
@@ -258,7 +258,7 @@ impl State {
         let (body, opened) = if let Some(running) = self.running.get(&stream) {
             (running.request.body, running.opened())
         } else if let Some(ended) = self.ended.get(stream) {
-            (ended.body, ended.opened.clone())
+            (ended.body, self.describe_ended(stream, ended))
         } else if request.resuming || self.tombstones.get(stream.completion()).is_some() {
             return Err(Refusal::Erased);
         } else {
@@ -475,6 +475,9 @@ impl State {
         }
         if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
+        }
+        if self.awaits_revival(stream) {
+            self.restart_retention(stream);
         }
     }
 

@@ -31,6 +31,15 @@ impl State {
     pub(super) fn ask_for_revival(&mut self, stream: StreamId) {
         if self.abandoned(stream).is_some() {
             self.revivals.insert(stream);
+            self.restart_retention(stream);
+        }
+    }
+
+    /// What a client is told of an ended stream. One that awaits revival is only waiting for room.
+    pub(super) fn describe_ended(&self, stream: StreamId, ended: &Ended) -> Opened {
+        match ended.opened.abandoned && self.awaits_revival(stream) {
+            true => Opened { ended: false, abandoned: false, ..ended.opened.clone() },
+            false => ended.opened.clone(),
         }
     }
 

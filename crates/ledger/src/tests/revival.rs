@@ -52,22 +52,52 @@ fn an_abandoned_stream_that_is_then_cancelled_or_erased_is_not_revived() {
     }
 }
 
-#[test]
-fn in_a_full_cluster_a_revival_waits_and_gets_the_next_room() {
-    let mut cluster = with_an_abandoned_stream();
+/// Fills the cluster and asks for the revival of stream 1. Returns the last stream that was admitted.
+fn await_revival(cluster: &mut Cluster) -> u128 {
     let mut last = 100;
     for max_tokens in [50_000, 5_000, MAX_TOKENS] {
         let sized = |stream| {
             let mut opening = opening_by(CallerId(stream as u64), stream);
             opening.chat.max_tokens = Some(max_tokens);
-            opening
+            OpenStream { background: true, ..opening }
         };
         while cluster.open(&sized(last + 1)).is_ok() {
             last += 1;
         }
     }
-    ask_for_revival(&mut cluster);
+    ask_for_revival(cluster);
     assert!(cluster.state.awaits_revival(StreamId(1)));
+    last
+}
+
+#[test]
+fn a_stream_that_waits_for_room_to_be_revived_is_kept_for_as_long_as_it_is_followed() {
+    let mut cluster = with_an_abandoned_stream();
+    cluster.run(RETENTION - 2 * SECOND, &[0, 1, 2]);
+    await_revival(&mut cluster);
+    for _ in 0..4 {
+        cluster.run(GRACE, &[0, 1, 2]);
+        cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(1)]);
+    }
+    assert!(cluster.state.awaits_revival(StreamId(1)));
+    cluster.run(RETENTION + TICK, &[0, 1, 2]);
+    assert_eq!(cluster.progress(1), None);
+}
+
+#[test]
+fn a_resume_finds_a_stream_that_waits_for_room_to_be_revived_unfinished() {
+    let mut cluster = with_an_abandoned_stream();
+    await_revival(&mut cluster);
+    for opened in [cluster.open(&opening(1)), cluster.act(1, StreamAction::Find)] {
+        assert_eq!(opened.map(|it| (it.ended, it.abandoned)), Ok((false, false)));
+    }
+    assert!(cluster.act(1, StreamAction::Cancel).unwrap().ended);
+}
+
+#[test]
+fn in_a_full_cluster_a_revival_waits_and_gets_the_next_room() {
+    let mut cluster = with_an_abandoned_stream();
+    let last = await_revival(&mut cluster);
     cluster.finish(last);
     cluster.apply(submit(request(&opening_by(CallerId(2), 2))));
     cluster.decide(TICK);
