@@ -158,7 +158,7 @@ async fn serve_http(
         async {
             let response = answer.await;
             guard.pace().await;
-            response.map(|response| response.map(|body| ChargedBody::new(body, guard)))
+            response.map(|response| ChargedBody::wrap(response, guard))
         }
     });
     let connection = http1::Builder::new()

@@ -32,6 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
+pub(crate) use unstored::Receipt;
 
 use self::catch_up::CatchUps;
 use self::router::AnchorRouter;
@@ -40,6 +41,8 @@ use crate::metrics::Metrics;
 
 /// How long a new request waits for a quorum: several elections' worth.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
+/// A wait for a quorum that takes this long shows that the gateway itself was paused.
+const SIGN_OF_PAUSE: Duration = QUORUM_TIMEOUT.saturating_add(Duration::from_secs(1));
 /// How often the gateway asks again for tokens that it missed, and forgets requests that no client
 /// waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
@@ -181,8 +184,7 @@ impl Upstream {
         opening: &OpenStream,
         Reading { repeatable, seen, .. }: Reading,
     ) -> Result<Opened, Refusal> {
-        let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
-        let opened: Result<Opened, _> = retry::ask(self, request, self.round_robin()).await;
+        let opened = self.ask_to_open(opening).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {
             // The ledger may have opened the stream although no answer came, so cancel it.
             self.router().cancel(opening.stream);
@@ -196,6 +198,23 @@ impl Upstream {
             return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
         }
         Ok(opened)
+    }
+
+    /// Asks again if the gateway was paused before the answer came. The stream may have been started
+    /// and abandoned meanwhile, with its client waiting here, so it then counts as running.
+    async fn ask_to_open(&self, opening: &OpenStream) -> Result<Opened, Refusal> {
+        let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
+        let mut was_paused = false;
+        loop {
+            let asked = Instant::now();
+            match retry::ask::<Opened>(self, request, self.round_robin()).await {
+                Err(Refusal::Unavailable) if asked.elapsed() > SIGN_OF_PAUSE => was_paused = true,
+                Ok(opened) if was_paused && opened.abandoned => {
+                    return Ok(Opened { ended: false, abandoned: false, ..opened });
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     fn follow(

@@ -4,9 +4,11 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use axum::body::{Body, Bytes, HttpBody};
+use axum::response::Response;
 use hyper::body::{Frame, SizeHint};
 
 use super::connections::RequestGuard;
+use crate::upstream::Receipt;
 
 /// The most that hyper is given at a time.
 const PIECE_BYTES: usize = 32 << 10;
@@ -18,12 +20,24 @@ pub(crate) struct ChargedBody {
     body: Body,
     /// What is left of the latest frame.
     unsent: Bytes,
+    /// For a response that is not to be stored. It is confirmed once hyper has taken the whole body.
+    receipt: Option<Receipt>,
+    is_exhausted: bool,
     _guard: RequestGuard,
 }
 
 impl ChargedBody {
-    pub(crate) fn new(body: Body, guard: RequestGuard) -> Self {
-        Self { body, unsent: Bytes::new(), _guard: guard }
+    pub(crate) fn wrap(mut response: Response, guard: RequestGuard) -> Response<Self> {
+        let (receipt, unsent) = (response.extensions_mut().remove(), Bytes::new());
+        response.map(|body| Self { body, unsent, receipt, is_exhausted: false, _guard: guard })
+    }
+}
+
+impl Drop for ChargedBody {
+    fn drop(&mut self) {
+        if let Some(receipt) = self.receipt.take().filter(|_| self.is_end_stream()) {
+            receipt.confirm();
+        }
     }
 }
 
@@ -42,7 +56,10 @@ impl HttpBody for ChargedBody {
                 Some(Ok(frame)) if is_large(&frame) => {
                     self.unsent = frame.into_data().expect("it has data");
                 }
-                other => return Poll::Ready(other),
+                other => {
+                    self.is_exhausted = other.is_none();
+                    return Poll::Ready(other);
+                }
             }
         }
         // Each piece is a copy, since a slice would keep the whole frame in memory.
@@ -52,7 +69,7 @@ impl HttpBody for ChargedBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.unsent.is_empty() && self.body.is_end_stream()
+        self.unsent.is_empty() && (self.is_exhausted || self.body.is_end_stream())
     }
 
     /// hyper asks this before it takes any frame, to write `Content-Length`.

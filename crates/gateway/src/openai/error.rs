@@ -79,6 +79,11 @@ impl ApiError {
         Self { retry_after: Some(wait), ..self }
     }
 
+    /// Whether the error means that the idempotency key's stream was started by another request.
+    pub(crate) fn is_conflict(&self) -> bool {
+        self.code == Self::from(Refusal::Conflict).code
+    }
+
     /// Whether the error means that the stream or response never existed, or no longer does.
     pub(crate) fn is_gone(&self) -> bool {
         matches!(self.status, StatusCode::NOT_FOUND | StatusCode::GONE)

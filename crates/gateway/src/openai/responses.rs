@@ -11,12 +11,12 @@ mod stored;
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use protocol::serving::{OpenStream, StreamAction};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -36,7 +36,7 @@ use crate::openai::memory_estimate::pay_for;
 use crate::openai::open::{WhichChoice, check_model, open, opening};
 use crate::openai::request::ChatRequest;
 use crate::openai::sse;
-use crate::state::Gateway;
+use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 
 /// Start a response.
@@ -56,22 +56,31 @@ pub(crate) async fn create(
         (request.streamed, label.background, idempotency_key(&headers)?);
     check_model(&gateway, &request, key.is_some()).await?;
     let name = ResponseId::new(&gateway.upstream, caller.id, key);
-    let (reply, head) = match history::resolve(&gateway, &caller, inputs).await {
+    let model = request.model.clone().filter(|name| name != ANY_MODEL);
+    let started = match history::resolve(&gateway, &caller, inputs).await {
         Ok((messages, privacy)) => {
             add_conversation(&mut request, &mut label, messages, privacy)?;
-            let reply = start(&gateway, &caller, request, &label, name, key.is_some()).await?;
+            match start(&gateway, &caller, request, &label, name, key.is_some()).await {
+                Err(error) if !error.is_conflict() => return Err(error),
+                started => started,
+            }
+        }
+        Err(error) => Err(error),
+    };
+    let (mut reply, head) = match started {
+        Ok(reply) => {
             let opened = reply.opened.clone();
             (reply, ResponseHead { name, label, opened })
         }
-        // The request refers to a response that is gone. If it is a repeat, that response may have
-        // been deleted after the first request was answered, so look for the existing stream before
-        // failing.
+        // If the request is a repeat, a response that it refers to may have been deleted or revived
+        // since the first request was answered. So compare the requests as they were sent.
         Err(error) if key.is_some() => {
             let earlier = StoredResponse::new(&gateway, name, &caller);
-            earlier.repeat(&label, streamed).await?.ok_or(error)?
+            earlier.repeat(&label, model, streamed).await?.ok_or(error)?
         }
         Err(error) => return Err(error),
     };
+    let receipt = reply.receipt.take().map(Extension);
     let stream_headers = stream_headers(&head.opened);
     let response = if streamed {
         sse::respond(ResponseEvents::new(reply, head, 0))
@@ -80,7 +89,7 @@ pub(crate) async fn create(
     } else {
         Json(read_to_end(reply, head).await?.object()).into_response()
     };
-    Ok((stream_headers, response).into_response())
+    Ok((stream_headers, receipt, response).into_response())
 }
 
 async fn start(

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::Upstream;
 use super::transcript::{PackedPiece, StreamError, Transcript};
-use super::unstored::erase_after_reading;
+use super::unstored::Receipt;
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
@@ -22,8 +22,8 @@ pub(crate) const MAX_STEPS: usize = 32;
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
-    /// For a stream that is not to be stored, tells the task that erases it whether its end was read.
-    was_sent: Option<watch::Sender<bool>>,
+    /// Set for a stream that is not to be stored.
+    pub(crate) receipt: Option<Receipt>,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
     /// Who reads it.
@@ -116,7 +116,7 @@ impl Reply {
             calls: 0,
             reasoning_tokens: 0,
             opened,
-            was_sent: None,
+            receipt: None,
             charged_to: None,
             caller: CallerId::default(),
             upstream,
@@ -129,11 +129,10 @@ impl Reply {
         }
     }
 
-    /// Has the stream erased once this is dropped. If the stream is `repeatable` and has not been read
-    /// to its end, its client has the grace period to come back first.
+    /// Has the stream erased once its receipt is dropped. If the stream is `repeatable` and the receipt
+    /// was not confirmed, its client has the grace period to come back first.
     pub(crate) fn erase_afterwards(&mut self, repeatable: bool) {
-        let was_sent = self.was_sent.insert(watch::Sender::new(false)).subscribe();
-        tokio::spawn(erase_after_reading(self.upstream.clone(), self.stream, repeatable, was_sent));
+        self.receipt = Some(Receipt::new(self.upstream.clone(), self.stream, repeatable));
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
@@ -155,9 +154,6 @@ impl Reply {
             let progress = self.decode_new();
             if !progress.steps.is_empty() || progress.end.is_some() {
                 self.measure(&progress);
-                if let (Some(was_sent), Some(_)) = (&self.was_sent, progress.end) {
-                    was_sent.send_replace(true);
-                }
                 return progress;
             }
         }

@@ -58,8 +58,8 @@ struct Follow {
     readers: usize,
     /// Whether a client who has left could come back.
     resumable: bool,
-    /// A reader found the stream running, and this gateway has wanted it ever since. So if the ledger
-    /// has abandoned it, that is because the gateway was paused or cut off.
+    /// A reader found the stream not abandoned, and this gateway has wanted it ever since. So if an
+    /// anchor calls it abandoned, either the gateway was paused or cut off, or that anchor lags.
     may_revive: bool,
     owner: AnchorId,
     /// The latest epoch that any anchor has reported. It is kept because an anchor that lags may
@@ -290,7 +290,7 @@ impl AnchorRouter {
             gap: false,
         });
         follow.readers += 1;
-        follow.may_revive |= !opened.ended;
+        follow.may_revive |= !opened.abandoned;
         follow.route(stream, &mut self.connections);
         follow.back_up(stream, &mut self.connections);
         let transcript = follow.transcript.subscribe();

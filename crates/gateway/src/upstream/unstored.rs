@@ -13,9 +13,25 @@ use super::Upstream;
 /// about as long as the default retention.
 const MOST_ATTEMPTS: usize = 200;
 
-/// Follows one reader of the stream. `was_sent` becomes true when the reader has the reply's end, and
-/// closes when the reader is dropped.
-pub(super) async fn erase_after_reading(
+/// Held by one reader of an unstored stream, and then by the answer that is made from it. The reader is
+/// done when this is dropped.
+#[derive(Clone)]
+pub(crate) struct Receipt(watch::Sender<bool>);
+
+impl Receipt {
+    pub(super) fn new(upstream: Arc<Upstream>, stream: StreamId, repeatable: bool) -> Self {
+        let (sender, was_sent) = watch::channel(false);
+        tokio::spawn(erase_after_reading(upstream, stream, repeatable, was_sent));
+        Self(sender)
+    }
+
+    /// Notes that the whole answer has been handed to the client's connection.
+    pub(crate) fn confirm(self) {
+        self.0.send_replace(true);
+    }
+}
+
+async fn erase_after_reading(
     upstream: Arc<Upstream>,
     stream: StreamId,
     repeatable: bool,

@@ -6,7 +6,7 @@ use protocol::cluster::{Awaited, LedgerId};
 use protocol::serving::{End, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{AnchorId, ClusterId, Epoch, Position};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, advance, sleep};
 
 use crate::rig::{Event, FINISHED, Health, OWNER, Rig, opened, settle, tokens};
 
@@ -373,4 +373,44 @@ async fn a_client_that_returns_after_its_stream_was_abandoned_is_told_that_it_wa
     rig.deliver(OWNER, asked.opening.stream, 0, &["a"], Some(End::Abandoned));
     assert_eq!(response.await.unwrap().json().await["error"]["code"], "stream_cancelled");
     assert_eq!(rig.all_heard().await, [(OWNER, FromGateway::Unfollow(asked.opening.stream))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_gateway_is_paused_before_the_answer_gets_its_whole_reply() {
+    for headers in [&[][..], &[("idempotency-key", "one")]] {
+        let mut rig = Rig::start().await;
+        let response = rig.ask(headers, json!({}));
+        let stream = rig.hear_open().await.opening.stream;
+        // No task runs while the clock jumps. That also breaks every link.
+        advance(Duration::from_secs(40)).await;
+        let abandoned = Opened { ended: true, abandoned: true, ..opened() };
+        let anchor = loop {
+            match rig.hear().await {
+                (anchor, FromGateway::Open { request_id, .. }) => {
+                    let outcome = Ok(abandoned.clone());
+                    rig.say(anchor, ToGateway::Answer { request_id, outcome });
+                }
+                (anchor, FromGateway::Follow { .. }) => {
+                    rig.deliver(anchor, stream, 0, &["a"], Some(End::Abandoned));
+                }
+                (anchor, FromGateway::Revive { .. }) => break anchor,
+                other => panic!("heard {other:?}"),
+            }
+        };
+        rig.deliver(anchor, stream, 1, &["b"], FINISHED);
+        assert_eq!(tokens(&response.await.unwrap().events().await), [(1, "a"), (2, "b")]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_that_has_finished_is_not_cut_short_by_a_replica_that_missed_its_revival() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[("idempotency-key", "one")], json!({}));
+    let asked = rig.hear_open().await;
+    rig.answer(&asked, Ok(Opened { ended: true, ..opened() }));
+    rig.hear().await;
+    rig.deliver(OWNER, asked.opening.stream, 0, &["a"], Some(End::Abandoned));
+    settle().await;
+    rig.deliver(OWNER, asked.opening.stream, 1, &["b"], FINISHED);
+    assert_eq!(tokens(&response.await.unwrap().events().await), [(1, "a"), (2, "b")]);
 }

@@ -252,3 +252,40 @@ async fn a_repeat_is_answered_even_after_the_response_that_it_continues_has_been
     request["input"] = "Goodbye".into();
     assert_eq!(ledger.call(&mut rig, create, &key, &request).await.status, 422);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unstored_response_with_a_key_is_kept_if_its_connection_breaks_while_its_end_is_sent() {
+    for stream in [false, true] {
+        // The end of the answer holds the whole text, which is more than a connection buffers.
+        let (mut ledger, mut rig) =
+            (Ledger::new(&["a".repeat(500_000)], FINISHED), Rig::start().await);
+        let key = [("idempotency-key", "once")];
+        let body = request(json!({"store": false, "stream": stream}));
+        drop(ledger.call(&mut rig, CREATE, &key, &body).await);
+        ledger.settle(&mut rig).await;
+        assert_eq!(ledger.streams.len(), 1);
+
+        let mut repeat = ledger.call(&mut rig, CREATE, &key, &body).await;
+        while repeat.chunk().await.is_ok() {}
+        ledger.settle(&mut rig).await;
+        assert!(ledger.streams.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_turn_can_be_repeated_after_the_response_that_it_continues_has_been_revived() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let first = create(&mut ledger, &mut rig, json!({})).await.json().await;
+    let key = [("idempotency-key", "second turn")];
+    let body = request(json!({"previous_response_id": first["id"]}));
+    let second = ledger.call(&mut rig, CREATE, &key, &body).await.json().await;
+
+    ledger.texts.push("b".into());
+    let repeat = ledger.call(&mut rig, CREATE, &key, &body).await.json().await;
+    assert_eq!(repeat["id"], second["id"], "{repeat}");
+    for change in [json!({"input": "Goodbye"}), json!({"model": "another"})] {
+        let mut other = request(change);
+        other["previous_response_id"] = first["id"].clone();
+        assert_eq!(ledger.call(&mut rig, CREATE, &key, &other).await.status, 422);
+    }
+}

@@ -68,10 +68,11 @@ impl StoredResponse {
     pub(super) async fn repeat(
         &self,
         request: &StoredSettings,
+        model: Option<String>,
         streamed: bool,
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
         let Some(head) = self.head(StreamAction::Find).await? else { return Ok(None) };
-        if head.label.digest != request.digest {
+        if head.label.digest != request.digest || model.is_some_and(|it| it != head.opened.model) {
             return Err(Refusal::Conflict.into());
         }
         let mut reply = self.reread(&head, whole_copies(streamed)).await?;

@@ -77,9 +77,12 @@ impl Ledger {
                 if starts {
                     self.latest = Some(opening.clone());
                     self.applied.insert(opening.stream, opening.privacy);
-                    self.streams.insert(opening.stream, (opening.label, self.end));
+                    self.streams.insert(opening.stream, (opening.label.clone(), self.end));
                 }
                 let mut outcome = self.describe(opening.stream);
+                if outcome.is_ok() && self.streams[&opening.stream].0 != opening.label {
+                    outcome = Err(Refusal::Conflict);
+                }
                 if let (true, Ok(opened)) = (starts, &mut outcome) {
                     opened.committed = Position(0);
                 }
