@@ -28,3 +28,8 @@ Two older tests expected `End::Cancelled` of an abandoned stream, and now expect
 ## Cost
 An abandoned stream's prompt is kept until its retention ends, where before only its reply was. Until then its account is charged
 storage as for a running stream. The link has a new message and a new end, and the ledger a new decision.
+
+## Independent check
+A gateway was paused with three choices, stored and unstored responses, twenty clients who hung up meanwhile, and requests that
+were still being opened. The last of these were lost ([bug 81](bug-81-pause-before-the-answer.md)), and the check also led to
+[bug 82](bug-82-repeat-after-a-revival.md) and [bug 83](bug-83-revival-in-progress.md); the rest held.

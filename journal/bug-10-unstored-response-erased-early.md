@@ -22,3 +22,8 @@ ledger.
 ## Cost
 Such a request takes one more entry in the ledger's log, which does not delay its tokens. The text of a response whose client
 has left stays for `--grace` longer. The link and the ledger have two new actions, and the ledger a new decision.
+
+## Independent check
+A client that hung up while the end of a long answer was being written got 410 on its repeat, because the response counted as
+sent once the gateway had read it. It now counts as sent when the connection has taken the whole body
+(`an_unstored_response_with_a_key_is_kept_if_its_connection_breaks_while_its_end_is_sent`).
