@@ -18,3 +18,6 @@ that dies in silence, as while it writes a core dump, still counts once it has r
 
 ## Cost
 The ledger's state keeps up to 64 losses for each running stream, in place of a count.
+
+## Independent check
+The case that showed the bug was run again, and the code was searched for other ways to count a pause as a crash. None was found.

@@ -25,3 +25,7 @@ stream, though it still cannot start one.
 ## Cost
 A request's body is hashed twice when it starts a stream. A request that the tokenizer refuses waits for one round trip to the leader, and gets 503
 if there is no quorum. A resume of a stream that is gone gets 410, even if its body is not valid.
+
+## Independent check
+The case was run again, and every refusal between the gateway and the ledger was read, as was the chat page. A repeat could
+still be refused after a revival ([bug 82](bug-82-repeat-after-a-revival.md)); nothing else was found.

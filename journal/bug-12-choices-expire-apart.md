@@ -19,3 +19,6 @@ When the last one ends, all of them get that time as their end (`State::restart_
 ## Cost
 A short choice is stored for as long as the longest one. Commands have a different effect on the state than before, so
 the ledger's version is raised.
+
+## Independent check
+The case was run again, and three choices were abandoned and revived with real processes. Each came whole.

@@ -16,3 +16,6 @@ The decision also names the latest time at which a dropped stream may have ended
 
 ## Cost
 `Expired::OldestOf` has one more field in the ledger's log.
+
+## Independent check
+The decision was read against erasures, revivals and running choices in the same round. It drops no reply within its grace.

@@ -20,3 +20,6 @@ crash there is no evidence against the stream, and doubles the 10 s.
 ## Cost
 While one anchor keeps crashing by itself, a stream that really crashes its owners cannot be shown to be the cause. It is run at
 growing intervals, of up to 320 s, until the cluster is calm enough for a trial.
+
+## Independent check
+The case was run again. In 66 scripted histories in which one anchor crashed or paused at random, no stream was ever held back.

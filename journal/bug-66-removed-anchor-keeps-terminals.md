@@ -13,3 +13,6 @@ Forgetting an anchor now ends its session. That frees its places, and it stops b
 
 ## Test
 `an_anchor_that_is_removed_while_alive_gives_back_its_terminals_and_is_no_standby`, in the ledger.
+
+## Independent check
+The case was run again, and every path that forgets an anchor was read. Nothing was found.

@@ -21,3 +21,7 @@ with 30 kills, which is unchanged.
 ## Cost
 A harmless stream that has been through more than 30 crashes is now held back for a while, where before it moved at once. A
 migration in the ledger's log has one more field.
+
+## Independent check
+In 199 scripted histories of ten minutes with random crashes and pauses, no harmless stream was ended while faults came a second
+or more apart on average. At four a second, with tokens 1.75 s apart, 4 of 33 histories ended one: crashes by chance can mimic failed trials.

@@ -9,7 +9,7 @@ That limit keeps slow commits from making anchors look dead.
 
 ## Fix
 Records now expire by a second clock, which also counts the rest of each slow round (`placement/retention_clock.rs`). It
-leaves out a leader's first round and any round of over 3 s, since those are elections and outages. The leader learns the
+leaves out a leader's first round and what any round takes beyond 3 s, since those are elections and outages. The leader learns the
 length of a round only afterwards, so it keeps records longer by twice the longest recent overrun. A stall therefore does not
 use up the retention of a reply that ended during it.
 
@@ -19,3 +19,7 @@ use up the retention of a reply that ended during it.
 
 ## Cost
 Each round in the ledger's log, and the state, hold one more duration.
+
+## Independent check
+With syncs of 1.7 s every round took over 3 s and was left out whole, so a response was still there after five times its
+retention. Such a round now counts for 3 s (`text_still_expires_when_every_round_takes_over_three_seconds`).

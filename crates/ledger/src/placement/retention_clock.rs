@@ -10,8 +10,8 @@ use std::time::Duration;
 use super::{LONGEST_TICK, Round};
 use crate::state::State;
 
-/// An anchor stops serving when nothing has been committed for this long. A longer round was
-/// therefore an outage.
+/// An anchor stops serving when nothing has been committed for this long. The rest of a longer round
+/// may therefore have been an outage.
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -28,8 +28,8 @@ impl RetentionClock {
         round: Round<'_>,
         retention: Duration,
     ) -> Duration {
-        let has_served = state.term() == Some(round.term) && round.elapsed <= LONGEST_ROUND;
-        let elapsed = if has_served { round.elapsed } else { Duration::ZERO };
+        let has_led = state.term() == Some(round.term);
+        let elapsed = if has_led { round.elapsed.min(LONGEST_ROUND) } else { Duration::ZERO };
         let (overrun, now) = (elapsed.saturating_sub(LONGEST_TICK), state.retention_now());
         let (longest, until) = self.longest_overrun;
         if overrun >= longest || now > until {

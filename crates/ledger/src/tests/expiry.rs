@@ -162,6 +162,18 @@ fn slow_commits_do_not_stretch_the_retention() {
 }
 
 #[test]
+fn text_still_expires_when_every_round_takes_over_three_seconds() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    let round = 7 * SECOND / 2;
+    for _ in 0..(3 * RETENTION / 2).as_millis() / round.as_millis() {
+        slow_round(&mut cluster, round);
+    }
+    assert_eq!(cluster.progress(1), None);
+}
+
+#[test]
 fn neither_a_stall_before_a_reply_ends_nor_an_outage_after_it_uses_up_its_retention() {
     for stall in [2 * SECOND, 100 * SECOND] {
         let mut cluster = Cluster::with(|cluster| cluster.settings.retention = SECOND);
