@@ -23,5 +23,7 @@ A harmless stream that has been through more than 30 crashes is now held back fo
 migration in the ledger's log has one more field.
 
 ## Independent check
-In 199 scripted histories of ten minutes with random crashes and pauses, no harmless stream was ended while faults came a second
-or more apart on average. At four a second, with tokens 1.75 s apart, 4 of 33 histories ended one: crashes by chance can mimic failed trials.
+Scripted histories of random crashes ended harmless streams at their 31st crash, because trials that they had failed by chance long
+before still counted; now only later trials do (`trials_that_a_stream_failed_by_chance_early_on_do_not_end_it_after_thirty_crashes`).
+The older rule of six crashes without a token still ended a harmless stream in 30 of 399 histories of ten minutes, all with more than
+one fault a second: chance can produce exactly the history of a guilty stream.

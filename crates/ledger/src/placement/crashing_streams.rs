@@ -51,16 +51,13 @@ const SOUND_UPTIME: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: usize = 5;
 
 pub(super) fn is_deadly(stream: &Running) -> bool {
-    let crashes = |is_counted: fn(&Loss) -> bool| {
-        stream.crashes.count(|loss| loss.cause == Cause::Crash && is_counted(loss))
-    };
-    fn is_proof(loss: &Loss) -> bool {
-        loss.trial.is_some_and(|trial| trial.after_calm && trial.is_isolated)
-    }
-    let without_a_token = crashes(|loss| loss.is_recent) >= RECENT_CRASHES_TO_END
-        && crashes(|loss| loss.is_recent && is_proof(loss)) >= RECENT_TRIALS_TO_END;
-    without_a_token
-        || (crashes(|_| true) >= CRASHES_FOR_TRIAL && crashes(is_proof) >= TRIALS_TO_END)
+    let is_proof = |loss: &&Loss| loss.trial.is_some_and(|it| it.after_calm && it.is_isolated);
+    let recent = || stream.crashes.confirmed().filter(|loss| loss.is_recent);
+    let without_a_token = recent().count() >= RECENT_CRASHES_TO_END
+        && recent().filter(is_proof).count() >= RECENT_TRIALS_TO_END;
+    // Earlier trials do not count. Each began with a short wait, and a token has since refuted it.
+    let late = stream.crashes.confirmed().skip(CRASHES_FOR_TRIAL);
+    without_a_token || late.filter(is_proof).count() >= TRIALS_TO_END
 }
 
 /// How often the stream has lost `anchor` since its last token, or zero if that is too seldom to

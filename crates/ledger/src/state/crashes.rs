@@ -61,6 +61,11 @@ pub(crate) struct Trial {
 }
 
 impl Crashes {
+    /// The losses that are known to have been crashes, oldest first.
+    pub(crate) fn confirmed(&self) -> impl Iterator<Item = &Loss> {
+        self.losses.iter().filter(|loss| loss.cause == Cause::Crash)
+    }
+
     pub(crate) fn count(&self, is_counted: impl Fn(&Loss) -> bool) -> usize {
         self.losses.iter().filter(|loss| is_counted(loss)).count()
     }

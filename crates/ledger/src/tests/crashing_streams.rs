@@ -192,3 +192,19 @@ fn an_anchor_that_keeps_crashing_does_not_hold_a_suspect_back_from_a_sound_one()
     }
     assert!(matches!(runner(&cluster, 0), Some(0 | 1)));
 }
+
+#[test]
+fn trials_that_a_stream_failed_by_chance_early_on_do_not_end_it_after_thirty_crashes() {
+    let mut cluster = Cluster::measured();
+    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    // The fifth crash without a token is a failed trial.
+    for crashes_before_a_token in [5, 5, 5].into_iter().chain([1; 16]) {
+        for _ in 0..crashes_before_a_token {
+            let owner = next_runner(&mut cluster, 0).unwrap();
+            restart(&mut cluster, owner);
+        }
+        next_runner(&mut cluster, 0).expect("it is not ended");
+        cluster.advance(false);
+    }
+    assert_all_go_on(&mut cluster, 0..1);
+}
