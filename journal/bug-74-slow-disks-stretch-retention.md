@@ -21,5 +21,6 @@ use up the retention of a reply that ended during it.
 Each round in the ledger's log, and the state, hold one more duration.
 
 ## Independent check
-With syncs of 1.7 s every round took over 3 s and was left out whole, so a response was still there after five times its
-retention. Such a round now counts for 3 s (`text_still_expires_when_every_round_takes_over_three_seconds`).
+A round of over 3 s was left out whole, and now counts for 3 s (`text_still_expires_when_every_round_takes_over_three_seconds`). With
+`--retention 10s`, a response was last read after 15 to 20 s with syncs of 0.7 to 1.4 s; with syncs of 1.7 s the cluster served only
+now and then, and the response was still read after about 50 s, before this change and after it.
