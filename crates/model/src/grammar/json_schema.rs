@@ -1,6 +1,7 @@
 //! The grammar rules for a JSON schema and for a literal text. A schema is adjusted first, where
 //! llguidance would otherwise fail on it or allow replies that applications do not expect.
 
+mod escapes;
 mod numbers;
 mod strings;
 mod subschemas;
@@ -37,8 +38,14 @@ pub(super) fn schema_rule(schema: Map<String, Value>) -> String {
 /// Why llguidance would accept this schema and yet not enforce it, if it would.
 pub(super) fn fault(mut schema: Value) -> Option<String> {
     subschemas::rebase_references(&mut schema);
-    let mut schemas = subschemas::all(&schema).into_iter();
-    schemas.find_map(|schema| numbers::fault(schema).or_else(|| count_fault(schema)))
+    close_objects(&mut schema);
+    let schemas = subschemas::all(&schema);
+    let lacks_unicode_escapes = schemas.iter().copied().any(may_hide_a_key);
+    schemas.into_iter().find_map(|schema| {
+        numbers::fault(schema)
+            .or_else(|| count_fault(schema))
+            .or_else(|| lacks_unicode_escapes.then(|| escapes::fault(schema))?)
+    })
 }
 
 /// A grammar cannot keep a key from being repeated, so it can count only one that is not required.
@@ -50,10 +57,13 @@ fn count_fault(schema: &Map<String, Value>) -> Option<String> {
     (least > required.len() as u64 + 1).then(|| reason.into())
 }
 
-/// Whether an object may have further properties, beside keys that have schemas of their own.
+/// Whether an object may have further properties, beside keys that have schemas of their own or that
+/// are counted.
 fn may_hide_a_key(schema: &Map<String, Value>) -> bool {
     let is_open = schema.get("additionalProperties").is_none_or(|it| *it != false);
-    is_open && schema.contains_key("properties") || schema.contains_key("patternProperties")
+    let has = |keyword| schema.contains_key(keyword);
+    let counts_required_keys = has("required") && has("minProperties");
+    is_open && (has("properties") || counts_required_keys) || has("patternProperties")
 }
 
 /// Puts `additionalItems` right after the list of `items` that it extends, or drops it if there is no

@@ -132,6 +132,27 @@ fn a_reference_within_a_nested_id_names_that_schemas_definition() {
 fn a_further_property_cannot_respell_a_listed_one() {
     let schema = json!({"properties": {"a": {"const": 1}}, "additionalProperties": true});
     assert_allows_only_the_first(schema, &[r#"{"b": 2}"#, r#"{"\u0061": 2}"#]);
+    let schema = json!({"required": ["a"], "minProperties": 2});
+    assert_allows_only_the_first(schema, &[r#"{"a": 1, "b": 2}"#, r#"{"a": 1, "\u0061": 2}"#]);
+}
+
+#[test]
+fn a_control_character_that_a_schema_asks_for_is_written_or_refused_but_never_left_out() {
+    let object = |value: &Value, is_open| json!({"properties": {"a": value}, "additionalProperties": is_open});
+    for (value, keyword) in [
+        (json!({"const": "b\u{1b}"}), "`const`"),
+        (json!({"enum": ["c", "b\u{1b}"]}), "`enum`"),
+        (json!({"pattern": r"^b\x1b$"}), "`pattern`"),
+        (json!({"pattern": r"^b[\x1b]$"}), "`pattern`"),
+    ] {
+        let texts = [r#"{"a": "b\u001b"}"#, r#"{"a": "b"}"#];
+        assert_allows_only_the_first(object(&value, false), &texts);
+        let error = prepare(&object(&value, true)).map(drop).unwrap_err();
+        assert!(error.message.contains(keyword), "{error}");
+    }
+    assert!(prepare(&json!({"patternProperties": {r"^b\x7f$": {}}})).is_err());
+    let ordinary = json!({"enum": ["b\n", "b"], "pattern": r"^[^\x00-\x08][\x00-\x1f]$"});
+    assert_allows_only_the_first(object(&ordinary, true), &[r#"{"a": "b\n"}"#, r#"{"a": "b"}"#]);
 }
 
 #[test]
