@@ -170,7 +170,10 @@ impl MainLoop {
         }
         while let Some(plan) = self.engine.plan_drafts(now()) {
             let pass = watchdog.limit(plan.tokens(), stalls.watch(self.runner.draft(plan)));
-            let output = self.attend_until(pass).await?;
+            let Watched { outcome: output, was_disturbed } = self.attend_until(pass).await?;
+            if was_disturbed {
+                self.engine.note_disturbed_pass();
+            }
             self.metrics.count_draft_pass(&output);
             self.engine.add_drafts(output);
             // A stream may have moved here meanwhile, and should not miss the next pass.
@@ -197,7 +200,7 @@ impl MainLoop {
             && let Some(imports) = self.engine.kv_cache().take_imports()
         {
             let copy = watch_copy(stalls.watch(self.runner.offload(imports)));
-            let (done, time) = self.attend_until(copy).await?;
+            let (done, time) = self.attend_until(copy).await?.outcome;
             self.kv_transfer.handle(Event::Offloaded(done, time), self.engine.kv_cache());
             (has_imported, spent) = (true, spent + time);
         }

@@ -156,12 +156,15 @@ impl Engine {
     /// time. Give its output to [`Self::add_drafts`] and ask again, before planning the pass of the
     /// target model.
     pub fn plan_drafts(&mut self, now: Instant) -> Option<DraftPlan> {
+        self.scheduler.is_pass_disturbed = false;
         self.scheduler.plan_drafts(&self.streams, &self.peers, self.own.as_mut()?, now)
     }
 
     /// Takes in what a pass of the anchor's own draft model has drafted.
     pub fn add_drafts(&mut self, output: DraftOutput) {
-        self.scheduler.draft_passes.learn(output.work, output.time);
+        if !self.scheduler.is_pass_disturbed {
+            self.scheduler.draft_passes.learn(output.work, output.time);
+        }
         self.own.as_mut().expect("it planned the pass").merge(output);
     }
 
@@ -220,7 +223,8 @@ impl Engine {
     }
 
     /// Says that something other than its work held up the latest pass, such as a pause of this
-    /// process. Call it before [`Self::advance`], which then does not learn the pass's time as a cost.
+    /// process. Call it before [`Self::advance`] or [`Self::add_drafts`], which then does not learn the
+    /// pass's time as a cost.
     pub fn note_disturbed_pass(&mut self) {
         self.scheduler.is_pass_disturbed = true;
     }

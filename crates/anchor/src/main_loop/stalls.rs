@@ -42,40 +42,49 @@ impl<Report: Fn(bool)> StallDetector<Report> {
         Self { report, last_pass: Duration::from_secs(1), last_stall: None, leniency: None }
     }
 
-    /// Waits for a pass of the target model, which should take `expected`.
-    pub(super) async fn watch_pass<F: Future>(
+    /// Waits for a pass of the target model, which has just begun and should take `expected`. It is
+    /// watched from this call on, since the pass loop does other work before it awaits the future.
+    pub(super) fn watch_pass<F: Future>(
         &mut self,
         expected: Duration,
         pass: F,
-    ) -> Watched<F::Output> {
+    ) -> impl Future<Output = Watched<F::Output>> {
         let began = Instant::now();
-        let watched = self.wait(expected.max(self.last_pass), pass).await;
-        if !watched.was_disturbed {
-            self.last_pass = began.elapsed();
+        async move {
+            let watched = self.wait(began, expected.max(self.last_pass), pass).await;
+            if !watched.was_disturbed {
+                self.last_pass = began.elapsed();
+            }
+            watched
         }
-        watched
     }
 
     /// Waits for work that should take no longer than a pass: drafting, or copying KV blocks.
-    pub(super) async fn watch<F: Future>(&mut self, work: F) -> F::Output {
-        self.wait(self.last_pass, work).await.outcome
+    pub(super) async fn watch<F: Future>(&mut self, work: F) -> Watched<F::Output> {
+        self.wait(Instant::now(), self.last_pass, work).await
     }
 
-    async fn wait<F: Future>(&mut self, expected: Duration, work: F) -> Watched<F::Output> {
+    async fn wait<F: Future>(
+        &mut self,
+        mut tick_began: Instant,
+        expected: Duration,
+        work: F,
+    ) -> Watched<F::Output> {
         let leniency = self.leniency.filter(|&(until, _)| Instant::now() < until);
         let patience =
             (expected * SLACK).max(leniency.map_or(LEAST_PATIENCE, |(_, patience)| patience));
         let (mut work, mut uptime, mut was_paused) = (pin!(work), Duration::ZERO, false);
         let mut is_overdue = false;
         let outcome = loop {
-            let began = Instant::now();
             let outcome = tokio::select! {
                 biased;
                 outcome = &mut work => Some(outcome),
                 () = sleep(TICK) => None,
             };
-            was_paused |= began.elapsed() >= PAUSE;
-            uptime += began.elapsed().min(PAUSE);
+            let tick = tick_began.elapsed();
+            tick_began += tick;
+            was_paused |= tick >= PAUSE;
+            uptime += tick.min(PAUSE);
             match outcome {
                 Some(outcome) => break outcome,
                 None if uptime >= patience && !is_overdue => {
@@ -149,5 +158,13 @@ mod tests {
             };
             assert!(detector.watch_pass(Duration::ZERO, pass).await.was_disturbed);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_after_work_has_begun_and_before_it_is_awaited_disturbs_it_too() {
+        let mut detector = StallDetector::new(|_| panic!("it was reported"));
+        let pass = detector.watch_pass(Duration::ZERO, sleep(SECOND));
+        advance(20 * SECOND).await;
+        assert!(pass.await.was_disturbed);
     }
 }

@@ -82,6 +82,8 @@ struct Anchor {
     model: Box<dyn Model>,
     /// The anchor's own draft model, if it has one, and the clock that times it.
     draft_model: Option<(ChargedDraft, Clock)>,
+    /// How long it will stand still during its next draft pass.
+    pause_in_draft_pass: Option<Duration>,
     price: Box<dyn Fn(&PassPlan) -> Duration>,
     peers: BTreeMap<PeerId, Trickster>,
     /// How many times a peer was told to draft for a stream.
@@ -109,6 +111,7 @@ impl Anchor {
             engine,
             model,
             draft_model: None,
+            pause_in_draft_pass: None,
             price,
             peers: BTreeMap::new(),
             renewals: 0,
@@ -133,7 +136,11 @@ impl Anchor {
     fn plan(&mut self) -> Option<PassPlan> {
         let Some((model, clock)) = &mut self.draft_model else { return self.engine.plan(self.now) };
         while let Some(plan) = self.engine.plan_drafts(self.now) {
-            let output = plan.run(model, clock);
+            let mut output = plan.run(model, clock);
+            if let Some(pause) = self.pause_in_draft_pass.take() {
+                output.time += pause;
+                self.engine.note_disturbed_pass();
+            }
             self.now += output.time;
             self.engine.add_drafts(output);
         }

@@ -45,6 +45,17 @@ fn private_streams_are_drafted_for_by_the_anchor_and_by_no_peer() {
 }
 
 #[test]
+fn a_pause_of_the_anchor_in_a_draft_pass_does_not_stop_its_drafting() {
+    let own_tokens = |pause| {
+        let mut anchor = anchor(0).with_draft_model(0.8);
+        anchor.pause_in_draft_pass = pause;
+        serve_at_once(anchor, 40, Privacy::Open).0.own_accepted
+    };
+    let (usual, paused) = (own_tokens(None), own_tokens(Some(Duration::from_secs(20))));
+    assert!(paused * 2 > usual, "it drafted {paused} tokens, and {usual} with no pause");
+}
+
+#[test]
 fn the_anchor_stands_aside_for_peers_that_do_better() {
     let own_tokens = |peers| {
         serve_at_once(anchor(peers).with_draft_model(0.8), 40, Privacy::Open).0.own_accepted
