@@ -32,3 +32,6 @@ Time is CPU time, which varies a little between runs and machines. A grammar who
 ## Cost
 A reply's grammar is compiled and replayed again after about each second of its worker's CPU time. A reply whose masks take between 0.11 and 1.2 s
 used to fail, and now goes on slowly. One that does fail takes two fresh workers to do so.
+
+## Independent check
+The cases with drafts and with a failover were run again on a heavily loaded machine, and held. Reading the session and its limits showed no way for an old worker to get further than a fresh one.

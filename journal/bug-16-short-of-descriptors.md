@@ -18,3 +18,6 @@ whenever it looks for the mask. `draftmesh generate` waits in the same way. Only
 
 ## Cost
 A waiting reply is not moved to another anchor. It stays paused for as long as its anchor cannot start a process.
+
+## Independent check
+The case was run again on a heavily loaded machine, and all 30 replies finished.

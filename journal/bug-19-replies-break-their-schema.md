@@ -35,3 +35,11 @@ final line break. A number with no bounds can have an exponent too large for a d
 
 ## Cost
 Grammars are a little longer, by about 150 bytes for each date. A reply under one of these schemas may differ from the one that the same seed gave before.
+
+## Independent check
+Python's `jsonschema` judged replies under 185 schemas from pydantic and zod, and under 3,000 random ones of numbers and objects from another generator. A run with random patterns was cut short. The check found two faults, which are fixed:
+- The fix had caused a new one. In a grammar with no `\u` escapes, llguidance silently left out a control character that a `const`, `enum` or pattern asked for, such as the escape that begins a terminal's colour code.
+  Such a schema is now refused (`a_control_character_that_a_schema_asks_for_is_written_or_refused_but_never_left_out`).
+- A key that was `required` and not listed could be spelt again with `\u`, and so count twice towards `minProperties`.
+
+Two corners remain. A range that excludes 0 and ends at 1e-12 or sooner is refused. A bound with a fraction and 17 digits can be read one double off, which let one reply exceed it by a half.

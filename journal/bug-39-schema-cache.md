@@ -17,3 +17,6 @@ A peer is not told a reply's scope, so its workers cache no grammar.
 
 ## Cost
 Each scope has its own trial of a schema, which adds about 10 ms to its first request. A peer compiles the grammar for each job, which takes about 2 ms for an ordinary one.
+
+## Independent check
+The code was read for other caches that are keyed by a schema alone, and none was found.

@@ -18,3 +18,6 @@ A chat that has over 32,768 gets the fallback format, which treats arguments as 
 
 ## Cost
 The documented limit of 64 KiB now counts every offered tool's schema in full. It used to count only what the grammar needed, which is less if one tool is named.
+
+## Independent check
+The code was read for work outside the sandbox that a schema within the limit could multiply. The copies of definitions, the rewritten references and the parsed patterns are all bounded.

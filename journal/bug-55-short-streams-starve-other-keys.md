@@ -17,3 +17,6 @@ account's first prompt is served before any account's second. None of the 24 was
 ## Test
 `a_flood_of_short_prompts_delays_another_accounts_by_about_as_much_as_it_needs_itself` and
 `a_flood_that_is_overdue_still_takes_turns_with_another_account`.
+
+## Independent check
+The case was run again with seven times as many runnable threads as cores. No request was refused, and the longest wait was 7.0 s. A flood that is spread over many patrons' addresses was not tried.

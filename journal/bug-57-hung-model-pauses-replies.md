@@ -21,3 +21,7 @@ allowed twice as long for the next minute, and the scheduler learns from the sec
 ## Cost
 The heartbeat has a new field. A pass that is far slower than expected now costs a failover. A request that hung every model that ran it would reach all anchors
 in seconds instead of minutes. No such request is known.
+
+## Independent check
+A real model on two threads prefilled a prompt of 5,000 words as its first work, and later extended it, with seven times as many runnable threads as cores. No pass was overdue.
+An anchor that finishes overdue work joins again as the same process, which the ledger records as a silence, so a slow pass cannot get a stream ended.

@@ -12,3 +12,6 @@ A forced token is always the anchor's.
 
 ## Test
 `forced_tokens_stay_the_anchors_when_a_peer_echoes_them`
+
+## Independent check
+The fix was read, and no way was found for a peer to own a forced token that follows the reply.

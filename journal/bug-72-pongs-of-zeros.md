@@ -11,3 +11,6 @@ A pong is an answer only while a ping awaits one.
 
 ## Test
 `pongs_that_answer_no_ping_are_read_equally_slowly_whatever_they_hold`
+
+## Independent check
+The fix was read. Only one pong for each ping is free, and every other pong or ping counts against the limit.

@@ -17,3 +17,6 @@ slow for the least speed are taken to have time for 50 tokens in a pass. That is
 
 ## Cost
 A model that takes over 22 ms for a lone stream is given fewer streams beyond the promised 600 than before.
+
+## Independent check
+The changed test was checked. It still asks for an exact count, and the 800 that it asked for before could come only from the allowance that caused this bug.
