@@ -28,3 +28,8 @@ A standby that has run too few passes to know its own speed does not yet prefill
 On a slow link under load, most tokens are computed twice. In the simulation, 400 streams reached their 150th token after 10.3 s at
 0.8 Gbit/s, against 8.0 s at 25 Gbit/s. The blocks also take room in the prefix cache. At the reference cost nothing changes above about 5.5 Gbit/s.
 The ledger now believes a standby, as well as the owner, that a stream is mirrored.
+
+## Independent check
+Two faults were found by reading, and mended. A standby's prefill kept KV blocks that an admitted stream was waiting for, and now gives way
+(`a_standbys_prefill_gives_up_its_room_to_a_stream_that_moves_here`). It could also run a text that had just crashed its owner, and now waits until the
+new owner has made a token (`no_standby_runs_a_text_that_may_have_crashed_an_anchor_until_its_new_owner_has`).

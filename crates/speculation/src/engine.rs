@@ -106,7 +106,7 @@ impl Engine {
         }
         self.peers.stream_began(&stream, self.policy.peers_per_reply, now);
         self.streams.insert(stream.id, stream);
-        self.admit();
+        self.admit(now);
         // Give a new stream its peers at once, since a peer's prefill takes longer than the
         // model's. Streams that have moved here come by the hundred, so they get theirs with the
         // next pass.
@@ -136,10 +136,18 @@ impl Engine {
         }
     }
 
+    /// The ledger has promised the room to this anchor's own streams, so what it prefills as a standby
+    /// gives way to them.
+    fn admit(&mut self, now: Instant) {
+        if !self.admit_in_order() && self.abandon_standby_prefills(now) {
+            self.admit_in_order();
+        }
+    }
+
     /// Gives waiting streams their block tables. They are served in order of arrival, since otherwise
     /// small streams could keep a large one waiting for ever. A stream that could never fit is passed
-    /// over, until the ledger moves it.
-    fn admit(&mut self) {
+    /// over, until the ledger moves it. Returns false if a stream has to wait for room.
+    fn admit_in_order(&mut self) -> bool {
         let waiting = self.streams.values_mut().filter(|it| it.phase == Phase::WaitingForCache);
         let mut waiting: Vec<_> = waiting.collect();
         waiting.sort_by_key(|stream| stream.arrived);
@@ -147,9 +155,10 @@ impl Engine {
             match self.cache.admit(stream.admission()) {
                 Some(table) => stream.phase = Phase::Queued(table),
                 None if self.cache.is_too_small(stream.reservation()) => {}
-                None => break,
+                None => return false,
             }
         }
+        true
     }
 
     /// The next pass of the anchor's own draft model, or `None` if no further one is worth its
@@ -170,7 +179,7 @@ impl Engine {
 
     /// The next pass, with whatever drafts have arrived. `None` if there is nothing to do.
     pub fn plan(&mut self, now: Instant) -> Option<PassPlan> {
-        self.admit();
+        self.admit(now);
         self.scheduler.begin_prefills(&mut self.streams, &mut self.cache, now);
         for stream in self.streams.values_mut() {
             if let Phase::Prefilling(table, turn) | Phase::Blocked(table, turn) = stream.phase {

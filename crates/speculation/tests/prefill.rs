@@ -1,12 +1,13 @@
 //! How much an anchor prefills in each pass, and for whom.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use cost::Cost;
 use draftmesh_speculation::{Engine, KvCache, Mirror, Policy, ProbeText};
 use model::{Chat, Clock, Message, Model, Request, Role, Token};
-use protocol::{AccountId, AnchorId, CacheScope, OwnedStream, StreamId};
+use protocol::{AccountId, AnchorId, CacheScope, OwnedStream, StandbyStream, StreamId};
 use stand_in::{Target, Weights};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -68,6 +69,18 @@ impl Anchor {
         (owned.reply, owned.pause) = (vec![Token(300)], silent);
         self.engine.take(owned, self.now);
         StreamId(self.streams)
+    }
+
+    /// Says that it is the standby of these streams, which are 7,000 tokens long.
+    fn stand_by(&mut self, streams: Range<u128>) {
+        let standby = |stream| StandbyStream {
+            stream: StreamId(stream),
+            owner: AnchorId(1),
+            cache_scope: CacheScope::new(stream),
+            text: vec![Token(300); 7_000],
+            mirrored: false,
+        };
+        self.engine.prefill_as_standby(streams.map(standby).collect(), self.now);
     }
 
     fn pass(&mut self) {
@@ -389,4 +402,25 @@ fn a_flood_that_is_overdue_still_takes_turns_with_another_account() {
     let other = anchor.start(2, 80, 1);
     let wait = anchor.time_to_first_token(other);
     assert!(wait < 2 * SECOND, "{wait:?}");
+}
+
+#[test]
+fn a_standbys_prefill_gives_up_its_room_to_a_stream_that_moves_here() {
+    let mut anchor = Anchor::cold(16_000);
+    anchor.start(0, 2_000, 6_000);
+    anchor.run_for(2 * SECOND);
+    anchor.stand_by(100..101);
+    anchor.pass();
+    assert!(anchor.engine.cache_usage() > 0.9);
+    let moved = anchor.move_here(1_500, Duration::ZERO);
+    assert_eq!(anchor.engine.stream_counts(), (2, 0));
+    assert!(!anchor.engine.has_prefilled_as_standby(StreamId(100)));
+
+    // It begins again once there is room, and makes no token.
+    anchor.time_to_first_token(moved);
+    anchor.run_for(SECOND);
+    anchor.stand_by(100..101);
+    anchor.run_for(2 * SECOND);
+    assert!(anchor.engine.has_prefilled_as_standby(StreamId(100)));
+    assert!(!anchor.heard.contains_key(&StreamId(100)));
 }

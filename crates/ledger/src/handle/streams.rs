@@ -158,13 +158,12 @@ impl Ledger {
         self.local.state().reply(stream).is_some()
     }
 
-    /// The streams whose replies have begun, and whose standby is this anchor.
+    /// The streams that this anchor may prefill as their standby.
     pub fn standby_streams(&self) -> Vec<StandbyStream> {
         let (has_joined, state) = (self.has_joined(), self.local.state());
-        let running = state.running().iter().filter(|(_, it)| {
-            has_joined && it.placement.standby == Some(self.local.anchor) && !it.reply.is_empty()
-        });
-        let streams = running.map(|(&stream, it)| StandbyStream {
+        let streams = state.running().iter();
+        let streams = streams.filter(|(_, it)| has_joined && it.may_prefill_on(self.local.anchor));
+        let streams = streams.map(|(&stream, it)| StandbyStream {
             stream,
             owner: it.placement.owner,
             cache_scope: it.request.cache_scope,

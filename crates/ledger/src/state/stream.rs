@@ -170,6 +170,12 @@ impl Running {
         self.wait.map_or(Duration::ZERO, |wait| now - wait.since)
     }
 
+    /// Whether `anchor` is its standby, and may run its text ahead of a failover. That waits until the
+    /// present owner has run the text and survived, or one that crashes anchors would crash two at once.
+    pub(crate) fn may_prefill_on(&self, anchor: AnchorId) -> bool {
+        self.placement.standby == Some(anchor) && self.wait.is_none()
+    }
+
     /// How much of its text `anchor` should be able to import.
     pub(crate) fn copied_tokens(&self, anchor: AnchorId) -> u64 {
         if self.mirrored && self.placement.standby == Some(anchor) {

@@ -208,3 +208,19 @@ fn trials_that_a_stream_failed_by_chance_early_on_do_not_end_it_after_thirty_cra
     }
     assert_all_go_on(&mut cluster, 0..1);
 }
+
+#[test]
+fn no_standby_runs_a_text_that_may_have_crashed_an_anchor_until_its_new_owner_has() {
+    let is_run_by_a_standby = |cluster: &Cluster| {
+        (0..3).any(|anchor| cluster.running(0).may_prefill_on(AnchorId(anchor)))
+    };
+    let mut cluster = Cluster::measured();
+    cluster.open_many(0, 0..1);
+    assert!(!is_run_by_a_standby(&cluster));
+    cluster.advance(false);
+    assert!(is_run_by_a_standby(&cluster));
+    cluster.crash(cluster.owner(0));
+    assert!(!is_run_by_a_standby(&cluster));
+    cluster.advance(false);
+    assert!(is_run_by_a_standby(&cluster));
+}

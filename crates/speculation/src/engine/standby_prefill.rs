@@ -62,6 +62,16 @@ impl Engine {
         }
     }
 
+    /// Frees the room of the prefills that are running, which must begin again. Says whether there were any.
+    pub(super) fn abandon_standby_prefills(&mut self, now: Instant) -> bool {
+        let running = std::mem::take(&mut self.standby_prefill.running);
+        for &stream in &running {
+            self.standby_prefill.lengths.remove(&stream);
+            self.release(stream, now);
+        }
+        !running.is_empty()
+    }
+
     /// The tokens in a stream's full blocks that have been neither mirrored nor prefilled here.
     fn lacks(&self, stream: &StandbyStream) -> usize {
         let prefilled = self.standby_prefill.lengths.get(&stream.stream).copied().unwrap_or(0);
