@@ -214,6 +214,8 @@ pub(crate) struct Gateway {
     pub serving: bool,
     pub grants: Grants,
     pub replies: BTreeMap<u128, Reply>,
+    /// How long it takes over each message of tokens.
+    pub reading_time: Duration,
     answer: Option<Result<Opened, Refusal>>,
 }
 
@@ -240,6 +242,7 @@ impl Gateway {
             serving: false,
             grants: Grants::default(),
             replies: BTreeMap::new(),
+            reading_time: Duration::ZERO,
             answer: None,
         };
         gateway.hear().await;
@@ -306,6 +309,9 @@ impl Gateway {
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
             ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
+                if !self.reading_time.is_zero() {
+                    sleep(self.reading_time).await;
+                }
                 for delivery in deliveries {
                     let reply = self.replies.get_mut(&delivery.stream.0).unwrap();
                     assert_eq!((delivery.from, reply.end), (Position::after(&reply.tokens), None));

@@ -359,3 +359,19 @@ fn any_anchor_sends_a_whole_reply_as_its_backup() {
         assert_eq!(gateway.replies[&0].tokens, truth(0));
     });
 }
+
+#[test]
+#[should_panic(expected = "another caller's answer took")]
+fn a_gateway_that_is_slow_to_take_in_one_callers_tokens_still_gets_anothers_answer_promptly() {
+    let wait = Cluster::start().with_gateway(0, async |gateway| {
+        gateway.reading_time = Duration::from_millis(200);
+        gateway.open(opening(0)).await.unwrap();
+        gateway.follow(0).await;
+        gateway.until(|gateway| gateway.replies[&0].tokens.len() >= 10).await;
+        let (mut other, asked) = (opening(1), tokio::time::Instant::now());
+        other.caller = protocol::CallerId(2);
+        gateway.open(other).await.unwrap();
+        asked.elapsed()
+    });
+    assert!(wait < Duration::from_secs(1), "another caller's answer took {wait:?}");
+}

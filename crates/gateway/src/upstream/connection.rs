@@ -11,6 +11,7 @@ use protocol::page::Page;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, watch};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use super::Upstream;
@@ -116,6 +117,12 @@ async fn pump(
                 Ok(ToGateway::Grants(grants)) => {
                     upstream.keys.merge(grants.iter().cloned());
                     in_ledger.send_replace(Some(Arc::new(grants.into())));
+                }
+                Ok(tokens @ ToGateway::Deliveries(_)) => {
+                    upstream.router().handle(connection, tokens);
+                    // An anchor may send tokens faster than they are taken in here. Without a break,
+                    // no link would get to send anything, and the anchors would close them as silent.
+                    yield_now().await;
                 }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,

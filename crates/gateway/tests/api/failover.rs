@@ -414,3 +414,16 @@ async fn a_reply_that_has_finished_is_not_cut_short_by_a_replica_that_missed_its
     rig.deliver(OWNER, asked.opening.stream, 1, &["b"], FINISHED);
     assert_eq!(tokens(&response.await.unwrap().events().await), [(1, "a"), (2, "b")]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_link_still_sends_while_it_has_a_backlog_of_tokens_to_take_in() {
+    let mut rig = Rig::start().await;
+    let (first, _first_response) = rig.stream(&[]).await;
+    let (second, _second_response) = rig.stream(&[]).await;
+    rig.all_heard().await;
+    rig.deliver(OWNER, first, 0, &["a"], FINISHED);
+    (0..10).for_each(|position| rig.deliver(OWNER, second, position, &["a"], None));
+    rig.deliver(OWNER, second, 10, &["a"], FINISHED);
+    assert_eq!(rig.hear().await, (OWNER, FromGateway::Unfollow(first)));
+    assert!(rig.metrics().contains("draftmesh_gateway_followed_streams 1"));
+}
