@@ -26,3 +26,6 @@ The same attack now leaves the gateway at 24 MiB.
 ## Cost
 Each body is scanned once more. A body with more than 32,768 arrays and objects now gets 400. Threads share arenas, and
 allocation waits while an arena is trimmed. The effect on speed was not measured. Memory is measured only on Linux, and returned only with glibc.
+
+## Independent check
+Floods of bodies with 17,000 messages, or with 250,000 numbers in a schema, took the gateway to 279 MiB at most, and no other caller's request failed.

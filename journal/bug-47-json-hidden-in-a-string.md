@@ -18,3 +18,6 @@ The same attack now takes the gateway to 238 MiB.
 
 ## Cost
 A schema cannot have a property with such a name. It gets 400.
+
+## Independent check
+Names are checked after their escapes are decoded, so another spelling does not get past. This was only read, and not tried.

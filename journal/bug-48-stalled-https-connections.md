@@ -22,3 +22,6 @@ The same attack now takes the gateway to 673 MiB.
 ## Cost
 Whatever `--max-connections` is, a gateway now serves at most about 5,400 requests at once, and one key about 4,300. Before, the
 default allowed 7,168 and 6,371. Idle connections may be closed early while memory is short.
+
+## Independent check
+While one key held its whole share of memory with unfinished bodies, 400 patrons behind a proxy were all served. HTTPS was not attacked again.

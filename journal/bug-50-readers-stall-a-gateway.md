@@ -25,3 +25,6 @@ Afterwards no chat failed beside the patron, and the slowest first token took 0.
 ## Cost
 One account can use only half of a gateway's threads, even if no one else wants them. With `--behind-proxy`, all patrons are one
 account. Each delivery now passes from one runtime to another. The effect on speed was not measured.
+
+## Independent check
+Floods of requests did not stall the links, but a flood of tokens did: see [bug 101](bug-101-tokens-swamp-a-gateway.md).

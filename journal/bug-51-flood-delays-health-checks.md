@@ -18,3 +18,6 @@ one second at most. What a flood can take of the processors is now bounded by it
 
 ## Cost
 An address with many connections can get more than 500 such answers a second.
+
+## Independent check
+With 2,000 connections that sent bodies a byte at a time, or 3,000 that asked for `/openapi.json` or the page's settings, `/health` took at most 0.31 s from the same address.

@@ -17,3 +17,7 @@ tokens that are ready before each answer. Under the same attack, the slowest fir
 
 ## Cost
 A key's requests to the tokenizer wait once it has 16 in flight or has used its traffic, and get 503 after 10 s.
+
+## Independent check
+While one address kept the tokenizer busy with prompts that took 0.6 s each, another caller's `/tokenize` took at most 0.04 s. Four addresses that
+mixed cheap prompts with such costly ones delayed it by 1.4 s.

@@ -14,3 +14,6 @@ In the same check, all 24 replies now finish.
 
 ## Test
 `a_gateway_with_few_connections_follows_every_choice_again_after_losing_its_links`.
+
+## Independent check
+By reading, the queue still has room for every choice when backups are counted. No attack was made with a small `--max-connections`.

@@ -33,3 +33,7 @@ the other. The leader evens that out only to within a second, and the reason for
 
 ## Cost
 While an anchor works off a large backlog of moved streams, the replies that already run there get a token only about once a second.
+
+## Independent check
+The passing test gave 7.27 s in each of three runs, and between 7.26 and 7.27 s with nine other seeds. By reading, the longer passes come only when
+some reply pauses for over 2 s anyway.

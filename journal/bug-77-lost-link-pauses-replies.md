@@ -24,3 +24,7 @@ pauses no reply.
 ## Cost
 The link has two new messages, `Backup` and `EndBackup`. Every token of a running stream is sent to its gateway twice, and each
 stream is named in two anchors' heartbeats. The effect on speed was not measured.
+
+## Independent check
+Reading found no way for a backup to repeat a token, or to bring those of an earlier stream with the same id. The doubled traffic is one cause of
+[bug 101](bug-101-tokens-swamp-a-gateway.md).
