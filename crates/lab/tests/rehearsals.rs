@@ -99,6 +99,18 @@ fn peers_that_rush_short_replies_hardly_slow_the_others_beside_private_chats() {
     assert_hardly_slowed(&plain, fleet("attacks/selective"));
 }
 
+/// Bug 111. Promise 4 holds here, but the scheduler's own limit of 1.14 does not.
+#[test]
+#[should_panic(expected = "slower than the slack allows")]
+fn short_replies_beside_private_chats_stay_within_their_slack() {
+    let requests =
+        Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
+    let plain = Rehearsal { requests, seed: 81_020, ..alone(36, 1_500) };
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+    let [_, p99] = speed_ups(&plain.run(), &attacked.run());
+    assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
+}
+
 #[test]
 fn peers_that_rush_very_short_replies_hardly_slow_the_others() {
     for (tokens, clients, self_draft) in [(12, 36, false), (8, 48, true)] {
