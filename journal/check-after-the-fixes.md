@@ -1,0 +1,77 @@
+# The independent check after the fixes
+
+An independent check of efa2275 found 79 bugs. Once most of them had been fixed, a second check, by someone who wrote none of the code, tested the same
+122 promises. [docs/verdicts.md](../docs/verdicts.md) lists them, with the verdict and the evidence for each.
+
+## How it was run
+Three anchors, three gateways and a fleet of peers ran as separate processes of a release build, each in its own network namespace, and each server on its own disk.
+Clients with many habits recorded all that they sent and got, while nodes were killed, paused, cut off, wiped, restored from old copies and deprived of power.
+The record was then tested against the promises. Replies were compared with `draftmesh generate`, and read again later, so that a token that had been lost and made again would show.
+
+Fixes were still landing, so four commits were checked. All runs shared one machine of 32 cores with other work. Its load average reached about 250 during the runs of
+c6df0f6, and was between 10 and 65 during the others. Every seed was fresh, and every run is counted below. Apart from the control and one run of efa2275 for comparison, there were
+28 runs, with 104,052 streams, 20.7 million tokens, 1,234 faults of 34 kinds, and 4.7 million cases. In 23 of them nothing broke. No run had a token that was wrong, lost or repeated.
+
+| commit | scenario | seed | streams | faults | breaches |
+|---|---|---|---|---|---|
+| c6df0f6 | `control` | 81001 | 718 | 2 | 1,178 |
+| c6df0f6 | `long_faults` | 81008 | 1,943 | 7 | 0 |
+| c6df0f6 | `overlap` | 81004 | 2,858 | 41 | 0 |
+| c6df0f6 | `overlap`, with recoveries and replacements | 81007 | 4,283 | 30 | 0 |
+| c6df0f6 | `storm` | 81005 | 4,157 | 192 | 0 |
+| c6df0f6 | `storm`, with a retention of 25 s | 81006 | 3,501 | 197 | 0 |
+| c6df0f6 | `requests` | 81002 | 0 | 1 | 0 |
+| c6df0f6 | `second_failure` | 81003 | 1,777 | 4 | 2 |
+| c6df0f6 | `two_return` | 81009 | 1,734 | 2 | 21 |
+| c6df0f6 | `solo`, with a 135M model | 81014 | 527 | 9 | 0 |
+| c6df0f6 | `brief_overlap` | 81010 | 6,907 | 33 | 0 |
+| c6df0f6 | `overlap` | 81012 | 3,933 | 42 | 0 |
+| c6df0f6 | `overlap`, with `--trust-disk` | 81013 | 3,655 | 29 | 0 |
+| c6df0f6 | `overload` | 81011 | 1,774 | 3 | 0 |
+| c6df0f6 | `storm`, with recoveries and old disks | 81015 | 4,482 | 103 | 0 |
+| 699a011 | `brief` | 81021 | 5,115 | 4 | 0 |
+| 699a011 | `jumbo_frames` | 81024 | 2,168 | 8 | 0 |
+| 699a011 | `partial_failures` | 81023 | 1,453 | 12 | 0 |
+| 699a011 | `solo` | 81022 | 4,101 | 20 | 0 |
+| 699a011 | `overlap` | 81026 | 6,294 | 38 | 0 |
+| 699a011 | `brief_turns` | 81025 | 1,463 | 9 | 0 |
+| 91773a6 | `bad_peers` | 81028 | 11,864 | 0 | 1 |
+| 91773a6 | `long_faults`, of gateways | 81031 | 1,157 | 3 | 0 |
+| 91773a6 | `storm` | 81030 | 5,053 | 204 | 0 |
+| 91773a6 | `requests` | none | 0 | 1 | 0 |
+| 91773a6 | `overlap`, with recoveries and replacements | 81032 | 5,501 | 27 | 0 |
+| 91773a6 | `two_return` | 81029 | 1,828 | 2 | 24 |
+| 484d05b | `bad_peers` | 81033 | 12,042 | 0 | 1 |
+| 484d05b | `storm` | 81034 | 4,482 | 213 | 0 |
+| efa2275 | `bad_peers` | 81033 | 12,625 | 0 | 0 |
+
+In the control, the anchors' `fsync` did nothing, so it had to fail. It reported lost tokens, responses, erasures and page settings, as it should.
+
+## The breaches in the record
+
+| runs | breaches | promise | what happened | judgement |
+|---|---|---|---|---|
+| `second_failure` | 1 | A12 | An anchor restarted 3 s after another's death, and the two served nothing. | [Bug 79](bug-79-restart-after-a-death.md), which is open. |
+| `second_failure` | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | The open part of [bug 78](bug-78-two-voters-then-a-crash.md). |
+| both of `two_return` | 4 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | Bug 79. |
+| both of `two_return` | 41 | A14 | After that recovery, replies paused for up to 8.74 s in one run and 9.03 s in the other, against 8.5 s. | [Bug 75](bug-75-long-pause-after-forced-recovery.md), which is open. The load was 200 in the first run and 29 in the second, so it is not the explanation. |
+| both of `bad_peers` | 2 | B9 | At p99, replies were slower with the 600 peers than with none. | [Bug 113](bug-113-short-replies-slower-with-peers.md), which is new. It is not the machine: efa2275 kept the promise at the same time, with the same seed. |
+
+In that last pair of runs, whole replies also took 5 to 6% longer at p50 than at efa2275, with peers and without. That is a single pair, on a shared machine.
+
+## Trials of single promises
+The first check had left 20 promises unchecked. Each now had a short trial on c6df0f6, which the verdicts describe. Nineteen held, some of them only in the part that was tried.
+The trials of a slow reader and of joining with a gateway's certificate were repeated after mistakes in their scripts. So was that of newcomers' share, in which some of the spies had stopped early, and that of
+tickets, whose good tickets had been presented too late to count.
+
+Further trials, on 699a011 and 91773a6, followed remarks in the pages of bugs 19, 70 and 82. Each found a broken promise:
+
+- [Bug 110](bug-110-cancelled-response-goes-on.md): a response that has been read as cancelled can go on, and its events then change (R9 and O4). It is new since efa2275.
+- [Bug 111](bug-111-slack-beside-private-chats.md): beside private chats, drafts can cost 1.16 times, against 1.14 (L11, the twentieth promise). It was worse at efa2275.
+- [Bug 112](bug-112-bound-read-one-double-off.md): a number can pass a schema's bound of 17 digits (T6 and T7).
+
+The data folders of efa2275 were refused with a message that names both formats, and efa2275 could still serve a stored response from them afterwards.
+
+## What was not done
+The check did not run the project's Rust tests, apart from the one that it added for bug 111, or the cases that first showed the 79 bugs. It used no second machine, GPU or Windows terminal, and no rolling upgrade. It did not starve
+the anchors of CPU time on purpose, or slow their links. Its traffic did not reach bugs 71, 86, 89, 90, 93 and 101, whose verdicts come from their own pages.
