@@ -13,4 +13,4 @@ Without its `float_roundtrip` feature, `serde_json` can read a number of that ma
 In a build with that feature, all 300 replies were within their bounds.
 
 ## Test
-There is none yet.
+`a_bound_with_seventeen_digits_is_kept` is expected to fail. With that feature, its assertions hold.

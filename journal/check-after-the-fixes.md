@@ -73,5 +73,5 @@ Further trials, on 699a011 and 91773a6, followed remarks in the pages of bugs 19
 The data folders of efa2275 were refused with a message that names both formats, and efa2275 could still serve a stored response from them afterwards.
 
 ## What was not done
-The check did not run the project's Rust tests, apart from the one that it added for bug 111, or the cases that first showed the 79 bugs. It used no second machine, GPU or Windows terminal, and no rolling upgrade. It did not starve
+The check did not run the project's Rust tests, apart from those that it added for bugs 111 and 112, or the cases that first showed the 79 bugs. It used no second machine, GPU or Windows terminal, and no rolling upgrade. It did not starve
 the anchors of CPU time on purpose, or slow their links. Its traffic did not reach bugs 71, 86, 89, 90, 93 and 101, whose verdicts come from their own pages.

@@ -155,6 +155,16 @@ fn a_control_character_that_a_schema_asks_for_is_written_or_refused_but_never_le
     assert_allows_only_the_first(object(&ordinary, true), &[r#"{"a": "b\n"}"#, r#"{"a": "b"}"#]);
 }
 
+/// Bug 112.
+#[test]
+#[should_panic(expected = "the bound was read as the next double")]
+fn a_bound_with_seventeen_digits_is_kept() {
+    let (least, most) = (4_144_690_299_528_027_i64, 4_144_690_299_528_028.5);
+    let schema = json!({"type": "number", "minimum": least, "maximum": most});
+    assert!(allows(&schema, "4144690299528028"));
+    assert!(!allows(&schema, "4144690299528029"), "the bound was read as the next double");
+}
+
 #[test]
 fn a_bound_beyond_what_a_double_holds_is_kept() {
     let (least, most) = (1_700_000_000_000_000_001_i64, 1_700_000_000_000_999_999_i64);
