@@ -1,6 +1,6 @@
 # Bug 113: at peak, the shortest replies are slower with peers than with none
 
-This is open. It is new since efa2275.
+This is open. It came with the fixes made since efa2275.
 
 ## How it showed
 An independent check timed whole replies of 8 to 400 tokens at peak, from when each request was sent. The two programs ran side by side on one machine, with one seed.
@@ -16,8 +16,8 @@ An earlier run, of 91773a6 on a busier machine, gave 55.6 against 48.9 at p99. T
 Those of 48 tokens or more still gained at p99, with 42 ms against 48.
 
 ## Cause
-It was not traced. The fixes for [bug 70](bug-70-private-chats-and-selective-peers.md) and [bug 71](bug-71-short-replies.md) are the likely cause, since they
-allow a short reply only shallow drafts and little slack.
+It came between c6df0f6, which gave 48.2 against 54.2 at p99 with the same seed, and 91773a6. The fixes for [bug 70](bug-70-private-chats-and-selective-peers.md) and [bug 71](bug-71-short-replies.md) are among
+those commits. They are the likely cause, since they allow a short reply only shallow drafts and little slack.
 
 ## What was tried
 Nothing yet.

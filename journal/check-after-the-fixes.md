@@ -9,8 +9,8 @@ Clients with many habits recorded all that they sent and got, while nodes were k
 The record was then tested against the promises. Replies were compared with `draftmesh generate`, and read again later, so that a token that had been lost and made again would show.
 
 Fixes were still landing, so four commits were checked. All runs shared one machine of 32 cores with other work. Its load average reached about 250 during the runs of
-c6df0f6, and was between 10 and 65 during the others. Every seed was fresh, and every run is counted below. Apart from the control and one run of efa2275 for comparison, there were
-28 runs, with 104,052 streams, 20.7 million tokens, 1,234 faults of 34 kinds, and 4.7 million cases. In 23 of them nothing broke. No run had a token that was wrong, lost or repeated.
+c6df0f6, and was between 10 and 65 during the others. Every seed was fresh, though one served to compare three commits, and every run is counted below. Apart from the control and one run of efa2275 for comparison, there were
+29 runs, with 116,490 streams, 23.3 million tokens, 1,234 faults of 34 kinds, and 5.1 million cases. In 24 of them nothing broke. No run had a token that was wrong, lost or repeated.
 
 | commit | scenario | seed | streams | faults | breaches |
 |---|---|---|---|---|---|
@@ -29,6 +29,7 @@ c6df0f6, and was between 10 and 65 during the others. Every seed was fresh, and 
 | c6df0f6 | `overlap`, with `--trust-disk` | 81013 | 3,655 | 29 | 0 |
 | c6df0f6 | `overload` | 81011 | 1,774 | 3 | 0 |
 | c6df0f6 | `storm`, with recoveries and old disks | 81015 | 4,482 | 103 | 0 |
+| c6df0f6 | `bad_peers` | 81033 | 12,438 | 0 | 0 |
 | 699a011 | `brief` | 81021 | 5,115 | 4 | 0 |
 | 699a011 | `jumbo_frames` | 81024 | 2,168 | 8 | 0 |
 | 699a011 | `partial_failures` | 81023 | 1,453 | 12 | 0 |
@@ -55,9 +56,9 @@ In the control, the anchors' `fsync` did nothing, so it had to fail. It reported
 | `second_failure` | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | The open part of [bug 78](bug-78-two-voters-then-a-crash.md). |
 | both of `two_return` | 4 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | Bug 79. |
 | both of `two_return` | 41 | A14 | After that recovery, replies paused for up to 8.74 s in one run and 9.03 s in the other, against 8.5 s. | [Bug 75](bug-75-long-pause-after-forced-recovery.md), which is open. The load was 200 in the first run and 29 in the second, so it is not the explanation. |
-| both of `bad_peers` | 2 | B9 | At p99, replies were slower with the 600 peers than with none. | [Bug 113](bug-113-short-replies-slower-with-peers.md), which is new. It is not the machine: efa2275 kept the promise at the same time, with the same seed. |
+| `bad_peers`, on the last two commits | 2 | B9 | At p99, replies were slower with the 600 peers than with none. | [Bug 113](bug-113-short-replies-slower-with-peers.md), which is new. It is not the machine: efa2275 kept the promise at the same time, with the same seed, and c6df0f6 kept it later. |
 
-In that last pair of runs, whole replies also took 5 to 6% longer at p50 than at efa2275, with peers and without. That is a single pair, on a shared machine.
+In the pair of runs of 484d05b and efa2275, whole replies also took 5 to 6% longer at p50 than at efa2275, with peers and without. That is a single pair, on a shared machine.
 
 ## Trials of single promises
 The first check had left 20 promises unchecked. Each now had a short trial on c6df0f6, which the verdicts describe. Nineteen held, some of them only in the part that was tried.
