@@ -240,6 +240,17 @@ fn a_chat_gets_the_fallback_only_if_the_models_own_format_cannot_express_it() {
 }
 
 #[test]
+fn a_chat_whose_calls_hold_too_many_values_to_parse_gets_the_fallback() {
+    let options = PromptOptions { tools: &find("", "{}"), ..Default::default() };
+    let is_fallback = |rows| {
+        let chat = after_calls(&[&json!({"rows": vec![0; rows]}).to_string()], "Shelf 3");
+        let (_, format) = template(&calling(JSON_IN_TAGS)).render(&chat, &options).unwrap();
+        *format.calls.unwrap() == CallFormat::fallback()
+    };
+    assert_eq!([100, 33_000].map(is_fallback), [false, true]);
+}
+
+#[test]
 fn a_model_with_no_usable_format_reads_its_tools_calls_and_results_as_text() {
     let hidden = calling("[CALL]{{ c.function.name }} {{ c.function.arguments | tojson }}");
     for (source, reason) in
