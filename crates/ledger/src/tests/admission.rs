@@ -324,6 +324,14 @@ fn an_anchor_that_has_just_come_back_adds_no_time_until_it_has_stayed() {
 }
 
 #[test]
+fn one_key_has_time_for_six_hundred_of_the_benchmarks_streams_in_the_middle_of_their_replies() {
+    let mut cluster = Cluster::measured();
+    assert_eq!(cluster.open_many(1, 0..300), 300);
+    (0..MAX_TOKENS - 1).for_each(|_| cluster.advance(false));
+    assert_eq!(cluster.open_many(1, 300..600), 300);
+}
+
+#[test]
 fn a_model_that_is_too_slow_for_the_least_speed_still_runs_large_batches() {
     let admitted = |token_s, pass_cost| {
         let report = LoadReport { token_s, pass_cost, context_token_cost: 1e-9, ..MEASURED };
