@@ -166,7 +166,7 @@ Found by reading. `secrets` synced the new file but not the folder in which it w
 
 ## A fresh anchor's first passes can last many seconds with a real model
 Found by killing anchors of the small model: a short stream waited 13.9 s on one that had just restarted, and did not yet know what a token
-costs. It costs only time, and is **not mended** ([real-model.md](real-model.md#faults)).
+costs. The scheduler now starts from the passes that are timed at start-up, and two later runs paused for 0.8 s at most ([real-model.md](real-model.md#faults)).
 
 ## A long pause was blamed on the disk
 An independent check stopped all three anchors for 70 s, and one exited on waking: its write had "taken" over a minute. That limit now counts only

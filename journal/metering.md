@@ -184,7 +184,7 @@ again, once each. No node crashed, and none of 2,477 replies was wrong.
 |---|---|---|---|
 | a patron asks for errors that quote 0.5 MB, and reads none | hyper takes a whole body at once, and the request's charge ended then | the gateway reached 1,572 MiB in 23 s | 22 MiB |
 | one address with no key asks for `/openapi.json` on 1,600 connections | no quota covered it, and the document was built for each request | 0 of 48 other requests were served | all 48, with a TTFT of 0.3 s at most |
-| a key stores 170,000 tiny streams, and then sends 90 large requests | one round of admission looked through all of them for each request, with the ledger locked | replies paused for 6.1 s, and half of new requests got 503 | 0.22 s, and none. This run had stored only 51,000 |
+| a key stores 170,000 tiny streams, and then sends 90 large requests | one round of admission looked through all of them for each request, with the ledger locked | replies paused for 6.1 s, and half of new requests got 503 | 0.22 s, and none, with 51,000 stored. An independent check later stored 170,624, and saw 0.19 s and no refusal |
 | a key opens 3,000 readers of one running stream | a reader pays traffic only for the tokens from before it joined | others' TTFT was 0.9 s, or 4.1 s with some 503s if the gateway had four shared cores | **not fixed** |
 
 A limit on the readers of one stream would not cure the last, since the key could use more streams. Further readers should pay for each token as it is sent to them.

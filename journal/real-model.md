@@ -273,7 +273,7 @@ tell a lost token from one made again.
 **The gaps are far beyond the 1 s promised for a quiet cluster.** A new prompt of 675 tokens takes 6 s to read, and so does a moved one.
 The longest gap of each run began with the loss of all three, whose restart took 11 to 13 s, and lasted into the next fault or two.
 
-One gap had another cause: a stream of some 80 tokens waited 13.9 s, on an anchor that had just restarted. Until eight passes have been timed,
-`passes/prompts.rs` bounds a pass by tokens alone, at 768 of new prompts and 1,536 in all, which suits the stand-in. On a lone anchor, a short reply
-beside a 675-token prompt paused for 6.0, 6.5 and 7.2 s when the anchor was fresh, and 0.8 to 0.9 s the next time. **This is not mended.** The
-start-up test already runs passes of many sizes, and their times could give the planner its first estimate.
+One gap had another cause: a stream of some 80 tokens waited 13.9 s, on an anchor that had just restarted. Until eight passes had been timed,
+a pass was bounded by tokens alone, at 768 of new prompts and 1,536 in all, which suits the stand-in. On a lone anchor, a short reply
+beside a 675-token prompt paused for 6.0, 6.5 and 7.2 s when the anchor was fresh, and 0.8 to 0.9 s the next time. This has since been mended: the
+scheduler takes its first estimate from the passes that are timed at start-up. In two runs of an independent check, the longest pause was 0.72 s on a fresh anchor and 0.80 s later.
