@@ -122,7 +122,7 @@ impl Scheduler {
         let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| {
             let (offers, wait) = match counts_on_peers {
                 true => (offers::gather(stream, peers, Some(own)), peers.of(stream).ready_in(now)),
-                false => (offers::gather_without_peers(stream, own), None),
+                false => (offers::gather_without_peers(stream, Some(own)), None),
             };
             let passes_until_peer = wait.map(|wait| wait / pass);
             Need { stream, offers, weight: self.weight(stream, now), passes_until_peer }
@@ -163,7 +163,11 @@ impl Scheduler {
                 limit: self.limit_on_drafts(streams, own),
                 allowances: self.allowances(),
             };
-            let trees = chosen.iter().map(|(stream, _)| offers::gather(stream, peers, own));
+            // No slack covers the pass that ends a stream's prefill, so its peers must wait for the next.
+            let trees = chosen.iter().map(|(stream, _)| match stream.is_decoding() {
+                true => offers::gather(stream, peers, own),
+                false => offers::gather_without_peers(stream, own),
+            });
             budget.spend(&mut plan, &trees.collect::<Vec<_>>());
         }
         plan.expected = self.cost.time(PassShape::of(&plan)).duration();

@@ -41,8 +41,8 @@ pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) ->
 }
 
 /// What would be on offer if the stream had no peers.
-pub(super) fn gather_without_peers(stream: &Stream, own: &OwnDrafts) -> Tree<Offer> {
-    lay_over(Tree::default(), stream, Some(own))
+pub(super) fn gather_without_peers(stream: &Stream, own: Option<&OwnDrafts>) -> Tree<Offer> {
+    lay_over(Tree::default(), stream, own)
 }
 
 fn lay_over(mut tree: Tree<Offer>, stream: &Stream, own: Option<&OwnDrafts>) -> Tree<Offer> {

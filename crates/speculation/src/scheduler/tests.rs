@@ -273,13 +273,26 @@ fn a_stream_that_is_about_to_run_out_of_slack_comes_before_all_others() {
     assert!(weights[0] < MAX_WEIGHT && weights[1] == MAX_WEIGHT, "{weights:?}");
 }
 
+/// Bug 71, which is still open for a young stream that may end long before its `max_tokens`.
 #[test]
-fn drafts_that_took_ten_times_as_long_as_expected_would_still_keep_promise_4() {
+#[should_panic(expected = "a young stream staked slack that it may never earn")]
+fn drafts_that_took_ten_times_as_long_would_keep_promise_4_for_a_reply_that_ends_early() {
     let mut anchor = Anchor::new(1).with_drafts();
     anchor.scheduler.policy.tolerance = PROMISED_TOLERANCE;
-    anchor.scene.stream(0).timing.tokens = 100;
     anchor.set_slack(0, ms(22.0));
-    assert_eq!(anchor.drafts(), 2);
+    assert!(anchor.drafts() <= 2, "a young stream staked slack that it may never earn");
+}
+
+#[test]
+fn drafts_that_took_ten_times_as_long_as_expected_would_still_keep_promise_4() {
+    for (tokens, most_tokens) in [(100, None), (0, Some(8))] {
+        let mut anchor = Anchor::new(1).with_drafts();
+        anchor.scheduler.policy.tolerance = PROMISED_TOLERANCE;
+        let timing = &mut anchor.scene.stream(0).timing;
+        *timing = Timing { tokens, most_tokens, ..*timing };
+        anchor.set_slack(0, ms(22.0));
+        assert_eq!(anchor.drafts(), 2, "after {tokens} tokens");
+    }
 }
 
 #[test]

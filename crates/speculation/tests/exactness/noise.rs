@@ -17,6 +17,8 @@ struct Rehearsal {
     rng: TestRng,
     streams_begun: u32,
     reply_tokens: u32,
+    /// The seconds that each draft token costs beyond a token's price, in a pass with a prompt too.
+    surcharge: f64,
 }
 
 impl Rehearsal {
@@ -27,6 +29,7 @@ impl Rehearsal {
             rng,
             streams_begun: 0,
             reply_tokens: REPLY_TOKENS,
+            surcharge: 0.0,
         }
     }
 
@@ -48,7 +51,9 @@ impl Rehearsal {
         while let Some(plan) = anchor.engine.plan(anchor.now) {
             anchor.engine.dispatch(anchor.now);
             anchor.let_peers_answer(rng, lies);
-            let usual = price(plan.tokens());
+            let drafts: usize = plan.batch().iter().map(|segment| segment.drafts.len()).sum();
+            let surcharge = self.surcharge * drafts as f64;
+            let usual = price(plan.tokens()) + surcharge;
             let elapsed = Duration::from_secs_f64(usual * rng.random_range(0.85..1.15));
             anchor.now += elapsed;
             let progress = anchor.engine.advance(
@@ -56,7 +61,7 @@ impl Rehearsal {
                 elapsed,
                 anchor.now,
             );
-            seconds += if progress.counts.prompt == 0 { usual } else { 0.0 };
+            seconds += if progress.counts.prompt == 0 { usual } else { surcharge };
         }
         seconds / (f64::from(self.reply_tokens - 1) * price(streams as usize))
     }
@@ -115,12 +120,17 @@ fn no_reply_is_a_fifth_slower_when_drafts_suddenly_cost_ten_times_more() {
     }
 }
 
+/// Here the prompt costs what was expected, so nothing warns the anchor before its first drafts.
 #[test]
 fn a_very_short_reply_borrows_no_slack_beyond_its_max_tokens() {
-    for reply_tokens in [4, 8, 12, 16] {
+    for (reply_tokens, lies) in
+        [4, 8, 12, 16, 24, 48].into_iter().flat_map(|it| [(it, 0.1), (it, 0.9)])
+    {
         for seed in 0..6 {
-            let mut rehearsal = Rehearsal { reply_tokens, ..Rehearsal::at_ease(seed, 1) };
-            let time = rehearsal.wave(1, dear_drafts(1, 0), 0.1);
+            let surcharge = 9.0 * 0.0115;
+            let mut rehearsal =
+                Rehearsal { reply_tokens, surcharge, ..Rehearsal::at_ease(seed, 1) };
+            let time = rehearsal.wave(1, quiet_seconds, lies);
             assert!(time < 1.2, "{time} for {reply_tokens} tokens, with seed {seed}");
         }
     }
