@@ -112,6 +112,14 @@ fn short_replies_beside_private_chats_stay_within_their_slack() {
 }
 
 #[test]
+fn a_few_private_chats_do_not_crowd_the_streams_that_peers_fail_onto_the_other_anchors() {
+    let requests =
+        Requests { max_reply_tokens: Some(48), private_share: 0.02, ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed: 8, ..alone(96, 3_000) };
+    assert_hardly_slowed(&plain, fleet("attacks/selective"));
+}
+
+#[test]
 fn peers_that_rush_very_short_replies_hardly_slow_the_others() {
     for (tokens, clients, self_draft) in [(12, 36, false), (8, 48, true)] {
         let requests = Requests { max_reply_tokens: Some(tokens), ..Requests::default() };

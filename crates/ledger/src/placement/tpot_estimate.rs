@@ -18,6 +18,9 @@ const UNLUCKY_SHARE: f64 = 0.7;
 const ASSUMED_STREAMS: f64 = 8.0;
 /// No number of peers was measured to add much more than this to a stream's speed-up.
 const GREATEST_GAIN: f64 = 2.0;
+/// A private stream makes its anchor seem at most this many times slower. The streams that it drives
+/// away crowd the other anchors, and there a stream whose peers fail it must still keep promise 4.
+const GREATEST_HANDICAP: f64 = 1.2;
 
 /// A model of how much drafts add to a stream's speed-up: a linear function of [`peer_supply`].
 ///
@@ -78,8 +81,11 @@ pub(super) fn peer_supply(anchor: &AnchorLoad, holding: Holding) -> f64 {
 impl Plan<'_> {
     /// The TPOT of an anchor's slowest streams, if it ran `holding` and had `prefill` tokens to prefill.
     pub(super) fn tpot(&self, anchor: &AnchorLoad, holding: Holding, prefill: f64) -> f64 {
-        let supply = if holding.private_streams > 0 { 0.0 } else { peer_supply(anchor, holding) };
-        let speed_up = self.gains.speed_up(supply);
+        let with_peers = self.gains.speed_up(peer_supply(anchor, holding));
+        let speed_up = match holding.private_streams {
+            0 => with_peers,
+            _ => self.gains.speed_up(0.0).max(with_peers / GREATEST_HANDICAP),
+        };
         let decoding = self.loads.speeds.pass_cost + self.work(holding, 0.0);
         // A stream whose peers fail it bears prefill in full, so peers must not be able to draw a burst
         // of prompts to their anchor. A private stream needs more passes for its tokens than others do,
