@@ -21,3 +21,4 @@ A waiting reply is not moved to another anchor. It stays paused for as long as i
 
 ## Independent check
 The case was run again on a heavily loaded machine, and all 30 replies finished.
+With the fix switched off, both tests failed.

@@ -20,3 +20,4 @@ Each scope has its own trial of a schema, which adds about 10 ms to its first re
 
 ## Independent check
 The code was read for other caches that are keyed by a schema alone, and none was found.
+With the fix switched off, both tests failed.

@@ -22,3 +22,4 @@ The documented limit of 64 KiB now counts every offered tool's schema in full. I
 ## Independent check
 The code was read for work outside the sandbox that a schema within the limit could multiply. The copies of definitions, the rewritten references and the parsed patterns are all bounded.
 A patron's 4,000 connections with new schemas left each anchor under 70 MiB. Long replies with log probabilities took one to 322 MiB.
+With the fix switched off, the first test failed. The second passed, since it calls the check itself, so `a_chat_whose_calls_hold_too_many_values_to_parse_gets_the_fallback` was added, which does fail.

@@ -15,3 +15,4 @@ A forced token is always the anchor's.
 
 ## Independent check
 The fix was read, and no way was found for a peer to own a forced token that follows the reply.
+With the fix switched off, the test failed.

@@ -20,3 +20,6 @@ With that weight, two seeds of three loads with private chats gave up to 1.17 ti
 
 ## Cost
 Honest peers gain less for replies whose `max_tokens` is under 48.
+
+## Independent check
+With the fix switched off, both tests failed, though the first passes if only the change to placement is undone. Other seeds and loads held, except one with twice the clients and few private chats ([bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md)).

@@ -14,3 +14,4 @@ A pong is an answer only while a ping awaits one.
 
 ## Independent check
 The fix was read. Only one pong for each ping is free, and every other pong or ping counts against the limit.
+With the fix switched off, the test failed.

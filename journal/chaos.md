@@ -464,7 +464,8 @@ These were run by the authors, and not by the independent check.
 
 In seed 8565, a client erased its stream and then repeated the request. It got 200 and at once the error `stream_erased`, with no text, where 410 is promised. The repeat had reached
 an anchor whose replica was behind, and still listed the first request as awaiting admission. That was the one way in which a request could be answered without the replica
-having caught up. Since dcec533 it catches up there too. The seed passes, but the fix changes the order of its events, so that is weak evidence, and no other test covers it.
+having caught up. Since dcec533 it catches up there too. The seed passes, but the fix changes the order of its events, so that is weak evidence.
+`a_replica_that_still_awaits_a_streams_admission_does_not_find_it_once_it_has_been_erased` has since been written for it.
 
 ### Tests that were changed for this release
 | test | verdict |
