@@ -12,6 +12,8 @@ A stream that has been abandoned is described as ended, although the gateway who
 
 ## What was tried
 Nothing yet. A read could make the cancellation final before it reports it, but the client that stayed would then lose its reply, as [bug 82](bug-82-repeat-after-a-revival.md) notes.
+A cure for both needs the ledger to know why no gateway follows the stream. If the last gateway said that its client had left, the end can be final. If it only fell silent, a read
+can say that the response is still in progress.
 
 ## Test
-There is none yet.
+`a_stream_that_has_been_read_as_ended_never_goes_on` is expected to fail.

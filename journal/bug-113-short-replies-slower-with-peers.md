@@ -23,4 +23,5 @@ those commits. They are the likely cause, since they allow a short reply only sh
 Nothing yet.
 
 ## Test
-There is none yet.
+`peers_slow_none_of_the_shortest_replies_at_the_peak` is expected to fail. It rehearses replies of 16 tokens, which take 1.12 times as long at p99 with peers. That load
+gave 1.11 at efa2275, so the test shows the weakness, and not what has made it worse in a mixed load.

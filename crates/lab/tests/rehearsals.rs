@@ -111,6 +111,16 @@ fn short_replies_beside_private_chats_stay_within_their_slack() {
     assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
 }
 
+/// Bug 113.
+#[test]
+#[should_panic(expected = "slower with peers than with none")]
+fn peers_slow_none_of_the_shortest_replies_at_the_peak() {
+    let requests = Requests { max_reply_tokens: Some(16), ..Requests::default() };
+    let plain = Rehearsal { requests, ..alone(400, 1_500) };
+    let [_, p99] = speed_ups(&plain.run(), &with_fleet("600", &plain).run());
+    assert!(p99 >= 1.0, "at {p99:.3}, the slowest are slower with peers than with none");
+}
+
 #[test]
 fn a_few_private_chats_do_not_crowd_the_streams_that_peers_fail_onto_the_other_anchors() {
     let requests =

@@ -38,6 +38,17 @@ fn neither_a_repeat_nor_a_follower_revives_a_stream() {
     assert_eq!(cluster.progress(1), Some((5, Some(End::Abandoned))));
 }
 
+/// Bug 110.
+#[test]
+#[should_panic(expected = "it was read as ended, and has gone on")]
+fn a_stream_that_has_been_read_as_ended_never_goes_on() {
+    let mut cluster = with_an_abandoned_stream();
+    let read = cluster.act(1, StreamAction::Find).unwrap();
+    ask_for_revival(&mut cluster);
+    let read_again = cluster.act(1, StreamAction::Find).unwrap();
+    assert!(read_again.ended || !read.ended, "it was read as ended, and has gone on");
+}
+
 #[test]
 fn an_abandoned_stream_that_is_then_cancelled_or_erased_is_not_revived() {
     let cancelled = Some((5, Some(End::Cancelled)));

@@ -1,0 +1,40 @@
+# What the fixes cost
+
+An independent check of efa2275 found 79 bugs, and the attempts to break their fixes found more. [Each has a file](README.md#one-file-for-each-bug). This entry adds up what the fixes cost.
+
+## Speed
+`draftmesh bench peak --seed 70105` ran for efa2275 and 76ff604 in turn, three times each, on an idle machine with 32 cores. Every run kept the benchmark's rules.
+The figures are for peers alone, against the same program with no drafts.
+
+| | efa2275, each run | 76ff604, each run |
+|---|---|---|
+| speed-up at p50 | 1.434, 1.437, 1.433 | 1.389, 1.391, 1.390 |
+| speed-up at p99 | 1.355, 1.352, 1.342 | 1.309, 1.305, 1.310 |
+| TPOT at p99, in ms | 35.15, 35.16, 35.43 | 36.33, 36.53, 36.27 |
+| TTFT at p50, in ms | 131, 132, 131 | 126, 124, 125 |
+| CPU time of the whole run, in s | 1,007, 1,021, 1,038 | 1,112, 1,080, 1,109 |
+
+So the peak is about 3% slower, and takes about 9% more CPU time. Rehearsals put the slowdown down to [the smaller loan of slack](bug-71-short-replies.md). The CPU time was not traced;
+every running token is now [sent to its gateway twice](bug-77-lost-link-pauses-replies.md). No other scenario was measured again, and later fixes were not timed.
+
+Some costs show only under other loads:
+- The shortest replies gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
+- With 400 clients that all ask for 8 tokens, the anchors do little but prefill. In one rehearsal with no peers, TTFT then fell from 1.6 to 0.6 s at p50, and rose from 2.2 to 6.2 s at p99. The likely cause
+  is that accounts now take turns with their prompts.
+- Below about 5.5 Gbit/s between anchors, standbys prefill ahead. At 0.8 Gbit/s that slowed replies by about 30% in a simulation.
+- With `--trust-disk`, each commit is synced twice. That was not timed.
+- A chat with the operator's system prompt, and a use of the tokenizer, first wait for a round trip to the leader.
+
+## Availability
+- Two sides that may each have committed since they parted now wait for an operator to choose, where one used to erase its disks.
+- If every surviving log predates the last change of members, the anchors wait for `anchors recover`.
+- A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.
+- A gateway that cannot reach a quorum gives 503 for the lists of models and keys, the page's settings, and keys that it has never heard of.
+- The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.
+- A gateway serves about 5,400 requests at once, down from 7,168.
+- A few schemas that were served wrongly, or only by luck rightly, now get 400.
+
+## Formats and protocols
+The link's version is 10, the ledger's 16, and the disk's format 6. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.
+To upgrade, [start afresh](../docs/runbooks.md#starting-afresh). The peer protocol is unchanged. A secrets folder may have three more files, and older folders still work.
+An abandoned stream now keeps its prompt until its retention ends.
