@@ -15,6 +15,9 @@ the ledger makes the change there and then. It cancels the replies that were run
 the vocabulary is the same. An anchor that differs from the majority is refused, as before.
 
 Refusing to start while a reply was unfinished would have saved that reply. But the old file may be gone by then, and the cluster could never start again.
+The cut reply is [bug 139](bug-139-restart-with-another-file-cuts-replies.md), which is open.
+
+Erasing the finished replies of another vocabulary is not counted as a bug. The operator chose the change, `draftmesh model` has always been documented to do the same, and the new model could only misspell them.
 
 ## Test
 `a_model_with_another_vocabulary_neither_spells_nor_continues_the_old_models_tokens` and

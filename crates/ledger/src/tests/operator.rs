@@ -108,6 +108,16 @@ fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_
     }
 }
 
+/// Bug 139.
+#[test]
+#[should_panic(expected = "an accepted reply was cut")]
+fn a_restart_with_another_file_cuts_no_accepted_reply() {
+    let mut cluster = serving();
+    cluster.advance(false);
+    cluster.join_loaded(0, LoadedModel { is_changeable: false, ..loaded(NEW) });
+    assert_eq!(cluster.progress(0), Some((1, None)), "an accepted reply was cut");
+}
+
 #[test]
 fn an_anchor_that_lacks_the_new_model_stops_a_change_whether_it_joins_before_the_order_or_after() {
     let newcomer = || LoadedModel { tried: Vec::new(), ..loaded(OLD) };
@@ -164,6 +174,23 @@ fn going_back_waits_for_the_new_models_replies_and_is_called_off_if_most_start_i
         assert_eq!(cluster.state.target.intended(), Some(expected));
         assert_eq!(cluster.progress(1).unwrap().1, finished(Finish::Stop));
     }
+}
+
+/// Bug 140.
+#[test]
+#[should_panic(expected = "a stored reply was erased")]
+fn going_back_to_another_vocabulary_keeps_the_replies_that_the_new_model_has_stored() {
+    let mut cluster = serving();
+    cluster.finish(0);
+    cluster.order(OLD, NEW, false);
+    cluster.run(3 * SECOND, &[0, 1, 2]);
+    cluster.join_loaded(2, LoadedModel { vocabulary: NEW, ..loaded(NEW) });
+    cluster.open_with(1, NEW).unwrap();
+    cluster.finish(1);
+    let stored = cluster.progress(1).unwrap();
+
+    cluster.join_loaded(0, LoadedModel { is_fallback: true, ..loaded(OLD) });
+    assert_eq!(cluster.progress(1), Some(stored), "a stored reply was erased");
 }
 
 #[test]

@@ -365,3 +365,32 @@ impl Session {
         self.waker.take().inspect(|waker| waker.wake_by_ref());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a reply gets its first mask, on a machine where that takes this much CPU time.
+    fn gets_a_mask(mask_time: Duration) -> bool {
+        let mut session = Session::new("start: /a+/", GrammarLimits::new(2));
+        session.ask([Vec::new()]);
+        while let Some((request, call)) = session.next_call() {
+            let next = serde_json::from_str(r#"{"mask": [2], "forced": []}"#).unwrap();
+            let (response, cpu_time) = match request {
+                Request::Advance { .. } => (Response::Answers(vec![Some(next)]), mask_time),
+                _ => (Response::Done, Duration::ZERO),
+            };
+            session.settle(call, Ok((response, Usage { cpu_time, heap_growth: 0 })), 0);
+        }
+        session.answer(&[]).is_some()
+    }
+
+    /// Bug 141.
+    #[test]
+    #[should_panic(expected = "the machine's speed decided how the reply ended")]
+    fn a_reply_ends_alike_on_a_machine_that_is_a_fifth_slower() {
+        let time = Duration::from_secs(1);
+        let [fast, slow] = [time, time * 6 / 5].map(gets_a_mask);
+        assert_eq!(fast, slow, "the machine's speed decided how the reply ended");
+    }
+}

@@ -41,9 +41,9 @@ fn erased_retired_anchors_do_not_serve_from_the_disk_of_one_that_was_removed_whi
     }
 }
 
-/// None of the three saw a later membership, so only the learner that took over knows of it.
-#[test]
-fn erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_recovered() {
+/// Replaces anchors 0 to 2 by 3 and 4, after all three have died together. None of them saw a later
+/// membership, so only learner 3, which took over, knows of it.
+fn recover_a_learner() -> Cluster {
     let mut cluster = founded(3, 2, 8);
     cluster.record_memberships();
     cluster.start(3);
@@ -61,12 +61,47 @@ fn erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_rec
     (0..3).for_each(|anchor| cluster.tell(3, Action::Remove(anchor)));
     cluster.until(|cluster| cluster.members(3) == [vec![3, 4], vec![]]);
     cluster.run(ms(3_000));
+    cluster
+}
 
+#[test]
+fn erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_recovered() {
+    let mut cluster = recover_a_learner();
     cluster.start(0);
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
     cluster.always(ms(5_000), |cluster| (0..3).all(|it| cluster.status(it).leader.is_none()));
     cluster.recovers_on(&[3, 4]);
     cluster.take_restarts();
+}
+
+/// Starts anchor 0 on its old disk, and anchors 1 and 2 on empty ones.
+fn assert_no_second_cluster(mut cluster: Cluster) {
+    cluster.allow_splits();
+    cluster.start(0);
+    (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    let start = cluster.now();
+    cluster.run(ms(15_000));
+    cluster.take_restarts();
+    let commits = cluster.acknowledged_since(start);
+    assert!(commits.iter().all(|it| it.by >= 3), "retired anchors formed a second cluster");
+}
+
+/// Bug 138.
+#[test]
+#[should_panic(expected = "retired anchors formed a second cluster")]
+fn erased_voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down() {
+    let mut cluster = recover_a_learner();
+    cluster.kill(3);
+    assert_no_second_cluster(cluster);
+}
+
+/// Bug 138.
+#[test]
+#[should_panic(expected = "retired anchors formed a second cluster")]
+fn erased_retired_anchors_do_not_serve_although_their_record_of_the_membership_is_lost() {
+    let cluster = retire_founders(false, false);
+    (1..3).for_each(|anchor| cluster.configure(anchor, |it| it.last_membership = None));
+    assert_no_second_cluster(cluster);
 }
 
 #[test]
