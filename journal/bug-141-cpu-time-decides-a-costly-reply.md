@@ -13,8 +13,8 @@ It was found by reading, and its test supplies the times. No real schema has bee
 Since the fix of [bug 15](bug-15-drafts-end-a-reply.md), the work of a fresh worker depends only on the grammar and the text. But its limit is in CPU time, which differs between runs and machines.
 
 ## What was tried
-Two fresh workers must overrun in a row, which makes bad luck rarer. Any other limit on time only moves the edge. A cure must count work instead of time, and llguidance's own limits do not bound all of its work,
-which is why [the sandbox](grammar-sandbox.md) exists.
+Two fresh workers must overrun in a row, which makes bad luck rarer. Any other limit on time only moves the edge. A cure must count work instead of time.
+llguidance has counts of its own, which are [switched off](grammar-sandbox.md). Using them in fresh workers alone has not been tried.
 
 ## Test
 `a_reply_ends_alike_on_a_machine_that_is_a_fifth_slower`, which is expected to fail.
