@@ -42,4 +42,6 @@ Python's `jsonschema` judged replies under 185 schemas from pydantic and zod, an
   Such a schema is now refused (`a_control_character_that_a_schema_asks_for_is_written_or_refused_but_never_left_out`).
 - A key that was `required` and not listed could be spelt again with `\u`, and so count twice towards `minProperties`.
 
-Two corners remain. A range that excludes 0 and ends at 1e-12 or sooner is refused. A bound with a fraction and 17 digits can be read one double off, which let one reply exceed it by a half.
+Two more were fixed later. A bound with a fraction and 17 digits could be read one double off, which is [bug 112](bug-112-bound-read-one-double-off.md). And the fix had left no value
+in a range that excludes 0 and ends at 1e-12 or sooner. The step away from 0 is now at most a thousandth of the range (`a_tiny_range_that_excludes_zero_is_served`), unless
+its two ends are in different parts of an `allOf` or the like.

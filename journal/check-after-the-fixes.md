@@ -69,7 +69,7 @@ Further trials, on 699a011 and 91773a6, followed remarks in the pages of bugs 19
 
 - [Bug 110](bug-110-cancelled-response-goes-on.md): a response that has been read as cancelled can go on, and its events then change (R9 and O4). It is new since efa2275.
 - [Bug 111](bug-111-slack-beside-private-chats.md): beside private chats, drafts can cost 1.16 times, against 1.14 (L11, the twentieth promise). It was worse at efa2275.
-- [Bug 112](bug-112-bound-read-one-double-off.md): a number can pass a schema's bound of 17 digits (T6 and T7).
+- [Bug 112](bug-112-bound-read-one-double-off.md): a number can pass a schema's bound of 17 digits (T6 and T7). It has since been fixed.
 
 The data folders of efa2275 were refused with a message that names both formats, and efa2275 could still serve a stored response from them afterwards.
 

@@ -155,14 +155,39 @@ fn a_control_character_that_a_schema_asks_for_is_written_or_refused_but_never_le
     assert_allows_only_the_first(object(&ordinary, true), &[r#"{"a": "b\n"}"#, r#"{"a": "b"}"#]);
 }
 
-/// Bug 112.
 #[test]
-#[should_panic(expected = "the bound was read as the next double")]
 fn a_bound_with_seventeen_digits_is_kept() {
     let (least, most) = (4_144_690_299_528_027_i64, 4_144_690_299_528_028.5);
     let schema = json!({"type": "number", "minimum": least, "maximum": most});
     assert!(allows(&schema, "4144690299528028"));
     assert!(!allows(&schema, "4144690299528029"), "the bound was read as the next double");
+}
+
+#[test]
+fn a_small_bound_with_seventeen_digits_is_kept() {
+    for thousandths in 900..960 {
+        let bound = (f64::from(thousandths) / 1000.0).next_up();
+        let texts = [bound, bound.next_down()].map(|it| it.to_string());
+        let schema = json!({"type": "number", "minimum": bound});
+        assert!(allows(&schema, &texts[0]) && !allows(&schema, &texts[1]), "{bound}");
+    }
+}
+
+#[test]
+fn a_bound_whose_fraction_no_double_holds_is_kept() {
+    let schema = |text| serde_json::from_str::<Value>(text).unwrap();
+    let most = schema(r#"{"type": "integer", "maximum": 4503599627370497.5}"#);
+    assert!(allows(&most, "4503599627370497") && !allows(&most, "4503599627370498"));
+    let least = schema(r#"{"type": "number", "minimum": 4144690299528028.1}"#);
+    assert!(allows(&least, "4144690299528029") && !allows(&least, "4144690299528028"));
+}
+
+#[test]
+fn a_tiny_range_that_excludes_zero_is_served() {
+    let above = json!({"exclusiveMinimum": 0, "maximum": 1e-12});
+    assert_allows_only_the_first(above, &["0.0000000000005", "0", "0.0", "0.000000000002"]);
+    let below = json!({"exclusiveMinimum": -1e-15, "exclusiveMaximum": 0});
+    assert_allows_only_the_first(below, &["-0.0000000000000005", "0", "-0", "-0.000000000000001"]);
 }
 
 #[test]

@@ -6,6 +6,8 @@ use serde_json::{Map, Value, json};
 const EXACT: i64 = (1 << 53) - 1;
 /// llguidance overflows a 64-bit integer a little beyond this.
 const LARGEST: f64 = 9e18;
+/// From here on, a double is too coarse to hold even a number's tenths.
+const COARSE: f64 = 1e15;
 
 /// The keywords for each side of a range, and the sign of the way into the range from that side.
 const SIDES: [(&str, &str, f64); 2] =
@@ -59,11 +61,19 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
         if schema.get(exclusive) == Some(&Value::Bool(true)) && schema.contains_key(inclusive) {
             schema[exclusive] = schema[inclusive].clone();
         }
+        // A bound that was not written as an integer may have lost its fraction when it was read.
+        let is_coarse = |bound: &f64| (COARSE..=EXACT as f64).contains(&bound.abs());
+        for keyword in [inclusive, exclusive] {
+            let written = schema.get(keyword).filter(|it| it.is_f64());
+            if let Some(bound) = written.and_then(Value::as_f64).filter(is_coarse) {
+                schema[keyword] = json!(inward * (inward * bound).next_up());
+            }
+        }
         // If the bound that is nearer to zero is a whole number, and the range is shorter than one,
         // llguidance allows that number even if it is excluded.
         let is_missed = |bound: &f64| inward * bound >= 0.0 && bound.fract() == 0.0;
         if let Some(bound) = schema.get(exclusive).and_then(Value::as_f64).filter(is_missed) {
-            schema[exclusive] = json!(bound + inward * (bound.abs() * 1e-14).clamp(1e-12, 0.25));
+            schema[exclusive] = json!(bound + inward * small_step(schema, bound, inward));
         }
     }
     let is_all_large = bounds(schema).any(|(_, bound, inward)| inward * bound >= EXACT as f64);
@@ -81,4 +91,11 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
             schema.entry(inclusive).or_insert(json!(-inward * LARGEST));
         }
     }
+}
+
+/// How far an excluded whole number is moved into its range. A range from zero can be very short.
+fn small_step(schema: &Map<String, Value>, bound: f64, inward: f64) -> f64 {
+    let ends = bounds(schema).filter(|it| bound == 0.0 && it.2 != inward);
+    let steps = ends.map(|(_, end, _)| inward * end / 1000.0).filter(|step| *step > 0.0);
+    steps.fold((bound.abs() * 1e-14).clamp(1e-12, 0.25), f64::min)
 }
