@@ -20,4 +20,4 @@ A key's requests to the tokenizer wait once it has 16 in flight or has used its 
 
 ## Independent check
 While one address kept the tokenizer busy with prompts that took 0.6 s each, another caller's `/tokenize` took at most 0.04 s. Four addresses that
-mixed cheap prompts with such costly ones delayed it by 1.4 s.
+mixed cheap prompts with such costly ones delayed it by 1.4 s, which is [bug 129](bug-129-quick-prompts-hide-slow-ones.md).

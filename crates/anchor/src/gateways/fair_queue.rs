@@ -17,7 +17,7 @@ pub(super) struct FairQueue {
     places: usize,
     width_per_account: usize,
     threads: Semaphore,
-    /// The threads that may be used by accounts whose last work was costly, all together.
+    /// The threads that may be used by costly accounts, all together.
     costly_threads: Semaphore,
     occupancy: Mutex<Occupancy>,
 }
@@ -26,8 +26,18 @@ pub(super) struct FairQueue {
 struct Occupancy {
     taken: usize,
     accounts: BTreeMap<AccountId, Share>,
-    /// The accounts whose last work was costly, and when it ended.
-    costly: BTreeMap<AccountId, Instant>,
+    /// The accounts that have had costly work lately, and when the last of it ended.
+    costly: BTreeMap<AccountId, (Standing, Instant)>,
+}
+
+/// A pause of the machine can make anyone's work look costly, so an account is forgiven once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// Costly until its next cheap work.
+    Costly,
+    Forgiven,
+    /// Costly until it is forgotten, whatever cheap work it has meanwhile.
+    Relapsed,
 }
 
 struct Share {
@@ -58,7 +68,7 @@ impl FairQueue {
         Self { width_per_account: width, ..self }
     }
 
-    /// Lets the accounts whose last work was costly use only `width` of the threads between them. That
+    /// Lets the accounts that have had costly work use only `width` of the threads between them. That
     /// is for work whose size does not tell how long it will take.
     pub(super) fn with_width_for_costly(self, width: usize) -> Self {
         Self { costly_threads: Semaphore::new(width), ..self }
@@ -72,7 +82,8 @@ impl FairQueue {
     ) -> Option<T> {
         let place = self.enter(account)?;
         let _turn = place.in_flight.acquire().await.expect("a semaphore is never closed");
-        let is_costly = self.occupancy().costly.contains_key(&account);
+        let is_costly =
+            self.occupancy().costly.get(&account).is_some_and(|it| it.0 != Standing::Forgiven);
         let _costly = if is_costly { self.costly_threads.acquire().await.ok() } else { None };
         let _thread = self.threads.acquire().await.expect("a semaphore is never closed");
         let began = Instant::now();
@@ -83,8 +94,14 @@ impl FairQueue {
 
     fn note_cost(&self, account: AccountId, took: Duration) {
         let costly = &mut self.occupancy().costly;
-        costly.retain(|&other, ended| other != account && ended.elapsed() < COSTLY_MEMORY);
-        costly.extend((took >= COSTLY).then(|| (account, Instant::now())));
+        costly.retain(|_, (_, ended)| ended.elapsed() < COSTLY_MEMORY);
+        if took >= COSTLY {
+            let was_forgiven = costly.get(&account).is_some_and(|it| it.0 != Standing::Costly);
+            let standing = if was_forgiven { Standing::Relapsed } else { Standing::Costly };
+            costly.insert(account, (standing, Instant::now()));
+        } else if let Some((standing @ Standing::Costly, _)) = costly.get_mut(&account) {
+            *standing = Standing::Forgiven;
+        }
     }
 
     /// Takes a place in the queue, if the account holds no more than are still free. So one account

@@ -288,6 +288,46 @@ mod tests {
         assert_eq!(wait_beside_slow_prompts(8, Duration::from_secs(10)).await, Duration::ZERO);
     }
 
+    /// Has `caller` render a short prompt for each of `millis`, one after another.
+    async fn render(tokenizer: &RequestTokenizer, caller: u64, millis: impl Iterator<Item = u64>) {
+        for millis in millis {
+            let rendering = async { tokio::time::sleep(Duration::from_millis(millis)).await };
+            tokenizer.ordinary.run(CallerId(caller).into(), rendering).await.unwrap();
+        }
+    }
+
+    /// The longest wait of caller 1's quick prompts, once four accounts have for some time been
+    /// sending prompts that take each of `millis` in turn.
+    async fn longest_wait_beside(tokenizer: &RequestTokenizer, millis: &[u64]) -> Duration {
+        let prompts = || millis.iter().copied().cycle().take(40);
+        let flood = (2..6).flat_map(|other| [other; 2]).map(|it| render(tokenizer, it, prompts()));
+        let ask = async {
+            tokio::time::sleep(Duration::from_secs(15)).await;
+            let mut longest = Duration::ZERO;
+            for _ in 0..100 {
+                let began = Instant::now();
+                tokenizer.ordinary.run(CallerId(1).into(), async {}).await.unwrap();
+                longest = longest.max(began.elapsed());
+                tokio::time::sleep(Duration::from_millis(130)).await;
+            }
+            longest
+        };
+        tokio::join!(futures::future::join_all(flood), ask).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn quick_prompts_between_slow_ones_do_not_let_them_delay_another_accounts() {
+        let tokenizer = &new_tokenizer(Tokenizing::Inline);
+        assert_eq!(longest_wait_beside(tokenizer, &[700, 1, 1]).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_prompt_does_not_keep_an_account_behind_the_slow_prompts_of_others() {
+        let tokenizer = &new_tokenizer(Tokenizing::Inline);
+        render(tokenizer, 1, [700, 1].into_iter()).await;
+        assert_eq!(longest_wait_beside(tokenizer, &[700]).await, Duration::ZERO);
+    }
+
     /// Asks for a new schema as caller 1, while each of `others` has trials that take five seconds.
     async fn ask_during_slow_trials(
         tokenizer: &Arc<RequestTokenizer>,
