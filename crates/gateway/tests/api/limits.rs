@@ -126,6 +126,29 @@ async fn a_flood_of_idle_sockets_displaces_no_reply_and_no_one_from_elsewhere() 
     assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
 }
 
+/// Bug 130.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one patron shut out another")]
+async fn behind_a_proxy_one_patrons_unfinished_bodies_leave_room_for_another() {
+    let rig = Rig::with(|settings| (settings.patrons, settings.behind_proxy) = (true, true)).await;
+    let [hostile, other] = [1, 2].map(|number| format!("Bearer patron-{number:032x}"));
+    let head = format!(
+        "POST /v1/chat/completions HTTP/1.1\r\nAuthorization: {hostile}\r\nContent-Length: 9999\r\n\r\n"
+    );
+    let mut flood = Vec::new();
+    for start in ["[".repeat(4000), String::new()] {
+        for _ in 0..200 {
+            let mut connection = rig.connect().await.unwrap();
+            connection.write_all((head.clone() + &start).as_bytes()).await.unwrap();
+            flood.push(connection);
+        }
+        settle().await;
+    }
+    assert_eq!(status(&rig, &[]).await, 200);
+    let answer = status(&rig, &[("authorization", &other)]).await;
+    assert_ne!(answer, 429, "one patron shut out another");
+}
+
 #[tokio::test(start_paused = true)]
 async fn patrons_at_one_address_share_a_limit_whatever_they_call_themselves() {
     let rig = Rig::with(|settings| settings.patrons = true).await;
