@@ -19,3 +19,10 @@ of background responses keep 2 s.
 ## Test
 
 The same test.
+
+## Independent check
+The requests, the deaths and the comparison of every reply are unchanged, and 2 s was a limit on Python's speed that nothing promises. But the short grace had checked two things in passing.
+One, that a stream which is followed again is not abandoned, is still checked with a grace of 2 s by `streams_outlive_the_crash_of_any_anchor_and_it_takes_its_share_when_it_returns`.
+The other, that a transport resumes soon after a break, was no longer checked by any test, so the change was less strict. Now
+`the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_throughout` fails if the blocking Python transport or the JavaScript one asks for a pause of over 0.5 s, whatever the machine's speed.
+Both scripts failed with a pause of 3 s. The asynchronous Python transport uses the same constant, and has no such check of its own.

@@ -4,6 +4,9 @@ import { resumingFetch } from "../../../clients/draftmesh-resume.mjs";
 
 let now = 1;
 Date.now = () => now;
+// A stream must be resumed well within the shortest grace. A longer pause never ends, so Node fails.
+const startTimer = setTimeout;
+globalThis.setTimeout = (then, ms) => (ms <= 500 ? startTimer(then, ms) : undefined);
 
 function failIfAsked({ breaks, times_out }) {
   if (breaks) throw new TypeError("it broke", { cause: { code: "UND_ERR_SOCKET" } });

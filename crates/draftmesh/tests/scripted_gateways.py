@@ -13,7 +13,12 @@ sys.path.append(str(pathlib.Path(__file__).parents[3] / "clients"))
 import draftmesh_resume
 from draftmesh_resume import ResumingTransport, httpx
 
-clock = types.SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=lambda _: None)
+
+def pause(seconds):
+    assert seconds <= 0.5, "a stream must be resumed well within the shortest grace"
+
+
+clock = types.SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=pause)
 draftmesh_resume.time = clock
 
 
