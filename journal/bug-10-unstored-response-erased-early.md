@@ -14,6 +14,9 @@ reader was sent everything, and otherwise once no one has wanted the stream for 
 when its reader goes, as before.
 
 "Sent" means that the gateway has handed the last event to the connection. HTTP does not tell it whether that event arrived.
+So a reply that fits in the sockets' buffers is erased even if its client never reads it, and a repeat then gets 410. That is correct:
+`docs/api.md` promises that it is erased once it has been sent, and "at once when a gateway has written its last event". Keeping it
+longer would break that promise for every client that did read it. A client that must be able to read a reply again has it stored.
 
 ## Test
 `an_unstored_response_with_a_key_outlives_its_connection_until_it_has_been_sent` in the gateway, and `tests/unstored.rs` in the

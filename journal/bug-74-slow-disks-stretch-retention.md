@@ -17,6 +17,11 @@ use up the retention of a reply that ended during it.
 `slow_commits_do_not_stretch_the_retention`, in the ledger.
 `neither_a_stall_before_a_reply_ends_nor_an_outage_after_it_uses_up_its_retention` guards against erasing too early.
 
+## What is still open
+When rounds take over 3 s, text is still kept too long: with rounds of 8 s, for more than twice the retention. Anchors stop serving
+after 3 s without a commit, so counting the rest of such a round would erase replies that their clients had no chance to read.
+`text_expires_on_time_when_every_round_takes_eight_seconds` shows this, and is expected to fail.
+
 ## Cost
 Each round in the ledger's log, and the state, hold one more duration.
 

@@ -185,3 +185,16 @@ fn neither_a_stall_before_a_reply_ends_nor_an_outage_after_it_uses_up_its_retent
         assert!(cluster.progress(1).is_some());
     }
 }
+
+/// Bug 74 is open for such rounds, since what a round takes beyond 3 s is taken for an outage.
+#[test]
+#[should_panic(expected = "it outlived its retention")]
+fn text_expires_on_time_when_every_round_takes_eight_seconds() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    for _ in 0..(2 * RETENTION).as_secs() / 8 {
+        slow_round(&mut cluster, 8 * SECOND);
+    }
+    assert!(cluster.progress(1).is_none(), "it outlived its retention");
+}
