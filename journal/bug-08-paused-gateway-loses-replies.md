@@ -13,8 +13,15 @@ hears of that end asks for a revival if one of its connected clients had found t
 the stream an owner in a new epoch, before any new request, once there is room (`placement/revival.rs`). A client that
 opens the stream after it was abandoned gets `stream_cancelled`, as before.
 
-A stream is not revived once it has been cancelled or erased, once its retention is over or its account's newer streams
-have taken its storage, or after the cluster has changed its model.
+A stream is not revived once it has been cancelled or erased, once its retention is over, or after the cluster has changed its model.
+
+An account that must make room in storage gives up its abandoned streams only after all its other streams that are old enough to drop.
+
+## What is still open
+If the account has no other such stream, a new request still takes the storage of an abandoned one, whose client may never have left.
+Refusing the request instead would let the streams of clients who really have left shut their key, or all patrons, out for the whole
+retention. `a_stream_is_revived_though_abandoned_streams_filled_its_accounts_storage` shows this, and is expected to fail.
+A choice that had finished is not spared for the sake of an abandoned choice of the same completion.
 
 ## Test
 - In the gateway, `a_stream_that_was_abandoned_while_its_client_stayed_is_revived_through_any_anchor` and
@@ -27,9 +34,11 @@ Two older tests expected `End::Cancelled` of an abandoned stream, and now expect
 
 ## Cost
 An abandoned stream's prompt is kept until its retention ends, where before only its reply was. Until then its account is charged
-storage as for a running stream. The link has a new message and a new end, and the ledger a new decision.
+storage as for a running stream, so an account at its limit loses its finished replies sooner. The link has a new message and a new end, and the ledger a new decision.
 
 ## Independent check
 A gateway was paused with three choices, stored and unstored responses, twenty clients who hung up meanwhile, and requests that
 were still being opened. The last of these were lost ([bug 81](bug-81-pause-before-the-answer.md)), and the check also led to
 [bug 82](bug-82-repeat-after-a-revival.md) and [bug 83](bug-83-revival-in-progress.md); the rest held.
+A second check found that an account's newer streams pushed out an abandoned one even when finished ones could have gone
+(`making_room_takes_finished_streams_before_an_older_one_that_may_be_revived`).

@@ -4,7 +4,7 @@
 //! ends, the account is charged for what it does store. An account may hold up to twice the room
 //! that is still free, so one alone can fill two thirds. Beyond that, each of its new streams takes
 //! the place of its own oldest finished ones, and is refused if it has none. No other key's streams
-//! are dropped to make room.
+//! are dropped to make room. An abandoned stream may yet be revived, so it goes after all the others.
 //!
 //! Anyone can use many addresses, so all patrons together have the share of one key. When they
 //! exceed it, finished streams are dropped from the address that holds most. Streams that have only
@@ -123,9 +123,8 @@ impl<'a> Storage<'a> {
         if streams_gone >= STREAMS_PER_ROUND {
             return None;
         }
-        let finished = self.state.ended().of(payer).map(|(_, entry)| entry);
-        let old = finished.take_while(|entry| Some(entry.written) <= self.ended_by);
-        let sums = old.scan(0, |sum, entry| {
+        let old = self.state.ended().droppable(payer, self.ended_by?);
+        let sums = old.scan(0, |sum, (_, entry)| {
             *sum += entry.bytes;
             Some(*sum)
         });

@@ -1,12 +1,15 @@
 //! A map whose entries expire, and are charged to accounts until they do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
-use protocol::AccountId;
+use protocol::serving::Refusal;
+use protocol::{AccountId, Privacy};
 use serde::{Deserialize, Serialize};
 
 use super::charges::Charges;
+use super::stream::Ended;
 use crate::decision::Expired;
 
 /// The memory that an entry takes in the map and its two indexes, without what its value points to.
@@ -33,6 +36,25 @@ pub(crate) struct Entry<V> {
     pub written: Duration,
 }
 
+/// What an [`Expiring`] map holds.
+pub(crate) trait Record: Clone {
+    /// When its account must make room, whether this goes only after the account's other records.
+    fn is_dropped_last(&self) -> bool {
+        false
+    }
+}
+
+impl Record for () {}
+impl Record for Privacy {}
+impl Record for Refusal {}
+
+impl Record for Arc<Ended> {
+    /// The client of an abandoned stream may still be waiting for the rest of it.
+    fn is_dropped_last(&self) -> bool {
+        self.abandoned.is_some()
+    }
+}
+
 impl<V> Entry<V> {
     /// An entry whose value holds nothing on the heap.
     pub(crate) fn small(value: V, account: AccountId, written: Duration) -> Self {
@@ -47,7 +69,7 @@ impl<K: Ord + Clone, V: Clone> Default for Expiring<K, V> {
     }
 }
 
-impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
+impl<K: Ord + Copy + Default, V: Record> Expiring<K, V> {
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
@@ -73,6 +95,18 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
     pub(crate) fn of(&self, account: AccountId) -> impl Iterator<Item = (K, &Entry<V>)> {
         let from_first = self.by_account.range((account, Duration::ZERO, K::default())..);
         from_first.take_while(move |it| it.0 == account).map(|it| (it.2, &self.entries[&it.2]))
+    }
+
+    /// An account's entries that were written by `time`, in the order in which it gives them up.
+    pub(crate) fn droppable(
+        &self,
+        account: AccountId,
+        time: Duration,
+    ) -> impl Iterator<Item = (K, &Entry<V>)> {
+        [false, true].into_iter().flat_map(move |last| {
+            let old = self.of(account).take_while(move |(_, entry)| entry.written <= time);
+            old.filter(move |(_, entry)| entry.value.is_dropped_last() == last)
+        })
     }
 
     pub(super) fn insert(&mut self, key: K, entry: Entry<V>) {
@@ -105,11 +139,12 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
                 self.by_age.iter().take_while(|it| it.0 <= time).map(|it| it.1).collect()
             }
             Expired::OldestOf { account, bytes, written_by } => {
-                let until_freed = self.of(account).scan(0, |freed, (key, entry)| {
-                    let is_needed = *freed < bytes && entry.written <= written_by;
-                    *freed += entry.bytes;
-                    is_needed.then_some(key)
-                });
+                let until_freed =
+                    self.droppable(account, written_by).scan(0, |freed, (key, entry)| {
+                        let is_needed = *freed < bytes;
+                        *freed += entry.bytes;
+                        is_needed.then_some(key)
+                    });
                 until_freed.collect()
             }
         };
