@@ -26,4 +26,4 @@ migration in the ledger's log has one more field.
 Scripted histories of random crashes ended harmless streams at their 31st crash, because trials that they had failed by chance long
 before still counted; now only later trials do (`trials_that_a_stream_failed_by_chance_early_on_do_not_end_it_after_thirty_crashes`).
 The older rule of six crashes without a token still ended a harmless stream in 30 of 399 histories of ten minutes, all with more than
-one fault a second: chance can produce exactly the history of a guilty stream.
+one fault a second. That is [bug 125](bug-125-random-crashes-end-an-innocent-stream.md).

@@ -342,12 +342,15 @@ impl State {
 
     /// Ends the session of an anchor that did not say that it was leaving.
     fn crash(&mut self, anchor: AnchorId) {
-        if self.anchors.session(anchor).is_some() {
+        let was_alive = self.anchors.session(anchor).is_some();
+        if was_alive {
             self.last_crash = self.now;
         }
         self.running.change_each(|stream| {
             if stream.placement.owner == anchor && !stream.orphaned {
                 stream.crashes.note_loss(anchor, self.now);
+            } else {
+                stream.crashes.has_seen_other_losses |= was_alive;
             }
         });
         self.end_session(anchor);

@@ -21,6 +21,10 @@
 //! stream is not blamed. It then goes to an anchor that has stayed up meanwhile, if there is one,
 //! and a crash there proves nothing.
 //!
+//! Crashes that come at random leave short lulls, and the stream may then fail its trials by chance.
+//! So if an anchor has also been lost while it was not running the stream, the trials go on, with
+//! waits that double, until the stream has failed one after a calm of ten seconds or more.
+//!
 //! An owner that was only paused or cut off has not crashed. One that has not joined again yet may
 //! have, which is enough to hold a stream back but not to end it.
 
@@ -45,6 +49,8 @@ const RECENT_LOSSES_TO_AVOID: usize = 2;
 const LOSSES_TO_AVOID: usize = 3;
 /// The shortest time without a crash that is taken as a sign that the crashes have stopped.
 const SHORTEST_CALM: Duration = Duration::from_secs(1);
+/// A calm that is too long to be a lull between crashes that come often enough to mimic a deadly stream.
+const CONVINCING_CALM: Duration = Duration::from_secs(10);
 /// While other anchors keep crashing, one that has stayed up for this long may run a stream that is
 /// held back. The time doubles whenever the stream loses such an owner, up to [`MOST_DOUBLINGS`] times.
 const SOUND_UPTIME: Duration = Duration::from_secs(10);
@@ -53,8 +59,11 @@ const MOST_DOUBLINGS: usize = 5;
 pub(super) fn is_deadly(stream: &Running) -> bool {
     let is_proof = |loss: &&Loss| loss.trial.is_some_and(|it| it.after_calm && it.is_isolated);
     let recent = || stream.crashes.confirmed().filter(|loss| loss.is_recent);
+    // A trial is twice as long as the wait before it.
+    let is_convincing = |loss: &Loss| loss.trial.is_some_and(|it| it.length >= 2 * CONVINCING_CALM);
     let without_a_token = recent().count() >= RECENT_CRASHES_TO_END
-        && recent().filter(is_proof).count() >= RECENT_TRIALS_TO_END;
+        && recent().filter(is_proof).count() >= RECENT_TRIALS_TO_END
+        && (!stream.crashes.has_seen_other_losses || recent().filter(is_proof).any(is_convincing));
     // Earlier trials do not count. Each began with a short wait, and a token has since refuted it.
     let late = stream.crashes.confirmed().skip(CRASHES_FOR_TRIAL);
     without_a_token || late.filter(is_proof).count() >= TRIALS_TO_END

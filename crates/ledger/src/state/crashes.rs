@@ -23,6 +23,8 @@ pub(crate) struct Crashes {
     calm_since: Duration,
     /// The time from `calm_since` until the stream lost its new owner. Trials only lengthen it.
     pub interval: Duration,
+    /// An anchor that was not running the stream has been lost, so something else brings anchors down.
+    pub has_seen_other_losses: bool,
     trial: Option<Trial>,
     /// When its present owner made its first token.
     first_token: Option<Duration>,
@@ -96,7 +98,7 @@ impl Crashes {
     pub(super) fn note_token(&mut self, now: Duration) {
         let needed = self.trial.map_or(TIME_TO_CLEAR, |trial| trial.length.min(TIME_TO_CLEAR));
         if now - *self.first_token.get_or_insert(now) >= needed {
-            (self.losses, self.trial) = (VecDeque::new(), None);
+            (self.losses, self.trial, self.has_seen_other_losses) = (VecDeque::new(), None, false);
         }
         self.losses.iter_mut().for_each(|loss| loss.is_recent = false);
     }

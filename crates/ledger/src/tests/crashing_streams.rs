@@ -224,3 +224,53 @@ fn no_standby_runs_a_text_that_may_have_crashed_an_anchor_until_its_new_owner_ha
     cluster.advance(false);
     assert!(is_run_by_a_standby(&cluster));
 }
+
+/// Crashes each owner of a stream before it makes a token, at most `most` times. Returns how often.
+fn crash_owners(cluster: &mut Cluster, stream: u128, most: usize) -> usize {
+    let crash = |_| next_runner(cluster, stream).map(|owner| restart(cluster, owner));
+    (0..most).map_while(crash).count()
+}
+
+/// Crashes an anchor that does not run the stream.
+fn crash_another(cluster: &mut Cluster, stream: u128) {
+    let owner = runner(cluster, stream).unwrap();
+    restart(cluster, (owner + 1) % 3);
+}
+
+#[test]
+fn short_lulls_do_not_end_a_stream_while_anchors_also_crash_without_it() {
+    let mut cluster = busy();
+    crash_another(&mut cluster, 0);
+    assert_eq!(crash_owners(&mut cluster, 0, 7), 7);
+    assert_all_go_on(&mut cluster, 0..60);
+}
+
+#[test]
+fn a_stream_that_kills_its_owners_is_still_ended_after_a_crash_with_another_cause() {
+    let mut cluster = busy();
+    crash_another(&mut cluster, DEADLY);
+    assert_eq!(crash_owners(&mut cluster, DEADLY, 20), 9);
+    assert_eq!(cluster.progress(DEADLY), Some((1, Some(End::Deadly))));
+    assert!((1..60).all(|stream| matches!(cluster.progress(stream), Some((_, None)))));
+}
+
+#[test]
+fn two_streams_that_kill_their_owners_are_both_ended_and_no_other_is() {
+    let (mut cluster, mut crashes) = (busy(), 0);
+    while (0..2).any(|stream| cluster.progress(stream).is_some_and(|it| it.1.is_none())) {
+        match (0..2).find_map(|stream| runner(&cluster, stream)) {
+            Some(owner) => {
+                crashes += 1;
+                restart(&mut cluster, owner);
+            }
+            None => {
+                if cluster.state.now().subsec_millis() == 0 {
+                    cluster.advance(false);
+                }
+                cluster.run(TICK, &[0, 1, 2]);
+            }
+        }
+        assert!(crashes <= 18 && cluster.state.now() < 200 * SECOND, "they are never ended");
+    }
+    assert_all_go_on(&mut cluster, 2..60);
+}
