@@ -20,3 +20,7 @@ and making the first status final would take the reply from a client that has no
 
 ## Cost
 A response whose `Idempotency-Key` really is reused takes one more read of the ledger before its 422.
+
+## Independent check
+With real processes, the second turn was repeated at another gateway while the revived response ran and after it had ended, and got the same
+answer. Eight changes to the request each got 422. A change of `cache_salt` alone, which affects no token, is answered as a repeat.

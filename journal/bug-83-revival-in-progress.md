@@ -20,3 +20,7 @@ gateway accepts the end "abandoned" only if it found the stream abandoned.
 
 ## Cost
 Heartbeats have a different effect on the ledger's state than before.
+
+## Independent check
+The code was read for a lost request to revive, a change of anchor during the wait, an unstored response that waits, and the making of room in storage.
+Nothing new was found. The wait for room was not tried with real processes.

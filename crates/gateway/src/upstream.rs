@@ -5,6 +5,7 @@ mod backup;
 mod catch_up;
 mod connection;
 mod discovery;
+mod pauses;
 mod reply;
 mod reports;
 mod retry;
@@ -41,8 +42,8 @@ use crate::metrics::Metrics;
 
 /// How long a new request waits for a quorum: several elections' worth.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// A wait for a quorum that takes this long shows that the gateway itself was paused.
-const SIGN_OF_PAUSE: Duration = QUORUM_TIMEOUT.saturating_add(Duration::from_secs(1));
+/// How long a gateway may need after a pause to make its links again and get an answer.
+const TIME_TO_WAKE: Duration = Duration::from_secs(1);
 /// How often the gateway asks again for tokens that it missed, and forgets requests that no client
 /// waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
@@ -206,9 +207,12 @@ impl Upstream {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let mut was_paused = false;
         loop {
-            let asked = Instant::now();
-            match retry::ask::<Opened>(self, request, self.round_robin()).await {
-                Err(Refusal::Unavailable) if asked.elapsed() > SIGN_OF_PAUSE => was_paused = true,
+            let asking = retry::ask::<Opened>(self, request, self.round_robin());
+            let (outcome, woke) = pauses::watch(asking).await;
+            was_paused |= woke.is_some();
+            match outcome {
+                Err(Refusal::Unavailable) if woke.is_some_and(|it| it.elapsed() < TIME_TO_WAKE) => {
+                }
                 Ok(opened) if was_paused && opened.abandoned => {
                     return Ok(Opened { ended: false, abandoned: false, ..opened });
                 }

@@ -377,12 +377,23 @@ async fn a_client_that_returns_after_its_stream_was_abandoned_is_told_that_it_wa
 
 #[tokio::test(start_paused = true)]
 async fn a_request_whose_gateway_is_paused_before_the_answer_gets_its_whole_reply() {
+    assert_survives_a_pause_before_the_answer(Duration::from_secs(40)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_also_survives_a_short_pause_before_the_answer_if_the_grace_is_shorter_still() {
+    for millis in [3500, 4500] {
+        assert_survives_a_pause_before_the_answer(Duration::from_millis(millis)).await;
+    }
+}
+
+async fn assert_survives_a_pause_before_the_answer(pause: Duration) {
     for headers in [&[][..], &[("idempotency-key", "one")]] {
         let mut rig = Rig::start().await;
         let response = rig.ask(headers, json!({}));
         let stream = rig.hear_open().await.opening.stream;
-        // No task runs while the clock jumps. That also breaks every link.
-        advance(Duration::from_secs(40)).await;
+        // No task runs while the clock jumps. A long jump also breaks every link.
+        advance(pause).await;
         let abandoned = Opened { ended: true, abandoned: true, ..opened() };
         let anchor = loop {
             match rig.hear().await {
