@@ -23,3 +23,6 @@ The thief's recovery still replaces the ledger: [SECURITY.md](../SECURITY.md#wha
 
 ## Cost
 The secrets folder has one more file after a removal, and an anchor's answer to an operator's command has one more field.
+
+## Independent check
+The code was read for ways to clear or lengthen the record, and none was found that a stolen server has alone. Nothing was run.

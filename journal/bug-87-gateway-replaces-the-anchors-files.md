@@ -24,3 +24,7 @@ A gateway that has been taken over can still hinder the anchor, by holding the f
 
 ## Cost
 The secrets folder may have one more file.
+
+## Independent check
+The code was read, and no way to the anchor's key was found. It suggests that a gateway which has been taken over can also take the name `survivors.json` before a removal, and so spoil that
+server's record for [bug 85](bug-85-forced-recovery-hides-a-removal.md). Nothing was run.

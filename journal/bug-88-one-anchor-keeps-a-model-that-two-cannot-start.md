@@ -22,3 +22,4 @@ going back erases any reply that the new model has stored. That is [bug 140](bug
 
 ## Independent check
 An independent check read the changed test. Its case of one anchor with the new model now expects the opposite, as the fix requires, and a case of two takes its place. It is as strict.
+Another read the code for clusters with dead members and learners, and for joins that cross the return to the old model, and found nothing more.

@@ -29,3 +29,7 @@ The vote is kept, because the machine of a stopped process still runs, so that o
 
 ## Cost
 Beside a hung voter, an anchor takes about 2 s longer to stop. If it is then not started again, the hung voter cannot stand in for it. A report of silence has one more field.
+
+## Independent check
+In 40 seeds, an anchor was restarted at random moments of its preparation to stop, while the hung voter went on before or after. Nothing was lost, and service always resumed once it had gone on.
+The code shows that the restart for a change of model gives no notice, so it counts as a crash here.

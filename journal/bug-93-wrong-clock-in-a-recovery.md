@@ -11,6 +11,7 @@ kept an error for its whole run, however soon the machine was put right. And it 
 ## Fix
 - A replica follows the machine's clock. When that jumps forward, the recorded time of the last command moves with it.
 - A command is dated by the fastest clock that the replica knows of: its own, its own before it was set back, or that of any anchor that answered its surveys.
+- The recorded time of the last command never moves back, except under a clock that was plainly never set.
 - An order whose time lies in the future of the anchor that reports it gives up nothing yet.
 
 ## What is still open
@@ -26,3 +27,8 @@ command beyond a fork. Then every recovery that loses something would need an op
 
 ## Cost
 Where clocks have differed, an anchor whose last command came less than that difference before the order reports a split, and waits for the operator.
+After a clock has been fast, that holds across restarts, until the time that it showed has come.
+
+## Independent check
+A commit that had been dated rightly was still given up if its anchors then ran once with slow clocks, because the next command overwrote its date. That is mended, and is tested by
+`a_later_run_with_a_slow_clock_loses_no_commit_that_was_dated_rightly`. Before that change, 100 seeds of random recoveries among clocks that differed by 3 s or an hour lost nothing.

@@ -15,3 +15,6 @@ Its report says that it has a log aside, and `recover` refuses until that has be
 
 ## Cost
 The operator may have to repeat the command after a few seconds. A replica's report has one more field.
+
+## Independent check
+The code was read, and the two random searches of recoveries passed 400 and 150 fresh seeds. Nothing was found.

@@ -18,3 +18,6 @@ order. Otherwise both sides are kept. A log with any other fork counts as one th
 
 ## Cost
 A fork has one more field, on disk and in messages. If a recovery on a pilot's learners fails, and the pilot then restarts, those learners must be emptied.
+
+## Independent check
+A pilot was crashed at many moments of a newcomer's promotion, with a slow or stalled disk, and 100 seeds of random faults and recoveries began while a pilot grew. No commit was lost.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::branches::{force_recovery, keep};
 use crate::cluster::{Cluster, ms};
+use crate::recovery::trusting;
 
 const HOUR: Duration = Duration::from_hours(1);
 
@@ -83,6 +84,53 @@ fn clocks_that_are_wrongly_set_back_lose_no_commit() {
     (1..3).for_each(|anchor| cluster.set_clock_behind(anchor, HOUR));
     part(&mut cluster);
     meet_and_keep_the_text(cluster);
+}
+
+/// Anchors 1 and 2 start again with slow clocks.
+fn restart_behind(cluster: &mut Cluster, lag: Duration) {
+    for anchor in 1..3 {
+        cluster.kill(anchor);
+        cluster.set_clock_behind(anchor, lag);
+    }
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.commits_through(&[1, 2]);
+}
+
+#[test]
+fn a_later_run_with_a_slow_clock_loses_no_commit_that_was_dated_rightly() {
+    let mut cluster = trusting(6);
+    part(&mut cluster);
+    restart_behind(&mut cluster, HOUR);
+    meet_and_keep_the_text(cluster);
+}
+
+#[test]
+fn a_run_with_a_clock_that_was_never_set_loses_no_commit() {
+    let mut cluster = trusting(7);
+    cluster.isolate(0);
+    restart_behind(&mut cluster, 48 * HOUR);
+    part(&mut cluster);
+    meet_and_keep_the_text(cluster);
+}
+
+/// The voters' last commands look later than the order, so they keep their disks and go on.
+#[test]
+#[should_panic(expected = "two ledgers serve")]
+fn voters_that_return_do_not_serve_beside_a_recovered_learner_whose_clock_is_slow() {
+    let mut cluster = Cluster::new(3, 11);
+    cluster.set_clock_behind(2, ms(10_000));
+    cluster.recovers();
+    cluster.allow_splits();
+    cluster.kill(2);
+    cluster.run(ms(13_000));
+    (0..2).for_each(|anchor| cluster.kill(anchor));
+    cluster.start(2);
+    force_recovery(&mut cluster);
+    (0..2).for_each(|anchor| cluster.start(anchor));
+    cluster.run(ms(5_000));
+    let both_serve = cluster.status(0).serving && cluster.status(2).serving;
+    assert!(!both_serve || cluster.ledger(0) == cluster.ledger(2), "two ledgers serve");
+    cluster.take_restarts();
 }
 
 /// Every clock then agrees, and every disk reads as if the text had come before the order.

@@ -7,7 +7,7 @@ use openraft::LogIdOptionExt;
 use protocol::Address;
 
 use super::{Log, Memory};
-use crate::clock::WallTime;
+use crate::clock::{WallTime, is_plausible};
 use crate::lineage::{Branch, Lineage};
 use crate::lock;
 use crate::raft::LogId;
@@ -17,9 +17,11 @@ use crate::storage::log_file::Header;
 const RECORD_AHEAD: Duration = Duration::from_millis(100);
 
 impl Memory {
+    /// The date of an earlier run stands against a clock that is behind it, since that run's clock may
+    /// have been right. But a clock that was never set must leave its mark: see `lineage`.
     pub(super) fn note_command(&mut self) {
-        let now = self.clock.latest();
-        if !(now..=now + RECORD_AHEAD).contains(&self.header.commands_until) {
+        let (now, until) = (self.clock.latest(), self.header.commands_until);
+        if until < now || (until > now + RECORD_AHEAD && !is_plausible(now)) {
             self.header.commands_until = now + RECORD_AHEAD;
             self.unwritten.header = true;
         }
