@@ -88,7 +88,122 @@ since changed; [a table below](#old-words) translates them.
 - [mutants.md](mutants.md): finding the rules of the scheduler, the peers and the ledger that no test guards.
 - [fuzzing.md](fuzzing.md): fuzzing the code that parses what clients, peers and anchors send.
 - [outside-tools.md](outside-tools.md): testing the API with llm-comply and aiperf.
-- [bugs.md](bugs.md): the real bugs, and what found each.
+- [bugs.md](bugs.md): the earlier bugs, and what found each.
+- [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.
+
+## One file for each bug
+[cost-of-the-fixes.md](cost-of-the-fixes.md) adds up what these fixes cost. Bugs 1 to 79 were found at efa2275, and the rest while their fixes were checked. Not every number is used.
+
+- [1](bug-01-test-waits-for-lies.md): the test with a real model waited for lies that never came.
+- [2](bug-02-snapshot-test-hangs.md): the test of a stalled snapshot failed and never exited.
+- [3](bug-03-returning-anchor.md): an anchor that had missed a forced recovery returned, and the two that served erased their disks.
+- [4](bug-04-failed-recovery.md): after a recovery that failed, its source made a voter restart without end.
+- [5](bug-05-interrupted-recovery.md): when a recovery's source died early, a good disk was erased in favour of a stale one.
+- [6](bug-06-restored-pilot.md): a grown pilot's first server, restored from an old image, took over and expelled the other two.
+- [7](bug-07-flipped-bit.md): with `--trust-disk`, one flipped bit lost committed entries.
+- [8](bug-08-paused-gateway-loses-replies.md) (open): a gateway that was paused or cut off for over `--grace` lost the replies of clients who had never left.
+- [9](bug-09-pauses-end-an-innocent-stream.md): six pauses of anchors, with no crash, ended an innocent stream.
+- [10](bug-10-unstored-response-erased-early.md): with `store: false` and an `Idempotency-Key`, a broken connection erased the running response.
+- [11](bug-11-repeat-validated-before-lookup.md): a resume or a repeat was validated before its stream was looked for.
+- [12](bug-12-choices-expire-apart.md): a running reply with several choices got 410 once its shortest choice had expired.
+- [13](bug-13-late-decision-drops-a-fresh-reply.md): a late decision to make room dropped a reply that had only just ended.
+- [14](bug-14-settings-lost-in-a-power-cut.md): a power cut soon after `init` left the settings empty.
+- [15](bug-15-drafts-end-a-reply.md): drafts, a failover or a dead grammar worker ended a reply with `schema_too_costly`.
+- [16](bug-16-short-of-descriptors.md): an anchor that was short of file descriptors ended replies with `schema_too_costly`.
+- [17](bug-17-another-model-spells-old-tokens.md): after a restart with another model, old replies were spelt or continued by it.
+- [18](bug-18-transports-end-early.md): the resuming transports returned a cut reply as whole.
+- [19](bug-19-replies-break-their-schema.md): replies and tool arguments finished normally and broke their schema.
+- [20](bug-20-previous-response-drops-a-message.md): `previous_response_id` dropped an assistant's message.
+- [21](bug-21-chat-page-joins-answers.md): the chat page joined two different answers.
+- [22](bug-22-answers-from-old-keys.md): a gateway that had not caught up gave definite wrong answers.
+- [23](bug-23-retired-anchors-form-a-second-cluster.md): retired anchors, most of them erased, formed a second cluster.
+- [24](bug-24-removed-anchor-joins-again.md): an anchor that was removed before it had the log joined again.
+- [25](bug-25-resumed-anchor-is-removed-later.md): an anchor that had been resumed was removed later.
+- [26](bug-26-false-409-for-the-page.md): a change of the page got 409 though it named no revision.
+- [27](bug-27-new-model-answers-for-the-old.md): during a change of model, the new model answered requests for the old one.
+- [28](bug-28-transports-give-up.md): the resuming transports gave up at a second failure.
+- [29](bug-29-small-api-differences.md): three answers differed from the API document.
+- [30](bug-30-privacy-lost-by-previous-response-id.md): a private chat was shown to peers when it was continued by its id.
+- [31](bug-31-revoked-key-at-a-returning-gateway.md): a revoked API key was served by a gateway that had been away.
+- [32](bug-32-revocation-that-revoked-nothing.md): a revocation got 204, and the key stayed in force.
+- [33](bug-33-revoke-in-an-unused-folder.md): `secrets revoke` succeeded in a folder that no node used.
+- [34](bug-34-join-trusted-a-revoked-certificate.md): `join` trusted a revoked certificate.
+- [35](bug-35-revocation-from-an-old-folder.md): `rotate --revoke-old` from an old folder spared the stolen certificate.
+- [36](bug-36-stolen-server-got-the-new-certificates.md): the runbook for a stolen server sent it the new certificates.
+- [37](bug-37-private-chat-pushed-out.md): one patron could push out the record that another's chat was private.
+- [38](bug-38-mistyped-host.md): a mistyped `--host` spoilt the authority for good.
+- [39](bug-39-schema-cache.md): any caller could tell by timing which schemas other accounts had sent.
+- [40](bug-40-smaller-holes.md): five smaller security holes.
+- [41](bug-41-unwritable-log.md): a log that could not be written aborted its node.
+- [42](bug-42-failing-leader-takes-a-vote.md): a failing leader took a healthy anchor's vote.
+- [43](bug-43-slow-name-lookup.md): no link could be made while the first name server was down.
+- [44](bug-44-lookups-starve-the-ledger.md): name lookups starved the ledger's writes.
+- [45](bug-45-dead-anchor-keeps-its-vote.md): after a short stall, a dead anchor kept its vote beyond 15 s.
+- [46](bug-46-json-passes-the-memory-limit.md): one patron's JSON took a gateway past 2 GiB.
+- [47](bug-47-json-hidden-in-a-string.md): JSON hidden in a string escaped the memory budget.
+- [48](bug-48-stalled-https-connections.md): stalled HTTPS connections with no key took a gateway past 1.5 GiB.
+- [49](bug-49-refused-schemas.md): schemas that were refused took an anchor to 1.7 GiB.
+- [50](bug-50-readers-stall-a-gateway.md): readers of one running stream stalled a gateway.
+- [51](bug-51-flood-delays-health-checks.md): a caller with no key made `/health` take 20 s for everyone behind a proxy.
+- [52](bug-52-detokenize-fills-a-link.md): `/detokenize` filled a gateway's link to an anchor.
+- [53](bug-53-cancelled-prompts-are-not-refunded.md): cancelled prompts were never refunded.
+- [54](bug-54-a-pause-is-learnt-as-a-cost.md): one pause made an anchor starve later prompts.
+- [55](bug-55-short-streams-starve-other-keys.md): one key's short streams got another key refused, or kept it waiting.
+- [56](bug-56-flapping-anchor-starves-a-stream.md): one anchor that crashed again and again starved a stream while two healthy ones were idle.
+- [57](bug-57-hung-model-pauses-replies.md): a hung model paused replies for a minute, and was given new requests.
+- [58](bug-58-small-gateway-closes-its-links.md): a gateway with a small `--max-connections` closed its own links over and over.
+- [59](bug-59-failed-invitation-wedges-a-pilot.md): one failed invitation wedged a pilot.
+- [60](bug-60-removed-founder-could-not-be-invited.md): the founder with the highest number, once removed, could never be invited again.
+- [61](bug-61-gateways-dropped-a-replacement.md): when a replaced server booted, gateways dropped its replacement.
+- [62](bug-62-invite-during-a-change-of-model.md): a server that was invited during a change of model brought a pilot down.
+- [63](bug-63-model-passes-its-trial-and-cannot-start.md): a model passed its trial and then aborted every anchor, with no way back.
+- [64](bug-64-model-upload-fills-the-disk.md): a model that was too large for the disk stopped serving anchors.
+- [65](bug-65-starting-afresh-after-a-replacement.md): starting afresh failed once a founder had been replaced.
+- [66](bug-66-removed-anchor-keeps-terminals.md): a removed anchor kept its places for a join token's terminals for ever.
+- [67](bug-67-stream-crashes-anchors-after-a-token.md): a stream that crashed its anchor after each token was never ended.
+- [68](bug-68-liars-stop-own-drafts.md): liars that reconnected switched off an anchor's own drafts.
+- [69](bug-69-echoed-forced-tokens.md): a peer that echoed forced tokens made a reply with a schema 4 times slower.
+- [70](bug-70-private-chats-and-selective-peers.md): one private chat switched off the defence against selective peers.
+- [71](bug-71-short-replies.md) (open): short replies took more than 1.2 times as long with bad peers.
+- [72](bug-72-pongs-of-zeros.md): pongs of zeros escaped the limit on messages that were not asked for.
+- [73](bug-73-slow-anchors-admit-too-much.md): under overload, slow anchors admitted too much.
+- [74](bug-74-slow-disks-stretch-retention.md) (open): on slow disks, text was kept four times as long as `--retention`.
+- [75](bug-75-long-pause-after-forced-recovery.md) (open): a forced recovery paused replies for over 8.5 s.
+- [76](bug-76-long-failover-on-gigabit-ethernet.md): on Gigabit Ethernet, one anchor's loss paused replies for about 2 s.
+- [77](bug-77-lost-link-pauses-replies.md): the loss of one gateway's link to one anchor paused replies.
+- [78](bug-78-two-voters-then-a-crash.md) (open): after one anchor's long absence, another's crash stopped the service.
+- [79](bug-79-restart-after-a-death.md) (open): two of three serve nothing if one restarts just after another's death.
+- [80](bug-80-decision-applied-to-another-request.md): the leader's decision on one request could be applied to another.
+- [81](bug-81-pause-before-the-answer.md): a reply was lost if its gateway was paused while the stream was being opened.
+- [82](bug-82-repeat-after-a-revival.md): a repeat got 422 once the response that it continued had been revived.
+- [83](bug-83-revival-in-progress.md): a stream that was being revived could expire, or be reported as cancelled.
+- [85](bug-85-forced-recovery-hides-a-removal.md): a thief's forced recovery hid a removal from `rotate --revoke-old`.
+- [86](bug-86-thief-answers-for-a-recipient.md) (open): a thief on the path of `rotate --revoke-old` can answer for a recipient.
+- [87](bug-87-gateway-replaces-the-anchors-files.md): a gateway could replace the anchor's files, and so become an anchor.
+- [88](bug-88-one-anchor-keeps-a-model-that-two-cannot-start.md): one anchor held the cluster to a model that the other two could not start.
+- [89](bug-89-crash-beside-a-hung-voter.md) (open): two of three serve nothing if one restarts while the third is hung.
+- [90](bug-90-trusted-disk-lost-beside-a-dead-voter.md) (open): with `--trust-disk`, an anchor that loses its disk waits for a third that is long dead.
+- [91](bug-91-returning-voters-split-the-ledger.md): voters that returned together served beside the learner that had been recovered.
+- [93](bug-93-wrong-clock-in-a-recovery.md) (open): a wrong clock made anchors give up what they had committed after a recovery's order.
+- [94](bug-94-recovery-overlooks-a-log-set-aside.md): a recovery overlooked a survivor's log that had been set aside.
+- [95](bug-95-good-pilot-taken-for-an-old-copy.md): a pilot with a good disk was taken for an old copy, and lost its commits.
+- [97](bug-97-sdk-test-races-the-grace.md): a test of the resuming transports failed on a busy machine.
+- [101](bug-101-tokens-swamp-a-gateway.md) (open): one key's log probabilities swamped a gateway's links.
+- [110](bug-110-cancelled-response-goes-on.md) (open): a response that was read as cancelled went on.
+- [111](bug-111-slack-beside-private-chats.md) (open): beside private chats, short replies take over 1.14 times as long as with no drafts.
+- [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.
+- [113](bug-113-short-replies-slower-with-peers.md) (open): at peak, the shortest replies are slower with peers than with none.
+- [120](bug-120-drafts-in-the-prefill-pass.md): drafts in the pass that ended a prefill were outside every stream's slack.
+- [121](bug-121-a-few-private-chats-crowd-other-anchors.md): a few private chats crowded the streams that peers failed onto the other anchors.
+- [125](bug-125-random-crashes-end-an-innocent-stream.md): frequent crashes with another cause could end an innocent stream.
+- [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
+- [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
+- [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md) (open): returning voters serve beside a recovered learner whose clock is slow.
+- [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gives up what it confirmed before it met the other servers.
+- [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that have no record of their successors still form a second cluster.
+- [139](bug-139-restart-with-another-file-cuts-replies.md) (open): restarting every anchor with another model's file cuts the running replies.
+- [140](bug-140-going-back-erases-stored-replies.md) (open): going back to the old model erases the replies that the new one has stored.
+- [141](bug-141-cpu-time-decides-a-costly-reply.md) (open): a machine's speed decides whether a very costly schema ends its reply.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -31,6 +31,7 @@ Some costs show only under other loads:
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.
 - A gateway that cannot reach a quorum gives 503 for the lists of models and keys, the page's settings, and keys that it has never heard of.
 - The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.
+- A stream that crashes its anchors is ended after nine crashes, not six, if another anchor has been lost meanwhile.
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400.
 
