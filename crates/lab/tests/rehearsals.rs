@@ -129,6 +129,22 @@ fn a_few_private_chats_do_not_crowd_the_streams_that_peers_fail_onto_the_other_a
     assert_hardly_slowed(&plain, fleet("attacks/selective"));
 }
 
+/// Bug 121, which is still open for some seeds.
+#[test]
+#[should_panic(expected = "the streams that peers failed were crowded")]
+fn a_few_private_chats_crowd_no_stream_with_another_seed_either() {
+    let requests =
+        Requests { max_reply_tokens: Some(48), private_share: 0.02, ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed: 103, ..alone(96, 3_000) };
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+    let [_, p99] = speed_ups(&plain.run(), &attacked.run());
+    assert!(
+        p99 >= 1.0 / 1.2,
+        "at {:.3} times, the streams that peers failed were crowded",
+        1.0 / p99
+    );
+}
+
 #[test]
 fn peers_that_rush_very_short_replies_hardly_slow_the_others() {
     for (tokens, clients, self_draft) in [(12, 36, false), (8, 48, true)] {
