@@ -16,3 +16,6 @@ It also has more lengths, and peers that mostly lie. The worst of its replies ta
 
 ## Cost
 A peer that drafts before the anchor has read the prompt helps from the second pass on, and not from the first.
+
+## Independent check
+The test fails with this fix switched off. Twenty other seeds, with replies of 2 to 48 tokens, gave at most 1.14 times, and eight rehearsals of replies of 4 to 12 tokens under four attacks at most 1.06.

@@ -40,3 +40,5 @@ Peers speed the peak up by less, as the table's first two rows show.
 With the fix switched off, the first test still passed, because it did not time the pass that had the drafts. Mending it showed [bug 120](bug-120-drafts-in-the-prefill-pass.md).
 `drafts_that_took_ten_times_as_long_as_expected_would_still_keep_promise_4` had been narrowed to an old stream. It now has a young one with a small `max_tokens` too, and its original case is
 `drafts_that_took_ten_times_as_long_would_keep_promise_4_for_a_reply_that_ends_early`, which is expected to fail.
+
+A second check found the mended `a_very_short_reply_borrows_no_slack_beyond_its_max_tokens` stricter than before. It fails without the bound by `max_tokens`, and without the fix of bug 120, which its old form does not notice.
