@@ -20,3 +20,4 @@ A model that takes over 22 ms for a lone stream is given fewer streams beyond th
 
 ## Independent check
 The changed test was checked. It still asks for an exact count, and the 800 that it asked for before could come only from the allowance that caused this bug.
+`scripts/independent-check/restarts.sh` was run once with seed 4110, on d0a9f4c and a busy machine. It broke no promise, over 10,314 streams.

@@ -1,6 +1,7 @@
 # What the fixes cost
 
 An independent check of efa2275 found 79 bugs, and the attempts to break their fixes found more. [Each has a file](README.md#one-file-for-each-bug). This entry adds up what the fixes cost.
+The 79 scripts that showed those bugs were run again on d0a9f4c. All held but the one for bug 75 and the two for bug 79.
 
 ## Speed
 `draftmesh bench peak --seed 70105` ran for efa2275 and 76ff604 in turn, three times each, on an idle machine with 32 cores. Every run kept the benchmark's rules.
