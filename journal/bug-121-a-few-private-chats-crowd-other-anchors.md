@@ -27,4 +27,4 @@ Where honest peers help much, private streams share their anchor with more strea
 
 ## Independent check
 Of eight other seeds, two broke promise 4 at p99, with 1.35 and 1.41 times, and the rest gave 1.08 to 1.19. The first of them gave 1.06 with no private chats.
-With a limit of 1.0, the four worst gave 1.00 to 1.15, and `private_streams_gain_too_since_their_anchor_runs_fewer_streams` still passed. No other test was run with that limit, so it has not been adopted.
+With a limit of 1.0, the four worst gave 1.00 to 1.15, and `private_streams_gain_too_since_their_anchor_runs_fewer_streams` still passed. But `peers_are_not_blamed_for_the_speed_of_streams_that_they_may_not_see` fails with that limit, so it has not been adopted.
