@@ -61,6 +61,7 @@ pub(crate) async fn start(
     };
     let node = Arc::new(Node {
         settings,
+        disk: disk.clone(),
         log,
         connections,
         machine_version,
@@ -100,6 +101,7 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
         error = node.fatal.raised() => Some(error),
         Err(error) = take_part(&node, data) => Some(error),
         Err(error) = branches::watch_aside(&node, &disk) => Some(error),
+        Err(error) = branches::watch_given_up(&node) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
     };

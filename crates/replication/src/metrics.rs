@@ -8,12 +8,14 @@ pub(crate) struct Metrics {
     pub(crate) leader: Gauge,
     pub(crate) term: Gauge,
     pub(crate) sync_seconds: Histogram,
+    pub(crate) given_up_copies: Gauge,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
-        Self { leader: Gauge::default(), term: Gauge::default(), sync_seconds }
+        let [leader, term, given_up_copies] = Default::default();
+        Self { leader, term, sync_seconds, given_up_copies }
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
@@ -22,5 +24,7 @@ impl Metrics {
         registry.register("term", "Grows with every election", self.term.clone());
         let help = "Time to make a batch of entries durable on this anchor's disk";
         registry.register("sync_seconds", help, self.sync_seconds.clone());
+        let help = "Copies of ledgers that this anchor has given up, and will soon delete";
+        registry.register("given_up_copies", help, self.given_up_copies.clone());
     }
 }

@@ -23,7 +23,7 @@ use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
 use crate::rpc::messages::{Bootstrap, Digest, Report};
 use crate::storage::Log;
-use crate::{Listing, Settings, Status, raft};
+use crate::{Disk, Listing, Settings, Status, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -38,6 +38,7 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
     pub(crate) machine_version: u32,
+    pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
     pub(crate) connections: Connections,
     pub(crate) callers: Callers,

@@ -33,7 +33,7 @@ pub struct Settings {
     /// The fingerprint of this anchor's model. Replicas serve together only if theirs are equal.
     pub model: Fingerprint,
     /// How often the log is compacted. Data that the machine has dropped is gone from the disk
-    /// within twice this time.
+    /// within twice this time, or three times if it is in the copy of a log that was given up.
     pub compact_every: Duration,
     /// The log is also compacted whenever it has grown by this much, since it is held in memory.
     pub compact_after_bytes: usize,

@@ -6,6 +6,7 @@
 
 mod aside;
 pub(crate) mod disk;
+pub(crate) mod given_up;
 #[cfg(feature = "simulation")]
 pub(crate) mod inspect_simulated;
 mod log;
@@ -26,7 +27,7 @@ use self::snapshot_file::SnapshotFile;
 use crate::Error;
 use crate::clock::Clock;
 use crate::machine::Encoder;
-use crate::raft::SnapshotMeta;
+use crate::raft::{LogId, SnapshotMeta};
 
 /// An empty file that stands in for a log which this replica has deleted, until it makes a new one.
 /// Without it, the disk would look like one that an operator has emptied.
@@ -106,6 +107,20 @@ pub(crate) async fn has_aside(disk: &Arc<dyn Disk>) -> io::Result<bool> {
 
 pub(crate) async fn delete_aside(disk: &Arc<dyn Disk>) -> io::Result<()> {
     on_disk(disk, aside::delete).await
+}
+
+/// Returns once the disk has a copy of `log`, if that has a command beyond `kept`. Raft must not be
+/// running.
+pub(crate) async fn copy_before_giving_up(
+    disk: &Arc<dyn Disk>,
+    log: &Log,
+    kept: Option<LogId>,
+) -> io::Result<()> {
+    let Some(last) = log.summary().last.filter(|_| log.has_command_after(kept)) else {
+        return Ok(());
+    };
+    let contents = log.contents();
+    on_disk(disk, move |disk| given_up::keep(disk, contents, last)).await
 }
 
 type Found = (LogFile, Contents, Option<Vec<u8>>);

@@ -15,6 +15,8 @@ use crate::lineage::LogSummary;
 use crate::node::Node;
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::Report;
+use crate::storage::disk::on_disk;
+use crate::storage::given_up;
 use crate::{Disk, Error, storage};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
@@ -22,6 +24,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 const CALL_COUNTS_FOR: Duration = Duration::from_secs(2);
 /// A replica that has set its log aside takes it back after this long with no leader to copy from.
 const TAKE_BACK_AFTER: Duration = Duration::from_secs(5);
+/// How often the age of a log that was given up is recorded, in all the time that it is kept.
+const LOOKS_AT_A_COPY: u32 = 30;
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// The report with the log that a replica should follow, unless its `own` log is as good as any.
@@ -56,8 +60,8 @@ pub(super) fn may_interrupt(node: &Node, other: &Report) -> bool {
 /// The entries up to the point at which the branches part are kept, as Raft's own argument for
 /// elections shows that the other branch has all of them that were committed. Until the log has an
 /// entry beyond that point it still counts as a log of the old branch, and a restart takes it back
-/// there.
-pub(super) fn follow(node: &Node, best: &LogSummary, can_copy: bool) -> Result<bool, Error> {
+/// there. No command is dropped before the disk has a copy of the log: see [`given_up`].
+pub(super) async fn follow(node: &Node, best: &LogSummary, can_copy: bool) -> Result<bool, Error> {
     let own = node.log.summary();
     let (Some(ours), Some(theirs)) = (node.log.branch(), &best.lineage) else { return Ok(true) };
     if ours == theirs.branch() || ours.ledger.cluster != theirs.cluster {
@@ -74,12 +78,15 @@ pub(super) fn follow(node: &Node, best: &LogSummary, can_copy: bool) -> Result<b
         tracing::warn!(
             "this anchor's ledger is an old copy, from before the cluster grew; it takes the others'"
         );
+        storage::copy_before_giving_up(&node.disk, &node.log, None).await?;
         let other = best.members.nodes().find(|(id, _)| **id != node.settings.id);
         node.log.set_lead(other.map(|(_, member)| member.address.clone()));
         node.log.clear(theirs.clone());
         return Ok(true);
     };
-    if node.log.move_to_branch(theirs.clone(), own.end_after(shared).min(best.end_after(shared))) {
+    let kept = own.end_after(shared).min(best.end_after(shared));
+    storage::copy_before_giving_up(&node.disk, &node.log, kept).await?;
+    if node.log.move_to_branch(theirs.clone(), kept) {
         let generation = theirs.branch().ledger.generation;
         tracing::info!(generation, "{} follows another branch of the ledger", node.settings.id);
         return Ok(true);
@@ -114,6 +121,33 @@ pub(crate) async fn watch_aside(node: &Node, disk: &Arc<dyn Disk>) -> Result<Inf
         node.has_aside.store(false, Ordering::Relaxed);
     }
     std::future::pending().await
+}
+
+/// Tells the operator of the copies of logs that were given up, and deletes them in time. Like the
+/// retention, that time passes only while this replica serves. A run's first wait is counted in
+/// advance, so that restarts cannot prolong it.
+pub(crate) async fn watch_given_up(node: &Node) -> Result<Infallible, Error> {
+    let limit = node.settings.compact_every * 3 / 2;
+    let (mut status, mut passed) = (node.status.subscribe(), limit / LOOKS_AT_A_COPY);
+    loop {
+        _ = status.wait_for(|status| status.serving).await;
+        let began = Instant::now();
+        let copies = on_disk(&node.disk, move |disk| given_up::age_by(disk, passed, limit)).await?;
+        node.metrics.given_up_copies.set(copies.len() as i64);
+        // A copy is made only before Raft starts, so no other will come in this run.
+        if copies.is_empty() {
+            return std::future::pending().await;
+        }
+        for prefix in copies {
+            tracing::warn!(
+                "this anchor gave up commands that the others lack, and clients may have been told \
+                 of them; the files {prefix}* in --data hold its old ledger, for {limit:.0?} in \
+                 all; if you may want it back, copy them elsewhere now"
+            );
+        }
+        sleep(limit / LOOKS_AT_A_COPY).await;
+        passed = began.elapsed();
+    }
 }
 
 /// Looks at the replicas that call from other branches. Resolves if this one must restart to follow

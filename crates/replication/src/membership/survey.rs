@@ -130,7 +130,7 @@ impl<'a> Survey<'a> {
         self.unchanged = boots(&reports) == boots(&self.reports);
         self.reports = reports;
         self.check_version()?;
-        self.is_following = follow(node, &self.best, can_copy)?;
+        self.is_following = follow(node, &self.best, can_copy).await?;
         self.stuck = self.awaited().is_some();
         Ok(())
     }

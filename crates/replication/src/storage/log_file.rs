@@ -84,6 +84,15 @@ impl LogFile {
         Ok(Self { database, named: false })
     }
 
+    /// Writes a whole log to a new file, which does not take the place of the log.
+    pub(super) fn write_whole(disk: &dyn Disk, name: &str, contents: Contents) -> io::Result<()> {
+        let database = database(disk.open(name)?).map_err(io::Error::other)?;
+        let mut file = Self { database, named: true };
+        let tail = Tail { from: 0, entries: contents.entries };
+        file.commit(disk, Some(&contents.header), Some(&tail))?;
+        file.repeat_commit()
+    }
+
     pub(super) fn open(disk: &dyn Disk) -> Result<(Self, Contents), Unread> {
         let file = Self { database: database(disk.open(NAME)?)?, named: true };
         let contents = file.read()?;

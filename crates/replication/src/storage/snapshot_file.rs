@@ -37,6 +37,18 @@ impl SnapshotFile {
         Ok(Self { meta, length: sink.hasher.count(), digest: sink.hasher.finalize().into() })
     }
 
+    pub(super) fn copy_to(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
+        let (file, copy) = (disk.open(&self.name())?, disk.open(name)?);
+        copy.set_len(self.length)?;
+        for start in (0..self.length).step_by(SYNC_EVERY_BYTES as usize) {
+            let mut piece = vec![0; (self.length - start).min(SYNC_EVERY_BYTES) as usize];
+            file.read(start, &mut piece)?;
+            copy.write(start, &piece)?;
+            copy.sync_data()?;
+        }
+        Ok(())
+    }
+
     pub(super) fn read(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {
         let file = disk.open(&self.name())?;
         let mut data = vec![0; self.length as usize];

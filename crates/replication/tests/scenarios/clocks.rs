@@ -9,7 +9,7 @@ use crate::recovery::trusting;
 const HOUR: Duration = Duration::from_hours(1);
 
 /// Anchor 0 is recovered alone, while the other two go on and commit a text.
-fn part(cluster: &mut Cluster) {
+pub(crate) fn part(cluster: &mut Cluster) {
     cluster.allow_splits();
     cluster.isolate(0);
     cluster.hide_from_operators(&[1, 2]);
@@ -130,25 +130,5 @@ fn voters_that_return_do_not_serve_beside_a_recovered_learner_whose_clock_is_slo
     cluster.run(ms(5_000));
     let both_serve = cluster.status(0).serving && cluster.status(2).serving;
     assert!(!both_serve || cluster.ledger(0) == cluster.ledger(2), "two ledgers serve");
-    cluster.take_restarts();
-}
-
-/// Every clock then agrees, and every disk reads as if the text had come before the order.
-#[test]
-#[should_panic(expected = "a commit from after the order was given up")]
-fn a_sources_clock_that_is_fast_only_while_the_sides_are_apart_loses_no_commit() {
-    let mut cluster = Cluster::new(3, 5);
-    cluster.anchors().for_each(|anchor| cluster.set_clock_behind(anchor, ms(5_000)));
-    cluster.recovers();
-    cluster.set_clock_behind(0, Duration::ZERO);
-    part(&mut cluster);
-    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
-    cluster.set_clock_behind(0, ms(5_000));
-    cluster.run(ms(6_000));
-    cluster.heal();
-    cluster.anchors().for_each(|anchor| cluster.start(anchor));
-    cluster.run(ms(3_000));
-    let kept = cluster.stored(1).kept;
-    assert_eq!(kept, ["after the order"], "a commit from after the order was given up");
     cluster.take_restarts();
 }

@@ -6,7 +6,7 @@ use crate::branches::{force_recovery, keep};
 use crate::cluster::{COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
 
-fn about_to_grow(seed: u64) -> Cluster {
+pub(crate) fn about_to_grow(seed: u64) -> Cluster {
     let mut cluster = founded(1, 1, seed);
     cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
     cluster.restart_after(0, |_| {});
@@ -60,23 +60,4 @@ fn the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk() {
     cluster.run(2 * COMPACT_EVERY);
     assert!(!cluster.disk(0).contains(b"given up"));
     cluster.take_restarts();
-}
-
-/// Bug 137.
-#[test]
-#[should_panic(expected = "a confirmed commit was given up")]
-fn what_a_restored_first_anchor_commits_before_it_meets_the_others_is_kept() {
-    let mut cluster = about_to_grow(3);
-    let image = cluster.disk(0).copy();
-    cluster.start(1);
-    cluster.until(|cluster| cluster.members(1)[0] == [0, 1]);
-    cluster.allow_splits();
-    cluster.isolate(0);
-    cluster.restart_after(0, |disk| disk.roll_back(&image));
-    keep(&mut cluster, 0, "confirmed");
-    cluster.heal();
-    cluster.run(ms(10_000));
-    cluster.take_restarts();
-    let is_kept = cluster.anchors().any(|anchor| cluster.stored(anchor).kept == ["confirmed"]);
-    assert!(is_kept, "a confirmed commit was given up");
 }

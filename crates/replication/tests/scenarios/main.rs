@@ -9,6 +9,7 @@ mod divergence;
 mod elections;
 mod erasure;
 mod founding;
+mod given_up;
 mod lone_anchors;
 mod membership;
 mod notes;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 use protocol::Address;
 
 use super::{Log, Memory};
@@ -11,7 +11,7 @@ use crate::clock::{WallTime, is_plausible};
 use crate::lineage::{Branch, Lineage};
 use crate::lock;
 use crate::raft::LogId;
-use crate::storage::log_file::Header;
+use crate::storage::log_file::{Contents, Header};
 
 /// The time of the last command is recorded this far ahead, so that few commits need to write it.
 const RECORD_AHEAD: Duration = Duration::from_millis(100);
@@ -94,6 +94,24 @@ impl Log {
 
     pub(crate) fn set_lineage(&self, lineage: Lineage) {
         self.change(|memory| memory.set_lineage(lineage));
+    }
+
+    /// Whether an entry that is newer than `kept` is a command, or may have been one.
+    pub(in crate::storage) fn has_command_after(&self, kept: Option<LogId>) -> bool {
+        let memory = lock(&self.0.memory);
+        let mut newer = memory.entries.iter().filter(|entry| Some(entry.log_id) > kept);
+        memory.header.snapshot_end() > kept
+            || newer.any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
+    }
+
+    /// What this log's file would hold if it had met no ledger to yield to.
+    pub(in crate::storage) fn contents(&self) -> Contents {
+        let memory = lock(&self.0.memory);
+        let entries = memory.between(memory.header.snapshot_end().next_index(), u64::MAX);
+        Contents {
+            header: Header { lead: None, ..memory.header.clone() },
+            entries: entries.cloned().collect(),
+        }
     }
 
     /// Follows `lineage`, and drops the entries that are newer than `kept`. Returns false, having

@@ -1,0 +1,202 @@
+//! Commits that an anchor gives up for another branch's, and the copy that it keeps of them.
+
+use std::time::Duration;
+
+use draftmesh_replication::{Disk, Error, MemoryDisk};
+
+use crate::branches::{force_recovery, keep};
+use crate::clocks::part;
+use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::lone_anchors::about_to_grow;
+use crate::notes::Notes;
+use crate::recovery::{carry_out, plan};
+
+/// What the names of each whole copy's files begin with.
+fn copies(disk: &MemoryDisk) -> Vec<String> {
+    let names = disk.list().unwrap().into_iter().filter(|name| name.starts_with("given-up-"));
+    names.filter_map(|name| Some(name.strip_suffix("log")?.to_owned())).collect()
+}
+
+/// Puts a copy in place of the log, as the runbook says.
+fn put_back(disk: &MemoryDisk, prefix: &str) {
+    for name in disk.list().unwrap() {
+        name.strip_prefix(prefix).inspect(|own| disk.rename(&name, own).unwrap());
+    }
+}
+
+/// Whether some anchor's log has `text`, or a copy that could be put back.
+fn is_kept(cluster: &Cluster, text: &str) -> bool {
+    let copy_has_it = |anchor, prefix: &str| {
+        let (disk, mut notes) = (MemoryDisk::new(), Notes::default());
+        disk.roll_back(&cluster.disk(anchor).copy());
+        put_back(&disk, prefix);
+        disk.copy().replay(&mut notes).unwrap();
+        notes.state.lock().unwrap().kept.contains(&text.into())
+    };
+    cluster.anchors().any(|anchor| {
+        cluster.stored(anchor).kept.contains(&text.into())
+            || copies(&cluster.disk(anchor)).iter().any(|prefix| copy_has_it(anchor, prefix))
+    })
+}
+
+/// The runbook's steps, for an operator who prefers the ledger that was given up.
+fn bring_back(cluster: &mut Cluster) {
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    for anchor in cluster.anchors() {
+        let disk = cluster.disk(anchor);
+        match copies(&disk).first() {
+            Some(prefix) => put_back(&disk, prefix),
+            None => disk.wipe(),
+        }
+        cluster.start(anchor);
+    }
+    cluster.run(ms(3_000));
+    if let Ok(plan) = plan(cluster) {
+        carry_out(cluster, plan);
+    }
+}
+
+/// Anchor 0 is restored from an image of its time alone, and commits a text while it is cut off.
+fn restored_first_anchor(alone_for: Duration) -> Cluster {
+    let mut cluster = about_to_grow(3);
+    cluster.record_memberships();
+    let image = cluster.disk(0).copy();
+    cluster.start(1);
+    cluster.until(|cluster| cluster.members(1)[0] == [0, 1]);
+    keep(&mut cluster, 1, "since it grew");
+    cluster.allow_splits();
+    cluster.isolate(0);
+    cluster.kill(0);
+    cluster.configure(0, |settings| settings.last_membership = None);
+    cluster.restart_after(0, |disk| disk.roll_back(&image));
+    keep(&mut cluster, 0, "confirmed");
+    cluster.run(alone_for);
+    cluster
+}
+
+fn meet_the_grown_cluster(cluster: &mut Cluster) {
+    cluster.heal();
+    cluster.until(|it| it.status(0).serving && it.state(0).kept == ["since it grew"]);
+    assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
+}
+
+/// Anchors 1 and 2 commit a text after the order, while the source's clock is fast. When the sides
+/// meet, every clock agrees, and every disk reads as if the text had come before the order.
+fn misled_by_a_clock(compact_every: Duration) -> Cluster {
+    let mut cluster = Cluster::new(3, 5);
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |settings| settings.compact_every = compact_every);
+        cluster.set_clock_behind(anchor, ms(5_000));
+    }
+    cluster.recovers();
+    cluster.set_clock_behind(0, Duration::ZERO);
+    part(&mut cluster);
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.set_clock_behind(0, ms(5_000));
+    cluster.run(ms(6_000));
+    cluster.heal();
+    cluster.anchors().for_each(|anchor| cluster.start(anchor));
+    cluster.commits_through(&[0, 1, 2]);
+    cluster.take_restarts();
+    cluster
+}
+
+#[test]
+fn an_operator_can_bring_back_what_a_restored_first_anchor_committed_before_it_yielded() {
+    for alone_for in [Duration::ZERO, COMPACT_EVERY] {
+        let mut cluster = restored_first_anchor(alone_for);
+        meet_the_grown_cluster(&mut cluster);
+        cluster.run(COMPACT_EVERY);
+        bring_back(&mut cluster);
+        cluster.commits_through(&[0, 1]);
+        assert_eq!([0, 1].map(|anchor| cluster.state(anchor).kept), [["confirmed"]; 2]);
+        cluster.take_restarts();
+    }
+}
+
+/// With frequent snapshots the logs are replaced, and otherwise they are cut back to the fork.
+#[test]
+fn an_operator_can_bring_back_the_commits_that_a_wrong_clock_dated_before_the_order() {
+    for compact_every in [COMPACT_EVERY, ms(600_000)] {
+        let mut cluster = misled_by_a_clock(compact_every);
+        bring_back(&mut cluster);
+        cluster.commits_through(&[0, 1, 2]);
+        assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["after the order"]));
+        cluster.take_restarts();
+    }
+}
+
+#[test]
+fn a_disk_that_fails_at_any_step_of_giving_way_keeps_the_commits() {
+    for changes in (0..90).step_by(2) {
+        let mut cluster = restored_first_anchor(COMPACT_EVERY / 2);
+        cluster.set_idle(true);
+        cluster.heal();
+        cluster.until(|cluster| !cluster.take_restarts().is_empty());
+        cluster.disk(0).fail_after(changes);
+        cluster.run(ms(300));
+        cluster.kill(0);
+        cluster.disk(0).repair();
+        assert!(is_kept(&cluster, "confirmed"), "after {changes} changes");
+        cluster.start(0);
+        cluster.until(|it| it.status(0).serving && it.state(0).kept == ["since it grew"]);
+        assert!(is_kept(&cluster, "confirmed"), "after {changes} changes and a restart");
+        cluster.take_restarts();
+    }
+}
+
+#[test]
+fn a_copy_is_not_deleted_while_its_anchor_does_not_serve() {
+    let mut cluster = restored_first_anchor(Duration::ZERO);
+    meet_the_grown_cluster(&mut cluster);
+    cluster.kill(1);
+    cluster.run(3 * COMPACT_EVERY);
+    assert!(is_kept(&cluster, "confirmed"));
+}
+
+#[test]
+fn a_copy_leaves_the_disk_in_time_through_restarts_and_a_clock_that_is_set_back() {
+    let mut cluster = restored_first_anchor(COMPACT_EVERY);
+    meet_the_grown_cluster(&mut cluster);
+    for hours in 1..=6 {
+        cluster.run(COMPACT_EVERY / 4);
+        cluster.set_clock_behind(0, Duration::from_hours(hours));
+        cluster.restart_after(0, |_| {});
+        cluster.until(|cluster| cluster.status(0).serving);
+    }
+    cluster.run(ms(100));
+    assert!(cluster.disk(0).list().unwrap().iter().all(|name| !name.contains("given-up")));
+    assert!(!cluster.disk(0).contains(b"confirmed"));
+}
+
+#[test]
+fn an_anchor_that_gives_up_no_command_makes_no_copy() {
+    let mut cluster = Cluster::serving(3, 2);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    force_recovery(&mut cluster);
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.until(|cluster| cluster.anchors().all(|anchor| cluster.status(anchor).serving));
+    assert!(cluster.anchors().all(|anchor| copies(&cluster.disk(anchor)).is_empty()));
+    cluster.take_restarts();
+}
+
+/// Bug 137.
+#[test]
+#[should_panic(expected = "a confirmed commit was given up")]
+fn what_a_restored_first_anchor_commits_is_kept_although_no_operator_acts() {
+    let mut cluster = restored_first_anchor(Duration::ZERO);
+    meet_the_grown_cluster(&mut cluster);
+    cluster.run(2 * COMPACT_EVERY);
+    assert!(is_kept(&cluster, "confirmed"), "a confirmed commit was given up");
+}
+
+/// Bug 93.
+#[test]
+#[should_panic(expected = "a commit from after the order was given up")]
+fn commits_that_a_wrong_clock_dated_before_the_order_are_kept_although_no_operator_acts() {
+    let mut cluster = misled_by_a_clock(COMPACT_EVERY);
+    cluster.run(2 * COMPACT_EVERY);
+    assert!(is_kept(&cluster, "after the order"), "a commit from after the order was given up");
+}
