@@ -2,8 +2,9 @@
 //!
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
 //! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `bootstrap`
-//! begins a ledger, and `branches` moves a replica from one ledger to another. `requests` answers
-//! those who ask to join or to leave, and `silence` decides when a voter is gone.
+//! begins a ledger, and `branches` moves a replica from one ledger to another. `successors` keeps
+//! it from starting beside a later one. `requests` answers those who ask to join or to leave, and
+//! `silence` decides when a voter is gone.
 
 pub(crate) mod bootstrap;
 pub(crate) mod branches;
@@ -13,4 +14,5 @@ pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod requests;
 pub(crate) mod silence;
+mod successors;
 mod survey;

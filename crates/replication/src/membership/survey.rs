@@ -14,6 +14,7 @@ use crate::lineage::{Lineage, LogSummary};
 use crate::membership::bootstrap::founders;
 use crate::membership::branches::{best_of, can_copy, follow, may_interrupt};
 use crate::membership::policy::Member;
+use crate::membership::successors::Successors;
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
@@ -41,6 +42,7 @@ pub(super) struct Survey<'a> {
     is_following: bool,
     /// The replicas that answered the latest round with a log that is a rival of `best`.
     rivals: BTreeSet<AnchorId>,
+    successors: Successors,
     /// The other voters' reports in the latest round.
     reports: BTreeMap<AnchorId, Report>,
     /// Whether the same voters answered the round before, and none has restarted since.
@@ -60,6 +62,7 @@ impl<'a> Survey<'a> {
             best,
             is_following: true,
             rivals: BTreeSet::new(),
+            successors: Successors::default(),
             reports,
             unchanged: false,
             stuck,
@@ -168,14 +171,20 @@ impl<'a> Survey<'a> {
         }
         let rivals = answers.iter().filter(|report| latest.is_rival_of(&report.summary));
         self.rivals = rivals.map(|report| report.id).collect();
+        if node.raft.get().is_none() {
+            self.successors.observe(latest, answers);
+            self.rivals.extend(self.successors.ids());
+        }
     }
 
-    /// Whether this replica is on the branch that it should follow, and most of the voters are not
-    /// on a rival one.
+    /// Whether this replica is on the branch that it should follow, most of the voters are not on a
+    /// rival one, and no later one serves in its place.
     pub(super) fn is_on_branch(&self) -> bool {
         let voters = self.voters();
         let rivals = voters.keys().filter(|id| self.rivals.contains(id)).count();
-        self.is_following && (rivals == 0 || 2 * rivals < voters.len())
+        self.is_following
+            && (rivals == 0 || 2 * rivals < voters.len())
+            && self.successors.ids().next().is_none()
     }
 
     fn check_version(&self) -> Result<(), Error> {
