@@ -198,7 +198,7 @@ since changed; [a table below](#old-words) translates them.
 - [125](bug-125-random-crashes-end-an-innocent-stream.md): frequent crashes with another cause could end an innocent stream.
 - [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
 - [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
-- [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md) (open): returning voters serve beside a recovered learner whose clock is slow.
+- [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md): returning voters served beside a recovered learner whose clock was slow.
 - [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gives up what it confirmed before it met the other servers.
 - [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that have no record of their successors still form a second cluster.
 - [139](bug-139-restart-with-another-file-cuts-replies.md) (open): restarting every anchor with another model's file cuts the running replies.

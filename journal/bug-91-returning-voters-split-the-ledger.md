@@ -18,4 +18,4 @@ that return out of the recovered anchor's reach do go on without it, as the comm
 While a learner is switched off or hung, a voter's restart takes about 0.6 s longer.
 
 ## Independent check
-With clocks that agree, nothing was found. If the learner's clock is slow, the voters still serve beside it: see [bug 133](bug-133-voters-beside-a-learner-with-a-slow-clock.md).
+With clocks that agree, nothing was found. If the learner's clock is slow, the voters still served beside it, which was [bug 133](bug-133-voters-beside-a-learner-with-a-slow-clock.md).

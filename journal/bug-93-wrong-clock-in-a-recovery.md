@@ -13,22 +13,29 @@ kept an error for its whole run, however soon the machine was put right. And it 
 - A command is dated by the fastest clock that the replica knows of: its own, its own before it was set back, or that of any anchor that answered its surveys.
 - The recorded time of the last command never moves back, except under a clock that was plainly never set.
 - An order whose time lies in the future of the anchor that reports it gives up nothing yet.
+- Whatever the clocks say, no command beyond a fork is dropped before the disk has [a copy of the log](bug-137-restored-pilot-gives-up-its-commits.md#fix), which an operator can put back.
 
 ## What is still open
 A clock can go wrong after the anchors last compared theirs, and be right again before they meet. If the source's clock was fast at the order, commits
 that the missing anchors made within that much time after the order are still given up, provided that they made none later. So are those of a missing anchor that started with a
 slow clock, heard no better one, and was put right while it was stopped. Both need a quorum of the missing anchors to serve after the order, which the command tells the operator to rule out.
 
-Every disk and clock then reads as if the commits had come before the order, so no rule can tell the two apart. The only full cure is never to discard a
-command beyond a fork. Then every recovery that loses something would need an operator to empty each anchor that returns.
+They are then in the copy alone, and are lost if no operator saves it within 7.5 minutes of serving. No fix remains for that. Every disk and clock reads as if the commits had come before the
+order, so an anchor must treat the two cases alike. If they did come before, it has promised to rejoin by itself, and a running anchor has promised that erased text leaves its files.
+Waiting for the operator in both cases would turn every recovery that loses something into a split.
 
 ## Test
-`replication/tests/scenarios/clocks.rs`. The open part is `a_sources_clock_that_is_fast_only_while_the_sides_are_apart_loses_no_commit`, which is expected to fail.
+`replication/tests/scenarios/clocks.rs`, `an_operator_can_bring_back_the_commits_that_a_wrong_clock_dated_before_the_order`, and the seeded search
+`whatever_the_clocks_say_every_commit_is_in_some_log_or_in_a_copy_of_one`.
+
+The open part is `commits_that_a_wrong_clock_dated_before_the_order_are_kept_although_no_operator_acts`, which is expected to fail. It replaces a test of the same case
+that looked only in the log, and at once.
 
 ## Cost
 Where clocks have differed, an anchor whose last command came less than that difference before the order reports a split, and waits for the operator.
-After a clock has been fast, that holds across restarts, until the time that it showed has come.
+After a clock has been fast, that holds across restarts, until the time that it showed has come. The copy's costs are under bug 137.
 
 ## Independent check
 A commit that had been dated rightly was still given up if its anchors then ran once with slow clocks, because the next command overwrote its date. That is mended, and is tested by
 `a_later_run_with_a_slow_clock_loses_no_commit_that_was_dated_rightly`. Before that change, 100 seeds of random recoveries among clocks that differed by 3 s or an hour lost nothing.
+The copy has had no independent check yet.

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use draftmesh_replication::{Disk, Error, MemoryDisk};
+use draftmesh_replication::{Disk, Error, Machine, MemoryDisk};
 
 use crate::branches::{force_recovery, keep};
 use crate::clocks::part;
 use crate::cluster::{COMPACT_EVERY, Cluster, ms};
 use crate::lone_anchors::about_to_grow;
-use crate::notes::Notes;
+use crate::notes::{Notes, State};
 use crate::recovery::{carry_out, plan};
 
 /// What the names of each whole copy's files begin with.
@@ -24,19 +24,24 @@ fn put_back(disk: &MemoryDisk, prefix: &str) {
     }
 }
 
-/// Whether some anchor's log has `text`, or a copy that could be put back.
+/// The state of every anchor's log, and of every copy that could be put back.
+pub(crate) fn all_on_disks(cluster: &Cluster) -> Vec<State> {
+    let mut states = Vec::new();
+    for anchor in cluster.anchors() {
+        states.push(cluster.stored(anchor));
+        for prefix in copies(&cluster.disk(anchor)) {
+            let (disk, mut notes) = (MemoryDisk::new(), Notes::default());
+            disk.roll_back(&cluster.disk(anchor).copy());
+            put_back(&disk, &prefix);
+            disk.copy().replay(&mut notes).unwrap();
+            states.push(notes.snapshot());
+        }
+    }
+    states
+}
+
 fn is_kept(cluster: &Cluster, text: &str) -> bool {
-    let copy_has_it = |anchor, prefix: &str| {
-        let (disk, mut notes) = (MemoryDisk::new(), Notes::default());
-        disk.roll_back(&cluster.disk(anchor).copy());
-        put_back(&disk, prefix);
-        disk.copy().replay(&mut notes).unwrap();
-        notes.state.lock().unwrap().kept.contains(&text.into())
-    };
-    cluster.anchors().any(|anchor| {
-        cluster.stored(anchor).kept.contains(&text.into())
-            || copies(&cluster.disk(anchor)).iter().any(|prefix| copy_has_it(anchor, prefix))
-    })
+    all_on_disks(cluster).iter().any(|state| state.kept.contains(&text.into()))
 }
 
 /// The runbook's steps, for an operator who prefers the ledger that was given up.
@@ -84,6 +89,7 @@ fn meet_the_grown_cluster(cluster: &mut Cluster) {
 /// meet, every clock agrees, and every disk reads as if the text had come before the order.
 fn misled_by_a_clock(compact_every: Duration) -> Cluster {
     let mut cluster = Cluster::new(3, 5);
+    cluster.record_memberships();
     for anchor in cluster.anchors() {
         cluster.configure(anchor, |settings| settings.compact_every = compact_every);
         cluster.set_clock_behind(anchor, ms(5_000));
@@ -95,6 +101,7 @@ fn misled_by_a_clock(compact_every: Duration) -> Cluster {
     cluster.set_clock_behind(0, ms(5_000));
     cluster.run(ms(6_000));
     cluster.heal();
+    cluster.hide_from_operators(&[]);
     cluster.anchors().for_each(|anchor| cluster.start(anchor));
     cluster.commits_through(&[0, 1, 2]);
     cluster.take_restarts();

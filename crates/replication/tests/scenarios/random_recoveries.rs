@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Cluster, ms};
+use crate::given_up::all_on_disks;
 use crate::random_faults::for_seeds;
 use crate::recovery::{carry_out, plan};
 
@@ -20,6 +21,8 @@ struct Search {
     down: BTreeSet<usize>,
     /// The notes that an operator has agreed to lose.
     given_up: BTreeSet<u64>,
+    /// Some anchor's clock is set anew after every fault.
+    clocks_jump: bool,
 }
 
 impl Search {
@@ -35,10 +38,21 @@ impl Search {
             });
         }
         cluster.recovers();
-        Self { cluster, random, down: BTreeSet::new(), given_up: BTreeSet::new() }
+        Self {
+            cluster,
+            random,
+            down: BTreeSet::new(),
+            given_up: BTreeSet::new(),
+            clocks_jump: false,
+        }
     }
 
     fn wait(&mut self) {
+        if self.clocks_jump {
+            let anchor = self.random.random_range(self.cluster.anchors());
+            let lag = *[0, 0, 3_000, 10_000].choose(&mut self.random).unwrap();
+            self.cluster.set_clock_behind(anchor, ms(lag));
+        }
         let most = 2 << self.random.random_range(1..11);
         self.cluster.run(ms(self.random.random_range(1..most)));
     }
@@ -165,6 +179,31 @@ fn with_any_anchors(seed: u64) {
     let all = Vec::from_iter(search.cluster.anchors());
     search.cluster.commits_through(&all);
     search.cluster.take_restarts();
+}
+
+/// Snapshots are taken by size, so that no copy of a log grows old enough to be deleted.
+fn with_clocks_that_jump(seed: u64) {
+    let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
+    let bytes = *[2_000, 1 << 30].choose(&mut search.random).unwrap();
+    for anchor in search.cluster.anchors() {
+        search.cluster.configure(anchor, |it| {
+            (it.compact_every, it.compact_after_bytes) = (ms(600_000), bytes);
+        });
+        search.restart(anchor);
+    }
+    search.cluster.allow_splits();
+    search.clocks_jump = true;
+    search.inflict_faults(1);
+    search.mend();
+    let states = all_on_disks(&search.cluster);
+    let stored = BTreeSet::from_iter(states.into_iter().flat_map(|state| state.notes));
+    let mut acknowledged = search.cluster.acknowledged_since(Duration::ZERO).into_iter();
+    assert_eq!(acknowledged.find(|ack| !stored.contains(&ack.note)), None);
+}
+
+#[test]
+fn whatever_the_clocks_say_every_commit_is_in_some_log_or_in_a_copy_of_one() {
+    for_seeds("0..16", with_clocks_that_jump);
 }
 
 #[test]
