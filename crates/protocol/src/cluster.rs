@@ -47,10 +47,14 @@ pub enum Awaited {
     Commit,
     /// The members have changed since the newest copy of the ledger that it can find was made.
     LaterLedger,
-    /// It has restarted, and has not heard from these voters.
+    /// It has restarted, and has not heard from these voters, or from these learners if most voters
+    /// have lost their disks.
     Voters(Vec<AnchorId>),
     /// No voter has the ledger any more, only a learner, so an operator must force a recovery.
     Recovery,
+    /// Most voters have lost their disks and cannot tell whether they were retired, so an operator
+    /// must force a recovery.
+    Consent,
     /// These anchors went on with the ledger apart from this one, so an operator must choose a side.
     Choice(Vec<AnchorId>),
 }
@@ -80,6 +84,10 @@ impl fmt::Display for Awaited {
             ),
             Self::Recovery => "waiting for `draftmesh anchors recover`, since every voter has \
                 lost its disk and another anchor still has a copy"
+                .into(),
+            Self::Consent => "most voters have lost both their disks and their record of the \
+                members, so they may have been replaced; if this machine was retired, switch it \
+                off, and otherwise run `draftmesh anchors recover`"
                 .into(),
             Self::Choice(rivals) => format!(
                 "the ledger has split: this anchor and {} may each have committed what the other \

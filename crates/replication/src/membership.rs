@@ -3,8 +3,9 @@
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
 //! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `bootstrap`
 //! begins a ledger, and `branches` moves a replica from one ledger to another. `successors` keeps
-//! it from starting beside a later one. `requests` answers those who ask to join or to leave, and
-//! `silence` decides when a voter is gone.
+//! it from starting beside a later one, and `witnesses` from serving again after it was retired and
+//! erased. `requests` answers those who ask to join or to leave, and `silence` decides when a voter
+//! is gone.
 
 pub(crate) mod bootstrap;
 pub(crate) mod branches;
@@ -16,3 +17,4 @@ pub(crate) mod requests;
 pub(crate) mod silence;
 mod successors;
 mod survey;
+mod witnesses;

@@ -15,6 +15,7 @@ use crate::membership::bootstrap::founders;
 use crate::membership::branches::{best_of, can_copy, follow, may_interrupt};
 use crate::membership::policy::Member;
 use crate::membership::successors::Successors;
+use crate::membership::witnesses::Witnesses;
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
@@ -45,6 +46,8 @@ pub(super) struct Survey<'a> {
     successors: Successors,
     /// The other voters' reports in the latest round.
     reports: BTreeMap<AnchorId, Report>,
+    /// The reports in that round of the learners, if they were asked as voters are.
+    learners: BTreeMap<AnchorId, Report>,
     /// Whether the same voters answered the round before, and none has restarted since.
     unchanged: bool,
     /// Whether the voters that this replica knows of gave no usable answer.
@@ -64,6 +67,7 @@ impl<'a> Survey<'a> {
             rivals: BTreeSet::new(),
             successors: Successors::default(),
             reports,
+            learners: BTreeMap::new(),
             unchanged: false,
             stuck,
         }
@@ -100,8 +104,8 @@ impl<'a> Survey<'a> {
     /// replica knows of may all have been retired.
     pub(super) async fn round(&mut self) -> Result<(), Error> {
         let (node, mut asked) = (self.node, self.voters());
-        if asked.keys().eq([&node.settings.id]) || self.are_most_voters_empty() {
-            // No learner is waited for, but one that does answer may show that the log is old.
+        if asked.keys().eq([&node.settings.id]) || self.witnesses().are_most_voters_empty() {
+            // A learner may show that the log is old.
             asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
         }
         asked.remove(&node.settings.id);
@@ -120,18 +124,18 @@ impl<'a> Survey<'a> {
         let introductions = leads.iter().map(|address| introduce(&node.connections.links, address));
         let (reports, introductions, recovered) =
             join3(join_all(calls), join_all(introductions), self.recovered_learners(&asked)).await;
-        let mut reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
+        let reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
         let answers = reports.values().chain(introductions.iter().flatten()).chain(&recovered);
         let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
         self.choose_best(&answers, taken);
         let can_copy = can_copy(node, &self.best, &answers);
         let voters = self.voters();
-        reports.retain(|id, _| voters.contains_key(id));
+        let (reports, learners) = reports.into_iter().partition(|(id, _)| voters.contains_key(id));
         let boots = |reports: &BTreeMap<_, Report>| {
             Vec::from_iter(reports.iter().map(|(id, report)| (*id, report.boot_id)))
         };
         self.unchanged = boots(&reports) == boots(&self.reports);
-        self.reports = reports;
+        (self.reports, self.learners) = (reports, learners);
         self.check_version()?;
         self.is_following = follow(node, &self.best, can_copy).await?;
         self.stuck = self.awaited().is_some();
@@ -203,7 +207,7 @@ impl<'a> Survey<'a> {
         own.zip(report.summary.ledger()).is_some_and(|(own, its)| own != its.cluster)
     }
 
-    /// Whether some voter has served under a later membership than the newest log has. That log's
+    /// Whether some member has served under a later membership than the newest log has. That log's
     /// voters may all have been retired since, and must not serve beside their successors.
     pub(super) fn is_outdated(&self) -> bool {
         let Some((ledger, entry)) = self.best.ledger().zip(*self.best.members.log_id()) else {
@@ -212,7 +216,8 @@ impl<'a> Survey<'a> {
         let own = self.node.report();
         let is_served =
             self.reports.values().any(|it| it.serving && it.summary.branch() == self.best.branch());
-        let reports = self.reports.values().filter(|report| !self.rivals.contains(&report.id));
+        let reports = self.reports.values().chain(self.learners.values());
+        let reports = reports.filter(|report| !self.rivals.contains(&report.id));
         reports.chain([&own]).any(|report| match report.last_membership {
             Some(MembershipId { ledger: its, term, index }) if its == ledger => {
                 (term, index) > (entry.leader_id.term, entry.index)
@@ -226,10 +231,9 @@ impl<'a> Survey<'a> {
         })
     }
 
-    fn are_most_voters_empty(&self) -> bool {
-        let own = self.node.log.summary();
-        let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
-        2 * summaries.filter(|summary| summary.last.is_none()).count() > self.voters().len()
+    fn witnesses(&self) -> Witnesses<'_> {
+        let others = self.reports.values().chain(self.learners.values()).cloned();
+        Witnesses { log: &self.best, reports: others.chain([self.node.report()]).collect() }
     }
 
     fn missing(&self) -> Vec<AnchorId> {
@@ -311,7 +315,8 @@ impl<'a> Survey<'a> {
                 Some(Awaited::Quorum(self.best.members.voter_ids().collect()))
             }
             () if self.is_outdated() => Some(Awaited::LaterLedger),
-            () => (!some_voter_has_it).then_some(Awaited::Recovery),
+            () if !some_voter_has_it => Some(Awaited::Recovery),
+            () => self.witnesses().awaited(),
         }
     }
 }

@@ -46,6 +46,7 @@ fn retired_founders_that_boot_on_empty_disks_found_no_second_cluster() {
 #[test]
 fn two_empty_disks_wait_for_the_third_and_take_its_log() {
     let mut cluster = Cluster::serving(3, 2);
+    cluster.record_memberships();
     cluster.set_idle(true);
     cluster.run(ms(100));
     cluster.set_idle(false);

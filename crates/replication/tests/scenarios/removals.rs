@@ -1,8 +1,8 @@
 //! A removal is final until an operator undoes it, and an undoing is final too.
 
 use draftmesh_replication::{Disk, Error, MemoryDisk};
-use protocol::ClusterId;
-use protocol::cluster::Awaited;
+use protocol::cluster::{Awaited, MembershipId};
+use protocol::{AnchorId, ClusterId};
 
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
@@ -11,8 +11,12 @@ use crate::sockets::Firewall;
 
 /// Replaces anchors 0 to 2 by 3 to 5. Anchor 0 is dead by then, so its disk knows nothing of that.
 fn retire_founders(trust_disk: bool, are_alive: bool) -> Cluster {
-    let mut cluster = founded(3, 3, 1);
+    retire(founded(3, 3, 1), trust_disk, are_alive)
+}
+
+fn retire(mut cluster: Cluster, trust_disk: bool, are_alive: bool) -> Cluster {
     cluster.record_memberships();
+    cluster.run(ms(100));
     cluster.cut_power(0);
     for (old, new) in [(0, 3), (1, 4), (2, 5)] {
         cluster.start(new);
@@ -86,22 +90,78 @@ fn assert_no_second_cluster(mut cluster: Cluster) {
     assert!(commits.iter().all(|it| it.by >= 3), "retired anchors formed a second cluster");
 }
 
-/// Bug 138.
 #[test]
-#[should_panic(expected = "retired anchors formed a second cluster")]
 fn erased_voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down() {
     let mut cluster = recover_a_learner();
     cluster.kill(3);
     assert_no_second_cluster(cluster);
 }
 
-/// Bug 138.
 #[test]
-#[should_panic(expected = "retired anchors formed a second cluster")]
 fn erased_retired_anchors_do_not_serve_although_their_record_of_the_membership_is_lost() {
     let cluster = retire_founders(false, false);
     (1..3).for_each(|anchor| cluster.configure(anchor, |it| it.last_membership = None));
     assert_no_second_cluster(cluster);
+}
+
+/// Gives anchors 1 and 2 the record that anchor 0 died with, less `entries` of the log.
+fn restore_records(cluster: &Cluster, entries: u64) {
+    let mut record = None;
+    cluster.configure(0, |it| record = it.last_membership);
+    let record = record.map(|it| MembershipId { index: it.index - entries, ..it });
+    (1..3).for_each(|anchor| cluster.configure(anchor, |it| it.last_membership = record));
+}
+
+#[test]
+fn erased_retired_anchors_do_not_serve_with_records_from_before_the_old_disks_last_membership() {
+    let mut cluster = founded(3, 3, 1);
+    cluster.kill(2);
+    cluster.run(ms(13_000));
+    cluster.start(2);
+    cluster.recovers_on(&[0, 1, 2]);
+    let cluster = retire(cluster, false, false);
+    restore_records(&cluster, 1);
+    assert_no_second_cluster(cluster);
+}
+
+/// `journal/bug-138-retired-anchors-with-no-record.md` shows that these three cannot be told from
+/// live members of which two have lost their disks.
+#[test]
+#[should_panic(expected = "retired anchors formed a second cluster")]
+fn erased_retired_anchors_do_not_serve_with_records_that_were_restored_to_match_the_old_disk() {
+    let cluster = retire_founders(false, false);
+    restore_records(&cluster, 0);
+    assert_no_second_cluster(cluster);
+}
+
+#[test]
+fn two_members_that_lose_their_disks_and_their_records_serve_after_a_forced_recovery() {
+    let mut cluster = Cluster::serving(3, 12);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.set_idle(false);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.awaited(1), Some(Awaited::Consent));
+    let plan = plan(&mut cluster).unwrap();
+    carry_out(&mut cluster, plan);
+    cluster.recovers();
+    cluster.take_restarts();
+}
+
+#[test]
+fn two_voters_that_lose_their_disks_wait_for_a_learner_and_then_serve_by_themselves() {
+    let mut cluster = Cluster::serving(4, 13);
+    cluster.record_memberships();
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    cluster.kill(3);
+    (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.set_idle(false);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.awaited(1), Some(Awaited::Voters(vec![AnchorId(3)])));
+    cluster.start(3);
+    cluster.recovers();
 }
 
 #[test]
