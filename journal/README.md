@@ -200,7 +200,7 @@ since changed; [a table below](#old-words) translates them.
 - [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
 - [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md): returning voters served beside a recovered learner whose clock was slow.
 - [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gives up what it confirmed before it met the other servers.
-- [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that have no record of their successors still form a second cluster.
+- [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that had no record of their successors formed a second cluster.
 - [139](bug-139-restart-with-another-file-cuts-replies.md) (open): restarting every anchor with another model's file cuts the running replies.
 - [140](bug-140-going-back-erases-stored-replies.md) (open): going back to the old model erases the replies that the new one has stored.
 - [141](bug-141-cpu-time-decides-a-costly-reply.md) (open): a machine's speed decides whether a very costly schema ends its reply.

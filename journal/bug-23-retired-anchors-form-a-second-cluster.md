@@ -19,8 +19,8 @@ have worked too, but two members that lose their disks would then no longer retu
 If all the voters died together and a learner was recovered, none of them has such a record. So when most voters are empty, they also ask the
 learners that the old log names, and are told that they have been removed.
 
-Two cases are left. One is that the secrets folders of the erased voters are restored from earlier copies too, or could not be written. The
-other is that all the voters died together, and none of those learners answers any more. Both are [bug 138](bug-138-retired-anchors-with-no-record.md), which is open.
+Two cases were left. One is that the secrets folders of the erased voters are restored from earlier copies too, or could not be written. The
+other is that all the voters died together, and none of those learners answers any more. Both are [bug 138](bug-138-retired-anchors-with-no-record.md).
 
 ## Test
 `erased_retired_anchors_do_not_serve_from_the_disk_of_one_that_was_removed_while_dead`,
