@@ -65,6 +65,13 @@ impl Links {
         timeout_at(deadline, tokio::io::copy(&mut io, &mut tokio::io::sink())).await.is_err()
     }
 
+    /// Whether a connection to `address` is refused within `time`. The kernel does that for a process
+    /// that is dead, and so may a firewall.
+    pub async fn is_refused(&self, address: &Address, time: Duration) -> bool {
+        let outcome = timeout(time, self.connect(address)).await;
+        matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not
     /// cancelled when a new one starts, since the network may just be slow.
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {

@@ -29,6 +29,7 @@ pub struct Settings {
     /// The disk is never an old copy, so after a restart any majority of the voters may resume.
     pub trust_disk: bool,
     /// A voter that no other voter has heard for this long loses its vote, until it has caught up again.
+    /// One whose process has ended may lose it after a tenth of this.
     pub replace_after: Duration,
     /// The fingerprint of this anchor's model. Replicas serve together only if theirs are equal.
     pub model: Fingerprint,

@@ -47,7 +47,7 @@ pub struct Listing {
 /// How a replica is doing, as the leader has found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
-    /// Silent for so long that it may never return.
+    /// Silent for so long that it may never return, or a voter whose process has ended.
     Lost,
     /// A voter that is as silent, but whose process is only stopped, or for which no restart would
     /// wait.

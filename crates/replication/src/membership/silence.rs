@@ -4,6 +4,10 @@
 //! healthy anchor, and its own death would then stop the service. And each new leader would count
 //! the silence from zero. So every voter listens for every other all the time, and the leader asks
 //! them all before it takes a vote.
+//!
+//! A voter that has closed its links to all the others, and whose port refuses them, is not waited for
+//! as long. Its process has ended, so it can vote again only after hearing from all of them, and its
+//! vote can stand in for none. A mistake risks no entry, since it is safe to take any vote.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -55,6 +59,9 @@ pub(crate) struct Silence {
     time: Duration,
     /// The silent voter's port takes connections and holds them, so its process still exists.
     is_listening: bool,
+    /// The silent voter has closed its links. Its port refused connections before and after a whole
+    /// attempt to reach it, and it made no call meanwhile.
+    has_ended: bool,
     /// The voter that says so would not wait for the silent one after a restart.
     trusts_disk: bool,
     /// The voter that says so is about to be stopped, most likely to be restarted.
@@ -109,19 +116,34 @@ fn was_heard_lately(node: &Node, id: AnchorId) -> bool {
     matches!(lock(&node.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < lately)
 }
 
+/// Whether a voter's process may have ended, so that a restart of this replica would stop the service.
+/// With a trusted disk it would not, nor with five voters, of whom three would go on.
+fn may_have_ended(node: &Node, id: AnchorId) -> bool {
+    let voters = node.members.borrow().voter_ids().count();
+    !node.settings.trust_disk && (3..5).contains(&voters) && node.connections.has_hung_up(id)
+}
+
 /// What this replica can say of a voter's silence. `None` if it hears that voter.
 ///
 /// It always tries once more, since the silence may have been its own pause, or a partition that has
 /// just healed.
 pub(crate) async fn testify(node: &Node, id: AnchorId) -> Option<Silence> {
-    let member = other_voters(node).remove(&id).filter(|_| !was_heard_lately(node, id))?;
-    let (connections, time) = (&node.connections, attempt_time(&node.settings));
-    let port = connections.links.is_listening(connections.address(id, &member), time);
+    let member = other_voters(node).remove(&id)?;
+    let (links, time) = (&node.connections.links, attempt_time(&node.settings));
+    let address = node.connections.address(id, &member);
+    let refuses = async || may_have_ended(node, id) && links.is_refused(address, LEASE / 4).await;
+    let did_refuse = refuses().await;
+    if !did_refuse && was_heard_lately(node, id) {
+        return None;
+    }
+    let port = links.is_listening(address, time);
     let stays_silent = async { if answers(node, id, &member).await { Err(()) } else { Ok(()) } };
     let ((), is_listening) = try_join(stays_silent, port.map(Ok)).await.ok()?;
+    let has_ended = did_refuse && refuses().await && !node.callers.called_within(id, time);
     let time = lock(&node.hearing.0).get(&id).map_or(Duration::ZERO, |heard| heard.silence());
     let is_stopping = node.is_stopping.load(Ordering::Relaxed);
-    Some(Silence { time, is_listening, trusts_disk: node.settings.trust_disk, is_stopping })
+    let trusts_disk = node.settings.trust_disk;
+    Some(Silence { time, is_listening, has_ended, trusts_disk, is_stopping })
 }
 
 /// Has the leader take the vote of any voter that keeps it only because its process still exists,
@@ -144,13 +166,14 @@ pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId
     let mut doubted = other_voters(node);
     doubted.retain(|&id, member| {
         let follows = is_following(&raft.metrics().borrow_watched(), id);
-        !follows && !member.leaving && !was_heard_lately(node, id)
+        !follows && !member.leaving && (may_have_ended(node, id) || !was_heard_lately(node, id))
     });
     let verdicts = doubted.into_keys().map(async |id| Some((id, judge(node, id).await?)));
     join_all(verdicts).await.into_iter().flatten().collect()
 }
 
-/// A voter is absent if most voters say that it is silent, and none says that it is not.
+/// A voter is absent if all the others say that its process has ended, or if most voters say that it
+/// has long been silent and none says that it is not.
 async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
     let voters = Vec::from_iter(node.members.borrow().voter_ids());
     let questions = voters.iter().filter(|voter| **voter != id).map(async |&voter| {
@@ -161,6 +184,9 @@ async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
         }
     });
     let silences = Vec::from_iter(try_join_all(questions).await.ok()?.into_iter().flatten());
+    if silences.iter().filter(|it| it.has_ended).count() + 1 == voters.len() {
+        return Some(Health::Lost);
+    }
     let longest = silences.iter().map(|silence| silence.time).max()?;
     if 2 * silences.len() <= voters.len() || longest < node.settings.replace_after {
         return None;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::ErrorKind;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use link::{Link, Links, Purpose, Receiver, Sender};
@@ -64,6 +65,8 @@ pub(super) struct Route {
     pub(super) heard: watch::Sender<Option<Instant>>,
     /// When its port last refused a connection, unless it has been reached since.
     pub(super) refused: Arc<Mutex<Option<Instant>>>,
+    /// Whether it has closed a link that was in use, and has not answered since.
+    pub(super) has_hung_up: Arc<AtomicBool>,
     /// The last error that was logged for this route. It is kept here so that each new channel does
     /// not log the same error again.
     pub(super) last_error: Arc<Mutex<String>>,
@@ -99,6 +102,7 @@ impl Route {
                     lock(&self.last_error).clear();
                     let Err(error) = self.exchange(link, first, &mut queued).await else { return };
                     if is_hang_up(&error) {
+                        self.has_hung_up.store(true, Ordering::Relaxed);
                         // Dial again at once, only to learn whether the other process has died.
                         tokio::spawn(self.clone().probe());
                     }
@@ -182,6 +186,7 @@ impl Route {
             let Answer { number, reply } = answers.recv().await?;
             self.heard.send_replace(Some(Instant::now()));
             *lock(&self.refused) = None;
+            self.has_hung_up.store(false, Ordering::Relaxed);
             if let Some((caller, reply)) = lock(unanswered).remove(&number).zip(reply) {
                 _ = caller.send(reply);
             }

@@ -1,6 +1,7 @@
 //! The other replicas, and the channels that lead to each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -67,6 +68,7 @@ impl Connections {
             address: address.clone(),
             heard: watch::Sender::new(None),
             refused: Arc::default(),
+            has_hung_up: Arc::default(),
             last_error: Arc::default(),
             stop: self.stop.clone(),
         };
@@ -86,6 +88,12 @@ impl Connections {
 
     pub(crate) fn has_crashed(&self, id: AnchorId) -> bool {
         self.crashed().contains(&id)
+    }
+
+    /// Whether a replica has closed a link and has not answered since. The end of a process closes its
+    /// links, whereas a partition usually leaves them silent, even if it refuses new ones.
+    pub(crate) fn has_hung_up(&self, id: AnchorId) -> bool {
+        lock(&self.known).get(&id).is_some_and(|it| it.route.has_hung_up.load(Ordering::Relaxed))
     }
 
     /// Stops sending entries, heartbeats and requests for votes for a while, so that the others

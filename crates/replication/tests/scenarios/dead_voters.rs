@@ -194,6 +194,81 @@ fn two_return_from_a_power_cut(mut cluster: Cluster) {
 }
 
 #[test]
+fn two_of_three_serve_if_one_restarts_just_after_the_third_has_died() {
+    restart_soon_after_a_death(with_trust(false));
+}
+
+#[test]
+fn two_seconds_after_a_process_has_ended_another_anchor_can_restart_on_any_disk() {
+    for (size, dead, restarted) in [(3, 0, 1), (3, 1, 0), (3, 1, 2), (4, 0, 1), (4, 1, 0)] {
+        let mut cluster = Cluster::serving(size, 15);
+        let [leader] = cluster.roles();
+        let [dead, restarted] = [dead, restarted].map(|role| (leader + role) % 3);
+        let old = cluster.disk(restarted).copy();
+        cluster.run(ms(500));
+        cluster.kill(dead);
+        cluster.run(ms(2_000));
+        cluster.restart_after(restarted, |disk| disk.roll_back(&old));
+        two_serve(cluster, dead);
+    }
+}
+
+#[test]
+fn a_restart_moves_no_vote_if_it_is_quick_or_if_the_others_could_restart_too() {
+    for (size, trust_disk, downtime) in [(3, false, 800), (3, true, 5_000), (5, false, 5_000)] {
+        let mut cluster = Cluster::new(size, 16);
+        cluster.anchors().for_each(|it| cluster.configure(it, |it| it.trust_disk = trust_disk));
+        cluster.recovers();
+        let [leader, restarted] = cluster.roles();
+        let all_vote = |cluster: &Cluster| cluster.members(leader)[1].is_empty();
+        cluster.kill(restarted);
+        cluster.always(ms(downtime), all_vote);
+        cluster.start(restarted);
+        cluster.always(ms(3_000), all_vote);
+    }
+}
+
+#[test]
+fn a_rolling_restart_keeps_the_service_up_however_long_each_anchor_is_down() {
+    for size in [3, 4] {
+        let mut cluster = Cluster::serving(size, 17);
+        for (turn, downtime) in (900..1_800).step_by(50).enumerate() {
+            let anchor = turn % size;
+            cluster.kill(anchor);
+            let pause = cluster.commits_through(&Vec::from_iter(cluster.others(anchor)));
+            assert!(pause < ms(800), "{pause:?} in turn {turn}");
+            cluster.run(ms(downtime) - pause);
+            cluster.start(anchor);
+            cluster.until(|cluster| cluster.status(anchor).serving);
+        }
+        cluster.recovers();
+    }
+}
+
+#[test]
+fn a_vote_is_not_taken_early_unless_every_other_voter_has_seen_the_process_end() {
+    let mut cluster = Cluster::serving(3, 18);
+    let [leader, dead, other] = cluster.roles();
+    cluster.run(ms(1_000));
+    cluster.cut(dead, other);
+    cluster.kill(dead);
+    cluster.always(ms(5_000), |cluster| cluster.members(leader)[1].is_empty());
+}
+
+/// A partition refuses new connections here, as a firewall may.
+#[test]
+fn an_anchor_that_was_cut_off_for_5_s_serves_with_a_second_when_the_third_has_died() {
+    let mut cluster = Cluster::serving(3, 19);
+    let [dead, away] = cluster.roles();
+    cluster.run(ms(1_000));
+    cluster.isolate(away);
+    cluster.run(ms(5_000));
+    cluster.kill(dead);
+    cluster.heal();
+    two_serve(cluster, dead);
+}
+
+#[test]
 fn with_trusted_disks_any_two_of_three_serve() {
     death_after_a_long_partition(with_trust(true));
     restart_soon_after_a_death(with_trust(true));
@@ -234,8 +309,15 @@ fn with_trusted_disks_two_of_three_serve_if_one_is_emptied_long_after_the_third_
 /// `journal/bug-79-restart-after-a-death.md` shows why this and the next cannot be done safely.
 #[test]
 #[should_panic(expected = "two of three serve nothing")]
-fn two_of_three_serve_if_one_restarts_just_after_the_third_has_died() {
-    restart_soon_after_a_death(with_trust(false));
+fn two_of_three_serve_if_one_restarts_just_after_the_third_has_lost_power() {
+    let mut cluster = with_trust(false);
+    let [dead, restarted] = cluster.roles();
+    // A machine that loses power closes no connection.
+    cluster.isolate(dead);
+    cluster.cut_power(dead);
+    cluster.run(ms(3_000));
+    cluster.restart_after(restarted, |_| {});
+    two_serve(cluster, dead);
 }
 
 #[test]
