@@ -43,6 +43,8 @@ fails. A and B would also have to wait for C whenever both had restarted, as the
 While a stopped anchor keeps its vote, another that restarts waits for it. That outage ends when the stopped anchor goes on or is restarted, and needs no forced
 recovery. With `--trust-disk`, a voter whose disk is empty or corrupt now waits for a dead third anchor, however long that has been dead, unless it has been removed or replaced.
 
+Since the fix for [bug 79](bug-79-restart-after-a-death.md), a firewall that resets an anchor's connections and refuses new ones costs it its vote after a second.
+
 ## Independent check
 The argument holds. It does not help to ask that an anchor has not restarted, since in the second run none has when B and C serve. B could note in its secrets folder that it has gone on
 with C, but a copy of the whole machine or a new disk lacks that note too. The fix's costs are [bug 89](bug-89-crash-beside-a-hung-voter.md) and [bug 90](bug-90-trusted-disk-lost-beside-a-dead-voter.md).

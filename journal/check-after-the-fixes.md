@@ -52,7 +52,7 @@ In the control, the anchors' `fsync` did nothing, so it had to fail. It reported
 
 | runs | breaches | promise | what happened | judgement |
 |---|---|---|---|---|
-| `second_failure` | 1 | A12 | An anchor restarted 3 s after another's death, and the two served nothing. | [Bug 79](bug-79-restart-after-a-death.md), which is open. |
+| `second_failure` | 1 | A12 | An anchor restarted 3 s after another's death, and the two served nothing. | [Bug 79](bug-79-restart-after-a-death.md), which has since been fixed for this case. |
 | `second_failure` | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | The open part of [bug 78](bug-78-two-voters-then-a-crash.md). |
 | both of `two_return` | 4 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | Bug 79. |
 | both of `two_return` | 41 | A14 | After that recovery, replies paused for up to 8.74 s in one run and 9.03 s in the other, against 8.5 s. | [Bug 75](bug-75-long-pause-after-forced-recovery.md), which is open. The load was 200 in the first run and 29 in the second, so it is not the explanation. |
