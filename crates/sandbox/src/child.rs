@@ -101,13 +101,14 @@ fn answer_call<Request: DeserializeOwned, Response: Serialize>(
     TIME_OUT_AT.store(limits.timeout.map_or(NEVER, |it| micros(STARTED.elapsed() + it)), Relaxed);
     LOWER_AT.store(micros(began.saturating_add(limits.priority_time)), Relaxed);
     STOP_AT.store(micros(began.saturating_add(limits.cpu_time)), Relaxed);
-    let answer =
-        memory::within(limits.heap_bytes, || frame::append(vec![tag::ANSWER], &handle(request)))?;
+    let call = || frame::append(vec![tag::ANSWER], &handle(request));
+    let (answer, work) = memory::within(limits.heap_bytes, limits.work, call);
+    let answer = answer?;
     LOWER_AT.store(NEVER, Relaxed);
     STOP_AT.store(NEVER, Relaxed);
 
     let heap_growth = memory::heap_bytes() - heap_before - memory::block_bytes(answer.capacity());
-    let usage = Usage { cpu_time: clock.elapsed(), heap_growth };
+    let usage = Usage { cpu_time: clock.elapsed(), heap_growth, work };
     if usage.cpu_time > limits.priority_time {
         system::lower_priority();
     }

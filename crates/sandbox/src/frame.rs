@@ -22,6 +22,7 @@ pub(crate) mod tag {
     pub(crate) const TIMED_OUT: u8 = 5;
     pub(crate) const UNKNOWN_SERVICE: u8 = 6;
     pub(crate) const CANNOT_CONTINUE: u8 = 7;
+    pub(crate) const OUT_OF_WORK: u8 = 8;
 }
 
 /// Adds a frame to the end of `message`.

@@ -79,12 +79,14 @@ pub struct Limits {
     /// How far the heap may grow during the call, its response included. A service that keeps memory
     /// from call to call needs a caller that adds up [`Usage::heap_growth`].
     pub heap_bytes: usize,
+    /// The most [work](Usage::work) that the call may do.
+    pub work: u64,
 }
 
 impl Limits {
-    /// Limits under which a call keeps its priority until it is stopped.
+    /// Limits under which a call keeps its priority until it is stopped, and may do any amount of work.
     pub const fn new(cpu_time: Duration, heap_bytes: usize) -> Self {
-        Self { cpu_time, priority_time: cpu_time, timeout: None, heap_bytes }
+        Self { cpu_time, priority_time: cpu_time, timeout: None, heap_bytes, work: u64::MAX }
     }
 }
 
@@ -95,6 +97,9 @@ pub struct Usage {
     pub cpu_time: Duration,
     /// The bytes that the service allocated and kept, less those that it freed.
     pub heap_growth: isize,
+    /// A count of its allocations, in which large ones weigh more. It does not depend on the machine's
+    /// speed, but misses whatever a service computes without allocating.
+    pub work: u64,
 }
 
 /// Why a call has no response.
@@ -106,6 +111,9 @@ pub enum Stopped {
     /// The call exceeded [`Limits::heap_bytes`].
     #[error("it takes too much memory")]
     OutOfMemory,
+    /// The call exceeded [`Limits::work`].
+    #[error("it takes too much work")]
+    OutOfWork,
     /// It panicked or overflowed its stack.
     #[error("it is nested too deeply, or crashes the code that reads it")]
     Crashed,

@@ -5,13 +5,16 @@
 //!
 //! A call's own limit ends the process. Below that limit, the heap grows only as far as the parent
 //! has granted, which is how a pool keeps all its workers within one [budget](crate::budget).
+//!
+//! Allocations are also counted as a measure of a call's *work*. Unlike its time, that is the same in
+//! every run of one program, on any machine.
 
 #![expect(unsafe_code, reason = "an allocator cannot be written without it")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicIsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64};
 
 use crate::child::stop;
 use crate::frame::{self, tag};
@@ -22,6 +25,8 @@ use crate::system::Parent;
 const BLOCK_OVERHEAD: isize = 24;
 /// A new worker's heap may grow this far without asking, and it asks for at least this much more.
 pub(crate) const GRANT_BYTES: usize = 128 << 10;
+/// An allocation is one unit of work, and one more for each time that it holds this many bytes.
+const BYTES_PER_WORK: u64 = 64;
 
 static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 static HEAP_BYTES: AtomicIsize = AtomicIsize::new(0);
@@ -29,6 +34,8 @@ static HEAP_BYTES: AtomicIsize = AtomicIsize::new(0);
 static LIMIT: AtomicIsize = AtomicIsize::new(isize::MAX);
 /// Setting a service up needs no grant.
 static GRANTED: AtomicIsize = AtomicIsize::new(isize::MAX);
+/// The work that the running call may still do.
+static WORK_LEFT: AtomicU64 = AtomicU64::new(u64::MAX);
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
@@ -47,13 +54,15 @@ pub(crate) fn start_counting() {
     GRANTED.store(GRANT_BYTES.cast_signed(), Relaxed);
 }
 
-/// Runs `call`, and ends the process if the heap grows by more than `bytes` meanwhile.
-pub(crate) fn within<T>(bytes: usize, call: impl FnOnce() -> T) -> T {
+/// Runs `call`, and ends the process if the heap grows by more than `bytes` meanwhile, or if it does
+/// more than this much `work`. Also returns the work that it did.
+pub(crate) fn within<T>(bytes: usize, work: u64, call: impl FnOnce() -> T) -> (T, u64) {
     IS_COUNTING.store(true, Relaxed);
     LIMIT.store(heap_bytes().saturating_add_unsigned(bytes).min(isize::MAX - 1), Relaxed);
+    WORK_LEFT.store(work, Relaxed);
     let result = call();
     LIMIT.store(isize::MAX, Relaxed);
-    result
+    (result, work - WORK_LEFT.swap(u64::MAX, Relaxed))
 }
 
 #[inline]
@@ -66,6 +75,12 @@ fn count(change: isize) {
         } else if heap > GRANTED.load(Relaxed) && limit != isize::MAX {
             let wanted = heap.saturating_add_unsigned(GRANT_BYTES.max(heap.unsigned_abs() / 8));
             ask_for(wanted.abs_diff(GRANTED.swap(wanted, Relaxed)));
+        }
+        if change > 0 {
+            // Only the thread that runs a call allocates meanwhile, so no update is lost.
+            let work = 1 + change as u64 / BYTES_PER_WORK;
+            let left = WORK_LEFT.load(Relaxed).checked_sub(work);
+            WORK_LEFT.store(left.unwrap_or_else(|| stop(tag::OUT_OF_WORK)), Relaxed);
         }
     }
 }

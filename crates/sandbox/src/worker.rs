@@ -88,6 +88,7 @@ pub(crate) fn call<Response: DeserializeOwned>(
                 [tag::ANSWER] => Ok((frame::read(&mut output)?, frame::read(&mut output)?)),
                 [tag::OUT_OF_TIME] => Err(Stopped::OutOfTime),
                 [tag::OUT_OF_MEMORY] => Err(Stopped::OutOfMemory),
+                [tag::OUT_OF_WORK] => Err(Stopped::OutOfWork),
                 [tag::TIMED_OUT] => Err(Stopped::TimedOut),
                 [tag::CRASHED] => Err(Stopped::Crashed),
                 [tag::UNKNOWN_SERVICE] => panic!("a service is missing from `sandbox::init`"),

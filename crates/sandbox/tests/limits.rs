@@ -119,6 +119,17 @@ fn ends_without_working(process: i32) -> bool {
 }
 
 #[test]
+fn a_call_is_stopped_at_the_same_count_of_work_in_every_process() {
+    let keep = |work| {
+        let pool = pool(usize::MAX);
+        let mut worker = pool.take(0).unwrap();
+        worker.call(Order::Keep(1 << 20), Limits { work, ..LIMITS }).map(|(_, usage)| usage.work)
+    };
+    let work = keep(u64::MAX).unwrap();
+    assert_eq!([work, work - 1].map(keep), [Ok(work), Err(Stopped::OutOfWork)]);
+}
+
+#[test]
 fn a_call_that_passes_a_limit_is_stopped_and_other_workers_are_not() {
     let mut bystander = worker();
     let unharmed = process_of(&mut bystander);

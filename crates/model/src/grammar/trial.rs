@@ -114,7 +114,10 @@ fn verdict(
     let is_remembered = match &verdict {
         // The reason why a grammar is unsupported may quote the caller's text, so it is not kept.
         Ok(Some(_)) | Err(Stopped::Evicted | Stopped::TimedOut | Stopped::Unavailable(_)) => false,
-        Ok(None) | Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::Crashed) => true,
+        Ok(None) => true,
+        Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::OutOfWork | Stopped::Crashed) => {
+            true
+        }
     };
     if is_remembered {
         let mut verdicts = workers.trials.verdicts();
