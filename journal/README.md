@@ -203,7 +203,8 @@ since changed; [a table below](#old-words) translates them.
 - [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that had no record of their successors formed a second cluster.
 - [139](bug-139-restart-with-another-file-cuts-replies.md) (open): restarting every anchor with another model's file cuts the running replies.
 - [140](bug-140-going-back-erases-stored-replies.md) (open): going back to the old model erases the replies that the new one has stored.
-- [141](bug-141-cpu-time-decides-a-costly-reply.md) (open): a machine's speed decides whether a very costly schema ends its reply.
+- [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
+- [154](bug-154-a-replay-runs-out-of-fuel.md): replaying a reply could end it with `schema_too_costly`.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

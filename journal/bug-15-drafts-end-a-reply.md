@@ -22,7 +22,7 @@ A reply may now rebuild as often as it needs to, so it is kept out of others' wa
 get the lowest priority from the third overrun on, and a stream that waits for its mask has no extra weight in the scheduler.
 Drafts used to be barred for the rest of the reply after an overrun. Now they are barred for 32 tokens, times the number of overruns.
 
-Time is CPU time, which varies a little between runs and machines. A grammar whose fresh worker needs almost exactly the limit can therefore still go either way. That is [bug 141](bug-141-cpu-time-decides-a-costly-reply.md), which is open.
+That left CPU time, which varies between runs and machines, to decide some replies. Since the fix of [bug 141](bug-141-cpu-time-decides-a-costly-reply.md), only counts of memory and work do.
 
 ## Test
 - `a_reply_whose_worker_fills_again_and_again_completes_whatever_its_drafts_and_failovers`

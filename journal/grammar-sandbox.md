@@ -41,6 +41,7 @@ its first mask has yet to arrive, since it nearly always arrives while the model
 **How a reply fails.** It used to be cut at the same token on every anchor, by llguidance's own counts of work. Those counts depend on which
 masks were computed earlier, and now that includes masks for peers' drafts. So they are switched off, and a reply that passes a limit ends with an error and no
 further token. Only a fresh worker with no drafts decides that, since otherwise a peer or a failover could end a stream ([bug 15](bug-15-drafts-end-a-reply.md)).
+It decides by its counts of memory and allocations, and never by time ([bug 141](bug-141-cpu-time-decides-a-costly-reply.md)).
 
 ## What schemas cost
 With the stand-in's 4,346 tokens, in a build with debug assertions. A mask for one of these takes 6 to 35 microseconds. A reply may hold 16 MiB.

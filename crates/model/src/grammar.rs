@@ -15,8 +15,8 @@
 //! - [`limits`] says what all of this may cost.
 //!
 //! An answer depends only on the grammar and the text. The limits decide only whether an answer is
-//! given, and a reply fails only if a fresh worker cannot give it. So drafts, failovers and workers that
-//! die change neither a reply's tokens nor how it ends.
+//! given, and a reply fails only if a fresh worker cannot give it. So drafts, failovers, slow machines
+//! and workers that die change neither a reply's tokens nor how it ends.
 
 mod account_queue;
 mod json_schema;

@@ -2,15 +2,32 @@
 
 use model::{Finish, Request, Token};
 use serde_json::{Value, json};
+use stand_in::Weights;
 
 use super::{generate, prepare, sampler};
 
 /// The trial never gets past the first property. Each mask for the second adds hundreds of kilobytes
 /// to its worker, which is therefore full long before it is due to be replaced.
-fn grows_with_every_mask() -> Value {
+pub(super) fn grows_with_every_mask() -> Value {
     let code = json!({"type": "string", "pattern": "^[a-zA-Z .,]*[aeiou][a-zA-Z .,]{24}#$"});
     let properties = json!({"shelf": {"const": "3 ".repeat(64)}, "code": code});
     json!({"type": "object", "properties": properties, "required": ["shelf", "code"]})
+}
+
+/// An object whose first property keeps the trial from reaching the second, which has this `schema`.
+pub(super) fn after_a_shelf(schema: Value) -> Value {
+    let properties = json!({"shelf": {"const": "3 ".repeat(64)}, "code": schema});
+    json!({"type": "object", "properties": properties, "required": ["shelf", "code"]})
+}
+
+/// Whether a new owner can go on with a reply to such a schema, whose second value begins with `text`.
+fn can_go_on(schema: Value, text: &str) -> bool {
+    let tokenizer = Weights::built_in().tokenizer();
+    let tokens = || (0..tokenizer.vocabulary_size()).map(Token);
+    let spell = |byte| tokens().find(|&token| tokenizer.bytes(token) == [byte]).unwrap();
+    let text = format!(r#"{{"shelf": "{}", "code": {text}"#, "3 ".repeat(64));
+    let reply: Vec<_> = text.bytes().map(spell).collect();
+    sampler(&prepare(&after_a_shelf(schema)).unwrap(), &reply).can_sample()
 }
 
 fn request() -> Request {
@@ -49,4 +66,18 @@ fn drafts_get_masks_again_some_time_after_they_have_exceeded_a_limit() {
     assert!(sampler.can_sample());
     sampler.extend(&reply[..50]);
     assert!((51..60).any(|end| !sampler.forced(&reply[50..end]).is_empty()));
+}
+
+#[test]
+fn a_replay_is_not_held_to_the_fuel_that_compiling_has_left() {
+    let words = json!({"type": "string", "pattern": "^([a-z ]{1,30} ?){1,30}$"});
+    assert!(can_go_on(words, &format!("\"{}", "ab cd ".repeat(60))));
+}
+
+/// The mask takes 1.7 s on a fast machine, where a fresh worker is first given 1.2 s.
+#[test]
+fn a_mask_is_given_although_it_takes_longer_than_the_usual_limit() {
+    let window = |class, length| json!({"pattern": format!("^[a-z]*[{class}][a-z]{{{length}}}$")});
+    let schema = json!({"type": "string", "allOf": [window("aeiou", 230), window("a-m", 229)]});
+    assert!(can_go_on(schema, "\"abcdefgh"));
 }

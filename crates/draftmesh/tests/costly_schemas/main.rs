@@ -2,6 +2,7 @@
 #![cfg(unix)]
 
 mod cluster;
+mod failover;
 mod history;
 
 use model::{Chat, Finish, LogitProcessors, Message, Request, Role, Sampler, Token, Unservable};

@@ -4,8 +4,9 @@
 //! share only the processors, and an account with many replies gets no more of those than an account
 //! with [`THREADS`] replies.
 //!
-//! Within an account, replies that rebuild often get only some of the threads, and a reply that waits
-//! for a worker holds none. So neither kind delays the account's other replies.
+//! Within an account, replies that rebuild often get only some of the threads, those whose time has been
+//! extended get only one of these, and a reply that waits for a worker holds none. So no kind delays the
+//! account's less costly replies.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
@@ -18,6 +19,8 @@ use super::workers::Reply;
 const THREADS: usize = 4;
 /// How many of those calls may be for replies that have overrun lately.
 const COSTLY_CALLS: usize = 2;
+/// How many of those in turn may be for replies whose time has been extended.
+const EXTENDED_CALLS: usize = 1;
 /// A thread ends after it has had nothing to do for this long.
 const IDLE_TIME: Duration = Duration::from_secs(2);
 
@@ -50,28 +53,37 @@ struct State {
     threads: usize,
     idle_threads: usize,
     costly_calls: usize,
+    extended_calls: usize,
 }
 
 /// A reply's next call.
 struct Turn {
     reply: Arc<Reply>,
     is_costly: bool,
+    is_extended: bool,
     not_before: Instant,
 }
 
 impl Turn {
     fn new(reply: &Arc<Reply>, session: &Session) -> Self {
         let not_before = Instant::now() + session.pause();
-        Self { reply: reply.clone(), is_costly: session.is_costly(), not_before }
+        let (is_costly, is_extended) = (session.is_costly(), session.is_extended());
+        Self { reply: reply.clone(), is_costly, is_extended, not_before }
     }
 }
 
 impl State {
     /// Takes the first turn that may begin.
     fn take_turn(&mut self, now: Instant) -> Option<Turn> {
-        let has_room = |turn: &Turn| !turn.is_costly || self.costly_calls < COSTLY_CALLS;
+        let has_room = |turn: &Turn| {
+            (!turn.is_costly || self.costly_calls < COSTLY_CALLS)
+                && (!turn.is_extended || self.extended_calls < EXTENDED_CALLS)
+        };
         let at = self.turns.iter().position(|turn| turn.not_before <= now && has_room(turn))?;
-        self.turns.remove(at).inspect(|turn| self.costly_calls += usize::from(turn.is_costly))
+        self.turns.remove(at).inspect(|turn| {
+            self.costly_calls += usize::from(turn.is_costly);
+            self.extended_calls += usize::from(turn.is_extended);
+        })
     }
 }
 
@@ -119,7 +131,7 @@ impl AccountQueue {
 
     fn serve(&self) {
         let mut next = self.next_turn(self.state());
-        while let Some(Turn { reply, is_costly, .. }) = next {
+        while let Some(Turn { reply, is_costly, is_extended, .. }) = next {
             reply.make_call();
             let mut session = reply.session();
             session.is_queued = session.has_call();
@@ -128,6 +140,7 @@ impl AccountQueue {
             drop(reply);
             let mut state = self.state();
             state.costly_calls -= usize::from(is_costly);
+            state.extended_calls -= usize::from(is_extended);
             state.turns.extend(unfinished);
             next = self.next_turn(state);
         }
@@ -207,13 +220,32 @@ mod tests {
     #[test]
     fn replies_that_rebuild_or_wait_for_a_worker_leave_threads_for_the_others() {
         let (grammar, now) = (Grammar::new("start: /a+/", &OneLetter::default()), Instant::now());
-        let turn =
-            |is_costly, not_before| Turn { reply: grammar.reply.clone(), is_costly, not_before };
+        let turn = |is_costly, not_before| Turn {
+            reply: grammar.reply.clone(),
+            is_costly,
+            is_extended: false,
+            not_before,
+        };
         let mut state = State::default();
         state.turns.extend((0..THREADS).map(|_| turn(true, now)));
         state.turns.extend([turn(false, now + IDLE_TIME), turn(false, now)]);
         let begun = std::iter::from_fn(|| state.take_turn(now)).map(|turn| turn.is_costly);
         assert_eq!(begun.collect::<Vec<_>>(), [true, true, false]);
+    }
+
+    #[test]
+    fn replies_whose_time_has_been_extended_leave_a_thread_for_those_that_only_rebuild() {
+        let (grammar, now) = (Grammar::new("start: /a+/", &OneLetter::default()), Instant::now());
+        let turn = |is_extended| Turn {
+            reply: grammar.reply.clone(),
+            is_costly: true,
+            is_extended,
+            not_before: now,
+        };
+        let mut state = State::default();
+        state.turns.extend([true, true, true, false].map(turn));
+        let begun = std::iter::from_fn(|| state.take_turn(now)).map(|turn| turn.is_extended);
+        assert_eq!(begun.collect::<Vec<_>>(), [true, false]);
     }
 
     #[test]

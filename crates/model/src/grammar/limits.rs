@@ -1,11 +1,15 @@
 //! What grammars may cost. All times are CPU time, so a busy machine makes no grammar fail.
 //!
+//! Only counts can end a reply: those of its worker's memory and work, which are the same on every
+//! machine. A limit on time refuses a schema at its trial. After that it only stops a worker, and the
+//! next one gets longer.
+//!
 //! The limits are far above what ordinary schemas take, which journal/grammar-sandbox.md lists. A
 //! larger vocabulary makes each mask take longer and visit more lexer states, so they grow with it.
 
 use std::time::Duration;
 
-use sandbox::Limits;
+use sandbox::{Limits, Usage};
 
 use super::service::CACHE_BYTES;
 
@@ -15,6 +19,12 @@ pub(super) const TRIAL_MASKS: u32 = 192;
 /// The limits for building the token trie. They are generous, since the vocabulary comes from the
 /// operator's model file, whose size bounds it.
 pub(super) const SETUP: Limits = Limits::new(Duration::from_secs(60), 1 << 30);
+
+/// What a unit of the sandbox's count of work is taken to cost. In a costly mask it really takes longer,
+/// so the count stops no worker that a fast machine's time would let finish.
+const WORK_NANOS: u64 = 20;
+/// A fresh worker gets this many times as long as the one before it, if that ran out of time.
+const EXTENSION: u32 = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct GrammarLimits {
@@ -33,9 +43,11 @@ pub(super) struct Allowance {
     ordinary: Credit,
     /// What it may spend before it is stopped, unless it is a fresh worker at its first mask.
     running: Credit,
-    /// What it may spend in its whole life. Only replaying adds to this. A fresh worker has to do at
-    /// once what an old one did bit by bit, and this limit ensures that it has the time.
+    /// What it may spend in its whole life. Only replaying adds to this.
     lifetime: Credit,
+    /// The same for its work, at [`WORK_NANOS`] a unit. A fresh worker has to do at once what an old one
+    /// did bit by bit, and this limit ensures that it may.
+    work: Credit,
 }
 
 /// A token bucket of CPU time, to which each of a reply's masks and tokens adds a little.
@@ -78,14 +90,14 @@ impl GrammarLimits {
         Limits { priority_time, timeout, ..self.trial() }
     }
 
-    /// For compiling a grammar that has passed its trial, perhaps on a faster machine.
-    pub(super) fn compile(self) -> Limits {
-        let (cpu_time, priority_time) = (2 * self.trial().cpu_time, self.ordinary_time());
-        Limits { cpu_time, priority_time, ..self.trial() }
+    /// For compiling a grammar that has passed its trial, after this many `extensions` of its time.
+    pub(super) fn compile(self, extensions: u32) -> Limits {
+        let cpu_time = extend(2 * self.trial().cpu_time, extensions);
+        Limits { cpu_time, priority_time: self.ordinary_time(), ..self.trial() }
     }
 
     /// The allowance of a worker that has just compiled a reply's grammar.
-    pub(super) fn allowance(self, is_fresh: bool) -> Allowance {
+    pub(super) fn allowance(self, is_fresh: bool, extensions: u32) -> Allowance {
         // A used worker's cache of grammars can make its heap seem to grow less than a fresh one's.
         let margin = if is_fresh { 0 } else { 2 * CACHE_BYTES.unsigned_abs() };
         let step_time = 10 * self.mask_time;
@@ -94,20 +106,32 @@ impl GrammarLimits {
             most_heap_bytes: self.reply_bytes - margin,
             ordinary: Credit::full(self.ordinary_time() / 4, self.mask_time),
             running: Credit::full(Duration::from_millis(100) + 64 * self.mask_time, step_time),
-            lifetime: Credit::full(self.compile().cpu_time, step_time),
+            lifetime: Credit::full(
+                self.compile(extensions).cpu_time,
+                extend(step_time, extensions),
+            ),
+            work: Credit::full(self.compile(0).cpu_time, step_time),
         }
     }
+}
+
+fn extend(time: Duration, extensions: u32) -> Duration {
+    time * EXTENSION.saturating_pow(extensions)
 }
 
 impl Allowance {
     /// The limits for a call of this many `steps`, of which some are `replayed` tokens.
     pub(super) fn for_call(&mut self, replayed: usize, steps: usize, is_fresh: bool) -> Limits {
         let (running, lifetime) = (self.running.earn(steps), self.lifetime.earn(replayed));
+        // The order in which masks are computed changes their work a little, so an old worker stops early.
+        let margin = if is_fresh { Duration::ZERO } else { self.work.most / 4 };
+        let work = self.work.earn(replayed).saturating_sub(margin);
         Limits {
             cpu_time: if is_fresh { lifetime } else { lifetime.min(running) },
             priority_time: self.ordinary.earn(steps),
             timeout: None,
             heap_bytes: self.heap_bytes,
+            work: work.as_nanos() as u64 / WORK_NANOS,
         }
     }
 
@@ -115,10 +139,11 @@ impl Allowance {
         self.heap_bytes = self.heap_bytes.saturating_add_signed(-growth);
     }
 
-    pub(super) fn spend_time(&mut self, time: Duration) {
+    pub(super) fn spend_time_and_work(&mut self, usage: Usage) {
         for credit in [&mut self.ordinary, &mut self.running, &mut self.lifetime] {
-            credit.left = credit.left.saturating_sub(time);
+            credit.spend(usage.cpu_time);
         }
+        self.work.spend(Duration::from_nanos(usage.work * WORK_NANOS));
     }
 
     /// Whether the worker had better be replaced before it overruns.
@@ -136,5 +161,9 @@ impl Credit {
     fn earn(&mut self, steps: usize) -> Duration {
         self.left = self.most.min(self.left + self.per_step * steps as u32);
         self.left
+    }
+
+    fn spend(&mut self, time: Duration) {
+        self.left = self.left.saturating_sub(time);
     }
 }

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use llguidance::api::{ParserLimits, TopLevelGrammar};
-use llguidance::toktrie::{TokEnv, TokRxInfo, TokTrie, TokenId, TokenizerEnv};
+use llguidance::earley::{BiasComputer, ParserRecognizer};
+use llguidance::toktrie::{SimpleVob, TokEnv, TokRxInfo, TokTrie, TokenId, TokenizerEnv};
 use llguidance::{Matcher, ParserFactory};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,7 @@ pub(super) const CACHE_BYTES: isize = 512 << 10;
 #[derive(Clone)]
 pub struct GrammarService {
     factory: Arc<ParserFactory>,
+    tokenizer: Arc<GreedyTokenizer>,
     end_of_reply: Token,
     vocabulary_size: usize,
     cursor: Option<Cursor>,
@@ -105,6 +107,17 @@ impl TokenizerEnv for GreedyTokenizer {
     }
 }
 
+/// Computes a mask that allows nothing, and so visits no state of the lexer.
+impl BiasComputer for GreedyTokenizer {
+    fn compute_bias(&self, _: &mut ParserRecognizer<'_>, _: &[u8]) -> SimpleVob {
+        self.0.alloc_token_set()
+    }
+
+    fn trie(&self) -> &TokTrie {
+        &self.0
+    }
+}
+
 impl Spellings {
     pub(super) fn of(vocabulary: &dyn Vocabulary) -> Self {
         let end_of_reply = vocabulary.end_of_reply();
@@ -127,7 +140,8 @@ impl sandbox::Service for GrammarService {
 
     fn new(Spellings { tokens, end_of_reply }: &Spellings) -> Self {
         let trie = TokTrie::from(&TokRxInfo::new(tokens.len() as u32, end_of_reply.0), tokens);
-        let environment: TokEnv = Arc::new(GreedyTokenizer(trie));
+        let tokenizer = Arc::new(GreedyTokenizer(trie));
+        let environment: TokEnv = tokenizer.clone();
         let mut factory =
             ParserFactory::new_simple(&environment).expect("the default slices are valid");
         *factory.quiet().limits_mut() = ParserLimits {
@@ -143,6 +157,7 @@ impl sandbox::Service for GrammarService {
         let (end_of_reply, vocabulary_size) = (*end_of_reply, tokens.len());
         Self {
             factory: Arc::new(factory),
+            tokenizer,
             end_of_reply,
             vocabulary_size,
             cursor: None,
@@ -183,7 +198,14 @@ impl sandbox::Service for GrammarService {
 impl GrammarService {
     /// Compiles a grammar. Any error, now or in a later step, is kept in the matcher.
     fn compile(&self, source: &str) -> Matcher {
-        Matcher::new(self.factory.create_parser(TopLevelGrammar::from_lark(source.into())))
+        let mut parser = self.factory.create_parser(TopLevelGrammar::from_lark(source.into()));
+        // Until its first mask, the lexer has only the fuel that compiling has left. A replay computes no
+        // mask, so it would run out where the reply's first worker did not. llguidance does not cache
+        // a mask that follows a prefix, so this one does nothing but refill the fuel.
+        if let Ok(parser) = &mut parser {
+            parser.parser.compute_bias(&*self.tokenizer, b" ");
+        }
+        Matcher::new(parser)
     }
 
     fn compile_or_copy(&self, source: Arc<str>, scope: u128) -> Matcher {

@@ -9,6 +9,12 @@
 //! by a *fresh* worker, which is newly forked, replays the reply and computes only its next mask. Any
 //! other worker does at least as much work within limits that are no higher, so a reply fails at the
 //! same token whatever its history.
+//!
+//! Time decides nothing, since it differs between machines. If a fresh worker runs out of it, the next
+//! gets an *extension*, until one gives the mask or exceeds its count of memory or of work.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,7 +44,7 @@ const TOKENS_PER_OVERRUN: usize = 32;
 /// After more overruns than this, the workers that replace those that overran have a low priority.
 const ORDINARY_OVERRUNS: usize = 2;
 /// This many fresh workers must overrun for a reply to fail. One alone may have been unlucky, since
-/// CPU time varies, and a signal from outside can look like a crash.
+/// a signal from outside can look like a crash.
 const FRESH_ATTEMPTS: u32 = 2;
 
 /// The pause before a reply that could not get a worker asks again. It grows to ten times this.
@@ -89,6 +95,8 @@ enum Standing {
     /// A worker has overrun, and no fresh worker has given the next mask yet.
     InDoubt {
         fresh_overruns: u32,
+        /// How many fresh workers have run out of time. They do not count as having overrun.
+        extensions: u32,
     },
     Failed,
     /// The reply has ended.
@@ -214,6 +222,15 @@ impl Session {
         self.is_in_doubt() || self.reply.len() < self.drafts_from
     }
 
+    /// Whether its calls may take longer than the usual limit.
+    pub(super) fn is_extended(&self) -> bool {
+        self.extensions() > 0
+    }
+
+    fn extensions(&self) -> u32 {
+        if let Standing::InDoubt { extensions, .. } = self.standing { extensions } else { 0 }
+    }
+
     fn is_in_doubt(&self) -> bool {
         matches!(self.standing, Standing::InDoubt { .. })
     }
@@ -225,10 +242,11 @@ impl Session {
 
     /// The next step: compiling, replaying some of the reply, computing masks, or closing.
     pub(super) fn next_call(&mut self) -> Option<(Request, Call)> {
-        let (limits, position, is_fresh) = (self.limits, self.reply.len(), self.is_in_doubt());
+        let (position, is_fresh) = (self.reply.len(), self.is_in_doubt());
+        let compile = self.limits.compile(self.extensions());
         let any_or_fresh = if is_fresh { Start::Fresh } else { Start::Any };
         let start = self.room.map_or(any_or_fresh, Start::WithRoom);
-        let gives_way = is_fresh && self.overruns > ORDINARY_OVERRUNS;
+        let gives_way = self.is_extended() || is_fresh && self.overruns > ORDINARY_OVERRUNS;
         let call = |limits: Limits, paths| {
             let priority_time = if gives_way { Duration::ZERO } else { limits.priority_time };
             Call { limits: Limits { priority_time, ..limits }, start, position, paths }
@@ -237,12 +255,12 @@ impl Session {
             return None;
         } else if self.standing == Standing::Closed {
             self.cursor = None;
-            return Some((Request::Close, call(limits.compile(), Vec::new())));
+            return Some((Request::Close, call(compile, Vec::new())));
         }
         let mut paths: Vec<_> = self.questions().take(STEPS_PER_CALL).cloned().collect();
         let Some(cursor) = &mut self.cursor else {
             let request = Request::Open { source: self.source.clone(), scope: self.scope };
-            return Some((request, call(limits.compile(), Vec::new())));
+            return Some((request, call(compile, Vec::new())));
         };
         let consumed = position.min(cursor.consumed + STEPS_PER_CALL);
         let tokens = self.reply[cursor.consumed..consumed].to_vec();
@@ -268,7 +286,7 @@ impl Session {
                 if let Response::Answers(answers) = response
                     && !self.take_answers(&call, answers)
                 {
-                    self.overrun();
+                    self.overrun(false);
                 } else if !self.needs_rebuild() {
                     return true;
                 }
@@ -280,7 +298,8 @@ impl Session {
             Err(Stopped::Evicted) if !self.is_optional => {
                 self.room = Some(self.limits.reply_bytes.min(2 * charged_bytes));
             }
-            Ok(_) | Err(_) => self.overrun(),
+            Ok(_) | Err(Stopped::OutOfTime) => self.overrun(true),
+            Err(_) => self.overrun(false),
         }
         self.cursor = None;
         false
@@ -298,15 +317,15 @@ impl Session {
     /// Records what a call cost, and says whether that was within its limit. The worker checks the
     /// time only now and then, so a call can exceed its limit and still return.
     fn record(&mut self, call: &Call, response: &Response, usage: Usage) -> bool {
-        let is_fresh = self.is_in_doubt();
+        let (is_fresh, extensions) = (self.is_in_doubt(), self.extensions());
         let cursor = self.cursor.get_or_insert_with(|| CursorState {
             opened_at: call.position,
             consumed: 0,
-            allowance: self.limits.allowance(is_fresh),
+            allowance: self.limits.allowance(is_fresh, extensions),
         });
         cursor.allowance.spend_heap(usage.heap_growth);
         if let Response::Answers(_) = response {
-            cursor.allowance.spend_time(usage.cpu_time);
+            cursor.allowance.spend_time_and_work(usage);
             self.failed_starts = 0;
         }
         self.room = None;
@@ -344,17 +363,20 @@ impl Session {
     }
 
     /// Records that its worker has exceeded a limit, so that a fresh one must try.
-    fn overrun(&mut self) {
-        let fresh_overruns = match self.standing {
-            Standing::Good => 0,
-            Standing::InDoubt { fresh_overruns } => fresh_overruns + 1,
+    fn overrun(&mut self, is_of_time: bool) {
+        let (fresh_overruns, extensions) = match self.standing {
+            Standing::Good => (0, 0),
+            Standing::InDoubt { fresh_overruns, extensions } if is_of_time => {
+                (fresh_overruns, extensions + 1)
+            }
+            Standing::InDoubt { fresh_overruns, extensions } => (fresh_overruns + 1, extensions),
             Standing::Failed | Standing::Closed => return,
         };
         self.overruns += 1;
         if fresh_overruns == FRESH_ATTEMPTS || self.is_optional && self.overruns > 1 {
             return self.fail();
         }
-        self.standing = Standing::InDoubt { fresh_overruns };
+        self.standing = Standing::InDoubt { fresh_overruns, extensions };
         self.drafts_from = self.reply.len() + TOKENS_PER_OVERRUN * self.overruns;
         self.answers.retain(|path, _| path.is_empty());
     }
@@ -363,34 +385,5 @@ impl Session {
         self.standing = Standing::Failed;
         self.answers.retain(|_, answer| !matches!(answer, Answer::Wanted));
         self.waker.take().inspect(|waker| waker.wake_by_ref());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether a reply gets its first mask, on a machine where that takes this much CPU time.
-    fn gets_a_mask(mask_time: Duration) -> bool {
-        let mut session = Session::new("start: /a+/", GrammarLimits::new(2));
-        session.ask([Vec::new()]);
-        while let Some((request, call)) = session.next_call() {
-            let next = serde_json::from_str(r#"{"mask": [2], "forced": []}"#).unwrap();
-            let (response, cpu_time) = match request {
-                Request::Advance { .. } => (Response::Answers(vec![Some(next)]), mask_time),
-                _ => (Response::Done, Duration::ZERO),
-            };
-            session.settle(call, Ok((response, Usage { cpu_time, heap_growth: 0 })), 0);
-        }
-        session.answer(&[]).is_some()
-    }
-
-    /// Bug 141.
-    #[test]
-    #[should_panic(expected = "the machine's speed decided how the reply ended")]
-    fn a_reply_ends_alike_on_a_machine_that_is_a_fifth_slower() {
-        let time = Duration::from_secs(1);
-        let [fast, slow] = [time, time * 6 / 5].map(gets_a_mask);
-        assert_eq!(fast, slow, "the machine's speed decided how the reply ended");
     }
 }
