@@ -56,3 +56,20 @@ seed 334, with 1.11 s. So did seeds 35 and 57 at 5836545. Admission kept room fo
 room on one anchor. In seed 334 the orphan needed 480 tokens and the survivors had 328 each, so it waited for another stream to end.
 Since 1a0a3d3 admission leaves the largest reservation spare on each survivor but one, at an estimated cost of 1% of a real cluster's capacity.
 At 46d4e22, 10,000 seeds pass.
+
+## Costly schemas, and keys that change
+Both fault tests already sent schemas, and compared the replies with the oracle's. But those schemas are cheap, and the simulation has no sandbox, so no worker ever reached a limit.
+No test changed a key while a node was failing. These were added, and no earlier seed or workload has changed.
+
+- `costly_schemas/failover.rs` sends three costly schemas again and again to real processes with peers, and kills five owners. Each reply must have the tokens and the end
+  that it has with no drafts and no faults. It failed when the anchors had [bug 15](bug-15-drafts-end-a-reply.md) or [bug 154](bug-154-a-replay-runs-out-of-fuel.md) put back.
+- `lab/src/key_changes.rs` adds and revokes keys through either gateway, and uses each at both. The simulation runs it in the seeds from 2,000,000, while one gateway is away and
+  during bursts of faults. `draftmesh/tests/key_changes.rs` runs it while each real process is paused and killed in turn.
+
+| bug that was put back | seeds that failed, of 24 | runs on real processes that failed, of 3 |
+|---|---|---|
+| [22](bug-22-answers-from-old-keys.md): a new key gets 401 | 19 | 2 |
+| [31](bug-31-revoked-key-at-a-returning-gateway.md): a revoked key is served | 16 | 3 |
+| [32](bug-32-revocation-that-revoked-nothing.md): a revocation revokes nothing | 9 | 0 |
+
+With the fixes in place, 1,000 of those seeds passed. The holders ask only for short replies, so a reader whose key is revoked in the middle of one is left to the gateway's own tests.

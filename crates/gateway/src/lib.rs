@@ -36,7 +36,7 @@ use std::time::Duration;
 use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
 use protocol::{Address, ClusterId};
-use secrets::Keyring;
+use secrets::{Keyring, Kind};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -88,6 +88,8 @@ pub struct Settings {
     /// Where the links to the anchors run, so that no work for clients can make them fall silent.
     /// With `None` they share the clients' runtime, as in a simulation.
     pub links_runtime: Option<Handle>,
+    /// Always [`secrets::new_secret`], except in a simulation, which must replay.
+    pub new_secret: fn(Kind, &[u8]) -> String,
 }
 
 impl Settings {
@@ -109,6 +111,7 @@ impl Settings {
             drain: Duration::from_secs(30),
             resident_bytes: watch::channel(0).1,
             links_runtime: None,
+            new_secret: secrets::new_secret,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use protocol::CallerId;
 use protocol::serving::Refusal;
-use secrets::Keyring;
+use secrets::{Keyring, Kind};
 
 use crate::admin::monitor::Monitor;
 use crate::upstream::Upstream;
@@ -19,6 +19,7 @@ pub(crate) struct Gateway {
     pub(crate) keys: Keyring,
     /// The certificate that goes into a join token.
     pub(crate) authority: Vec<u8>,
+    pub(crate) new_secret: fn(Kind, &[u8]) -> String,
     /// Whether patrons may do without a key.
     pub(crate) patrons: bool,
     pub(crate) page: PageOptions,
@@ -35,6 +36,7 @@ impl Gateway {
             upstream,
             keys: settings.keys.clone(),
             authority,
+            new_secret: settings.new_secret,
             patrons: settings.patrons,
             page: settings.page.clone(),
             monitor: Mutex::default(),

@@ -19,6 +19,7 @@
 //! | `client`, `http` | send one request, and record all that comes back |
 //! | `workload`, `load` | what a benchmark's clients ask, and when |
 //! | `users`, `faults` | what a fault test's clients do, and what is done to the cluster |
+//! | `key_changes` | adds, uses and revokes API keys during a fault test, and checks the answers |
 //! | `history`, `check`, `oracle` | the record of a fault test, the check of it, and the right replies |
 
 pub mod bench;
@@ -32,6 +33,7 @@ pub mod faults;
 pub mod fleet;
 pub mod history;
 mod http;
+pub mod key_changes;
 pub mod load;
 pub mod oracle;
 mod prediction;

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::process::Command;
 
-use draftmesh_lab::simulation::{ABSENT_GATEWAY_SEEDS, Outcome, run_all};
+use draftmesh_lab::simulation::{ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, Outcome, run_all};
 
 fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
     let mut by_seed = BTreeMap::new();
@@ -53,6 +53,27 @@ fn clients_get_their_whole_replies_though_their_gateways_are_away_for_longer_tha
     }
     let abandoning = outcomes.iter().filter(|outcome| outcome.evidence["streams abandoned"] > 0);
     assert!(abandoning.count() > outcomes.len() / 2, "too few runs had a stream abandoned");
+}
+
+#[test]
+fn a_key_works_from_its_addition_to_its_revocation_whatever_fails_meanwhile() {
+    let first = CHANGING_KEY_SEEDS.start;
+    let outcomes = outcomes(first..first + 24, std::thread::available_parallelism().unwrap());
+    for outcome in &outcomes {
+        assert!(outcome.violation.is_none(), "{outcome}");
+        for evidence in ["new keys served", "revoked keys refused"] {
+            assert!(outcome.evidence.contains_key(evidence), "{outcome}: no {evidence}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_that_changes_keys_replays_exactly() {
+    let first = CHANGING_KEY_SEEDS.start;
+    let run = || outcomes(first..first + 2, NonZero::new(2).unwrap());
+    for (one, other) in run().into_iter().zip(run()) {
+        assert_eq!((one.digest(), one.evidence), (other.digest(), other.evidence));
+    }
 }
 
 /// The other process runs the same test, and its seeds one after another instead of side by side.

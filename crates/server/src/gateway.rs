@@ -107,6 +107,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         drain: flags.drain,
         resident_bytes,
         links_runtime: Some(links),
+        new_secret: secrets::new_secret,
     };
     let (tls, mut registry) = (identity.acceptor(), Registry::default());
     let gateway = gateway::run(settings, Arc::new(Tcp), identity, &mut registry, stop::signal()?);

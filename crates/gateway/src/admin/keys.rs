@@ -12,7 +12,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use protocol::keys::{KeyAction, KeyChange, KeyRefusal};
 use protocol::serving::Refusal;
-use secrets::{Grant, KeyLimits, Kind, new_secret};
+use secrets::{Grant, KeyLimits, Kind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -55,7 +55,7 @@ pub(crate) async fn add(
     if !is_printable || name.chars().count() > MAX_NAME_CHARACTERS {
         return Err(ApiError::invalid("name", "give a name of 1 to 64 printable characters"));
     }
-    let secret = new_secret(kind, &gateway.authority);
+    let secret = (gateway.new_secret)(kind, &gateway.authority);
     let grant = Grant::new(&name, kind, limits, &secret);
     commit(&gateway, operator, KeyAction::Add(grant.clone())).await?.map_err(to_error)?;
     let mut answer = describe(&grant);

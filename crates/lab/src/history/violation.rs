@@ -27,6 +27,8 @@ pub enum Rule {
     NoOverreach,
     /// A key is refused with another body.
     KeyBindsBody,
+    /// An API key works from its confirmed addition to its revocation, and does nothing after that.
+    KeysInForce,
     /// With no quorum no stream begins or advances.
     NeedsQuorum,
     /// An accepted stream finishes.

@@ -185,7 +185,7 @@ impl Cluster {
                 let (disk, monitor) = (self.disks.all[id as usize].clone(), self.monitor.clone());
                 nodes::anchor(id, setup, launch.clone(), network, disk, monitor).boxed_local()
             }
-            Host::Gateway(id) => nodes::gateway(id, launch.clone(), network).boxed_local(),
+            Host::Gateway(id) => nodes::gateway(id, setup, launch.clone(), network).boxed_local(),
             Host::Peers => unreachable!("the peers run on their host, and never stop"),
         });
         self.running.insert(node, Running { process, launch });
@@ -321,9 +321,7 @@ impl Cluster {
 }
 
 fn users(setup: Setup, monitor: Monitor) -> Users {
-    let url = |number| format!("http://{}", Host::Gateway(number).address());
-    let urls: Vec<String> = (0..GATEWAYS).map(url).collect();
-    let mut client = Client::new(&urls, &API_KEYS.map(String::from));
+    let mut client = Client::new(&nodes::gateway_urls(), &API_KEYS.map(String::from));
     client.http.network = Some(Arc::new(Simulated));
     client.clock = now;
     let mut users = Users::new(client, setup, Arc::new(monitor.clone()));

@@ -1,6 +1,6 @@
 //! What runs on each host, and with which settings.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,11 +22,13 @@ use tokio_util::sync::CancellationToken;
 use super::audit;
 use super::bad_copies::BadCopies;
 use super::monitor::Monitor;
-use crate::faults::Host;
+use super::scenario::CHANGING_KEY_SEEDS;
+use crate::faults::{GATEWAYS, Host};
 use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
 use crate::history::Setup;
 
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
+pub(super) const OPERATOR_KEY: &str = "yew";
 const JOIN_TOKEN: &str = "join";
 /// Room for about five of the clients' streams, so that a few dozen clients are an overload.
 const CACHE_TOKENS: usize = 600;
@@ -117,7 +119,7 @@ fn anchor_settings(
         listen: node.address(),
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),
-        keyring: keyring(),
+        keyring: keyring(setup),
         host_file: None,
         max_peers: 64,
         secrets: None,
@@ -131,8 +133,21 @@ fn anchor_settings(
     }
 }
 
-fn keyring() -> Keyring {
-    let keyring = Keyring::default().with(Kind::JoinToken, JOIN_TOKEN);
+/// An API key that is the same whenever its seed is run. Each seed has a thread of its own.
+fn new_secret(_: Kind, _: &[u8]) -> String {
+    thread_local!(static MADE: Cell<u64> = const { Cell::new(0) });
+    format!("sk-{}", MADE.replace(MADE.get() + 1))
+}
+
+pub(super) fn gateway_urls() -> Vec<String> {
+    (0..GATEWAYS).map(|number| format!("http://{}", Host::Gateway(number).address())).collect()
+}
+
+fn keyring(setup: Setup) -> Keyring {
+    let mut keyring = Keyring::default().with(Kind::JoinToken, JOIN_TOKEN);
+    if CHANGING_KEY_SEEDS.contains(&setup.seed) {
+        keyring = keyring.with(Kind::OperatorKey, OPERATOR_KEY);
+    }
     API_KEYS.iter().fold(keyring, |keyring, key| keyring.with(Kind::ApiKey, key))
 }
 
@@ -170,12 +185,14 @@ pub(super) async fn anchor(
 
 pub(super) async fn gateway(
     id: usize,
+    setup: Setup,
     launch: Launch,
     network: Arc<dyn Network>,
 ) -> anyhow::Result<()> {
     let (listen, anchors) =
         (Host::Gateway(id).address(), launch.anchors.iter().map(|it| it.address()));
-    let settings = gateway::Settings::new(listen, anchors.collect(), keyring(), launch.seed);
+    let usual = gateway::Settings::new(listen, anchors.collect(), keyring(setup), launch.seed);
+    let settings = gateway::Settings { new_secret, ..usual };
     let (identity, stop) = (Identity::unchecked(), launch.stop.cancelled());
     let serving = gateway::run(settings, network, identity, &mut launch.metrics.borrow_mut(), stop);
     Ok(serving.await?)

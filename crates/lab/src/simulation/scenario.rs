@@ -4,6 +4,7 @@
 //! streams.
 
 mod absent_gateways;
+mod changing_keys;
 
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::absent_gateways::ABSENT_GATEWAY_SEEDS;
 use self::absent_gateways::SHORT_GRACE;
+pub use self::changing_keys::CHANGING_KEY_SEEDS;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
 use super::panics;
@@ -62,7 +64,11 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     let cluster = Cluster::new(setup, StdRng::from_rng(&mut rng), monitor);
     // Do not drop the scenario after a panic, since a poisoned lock would turn that into an abort.
     let mut scenario = ManuallyDrop::new(Scenario { cluster, rng, faults: InForce::default() });
-    _ = if has_absent_gateways { scenario.play_absent_gateways() } else { scenario.play() };
+    _ = match seed {
+        _ if has_absent_gateways => scenario.play_absent_gateways(),
+        _ if CHANGING_KEY_SEEDS.contains(&seed) => scenario.play_changing_keys(),
+        _ => scenario.play(),
+    };
     scenario.record_faults(now());
     if panics::first().is_none() {
         drop(ManuallyDrop::into_inner(scenario));

@@ -26,7 +26,7 @@ impl Scenario {
             self.cluster
                 .spawn(async move { join(users.ask_at_length(), users.ask_at_length()).await });
             self.wait(200..600)?;
-            self.take_gateways_away()?;
+            self.take_gateways_away(0..GATEWAYS)?;
             self.wait(SHORT_GRACE..2 * SHORT_GRACE)?;
             if self.rng.random() {
                 let kind = self.draw(|kind| kind.is_of_one_anchor() && !kind.loses_a_disk());
@@ -40,9 +40,9 @@ impl Scenario {
         self.close()
     }
 
-    fn take_gateways_away(&mut self) -> Result<(), Stopped> {
+    pub(super) fn take_gateways_away(&mut self, numbers: Range<usize>) -> Result<(), Stopped> {
         let plan = Plan::draw(Kind::PauseGateway, &self.cluster.members, true, &[], &mut self.rng);
-        for number in 0..GATEWAYS {
+        for number in numbers {
             self.faults.note(&plan, Step::Begin(Harm::GatewayStall(number)), now());
             let gateway = Host::Gateway(number);
             if self.rng.random() {
