@@ -35,6 +35,7 @@ Waiting for `anchors recover` whenever most voters are empty would close this, a
 restored in part and started, so the first run is served.
 
 The same argument holds if at most half of the voters are empty, and a learner that was recovered is out of reach: that looks like any restart beside a dead anchor. `anchors recover` warns of it ([bug 91](bug-91-returning-voters-split-the-ledger.md)).
+And an old disk that holds a founding or a recovery which never took a command is taken for an operator's order that has just been given, so erased voters may still carry that order out. No test shows this.
 
 `draftmesh secrets rotate --revoke-old` makes the other nodes refuse retired anchors.
 

@@ -57,6 +57,8 @@ without need and that restarts stay safe:
 expected to fail. `with_trusted_disks_any_two_of_three_serve` runs such steps with `--trust-disk`, and passes. The model check
 `ceasing_to_wait_for_a_dead_voter_that_keeps_its_vote_loses_a_commit` finds the lost token.
 
+With the fix, 1,200 seeds of the simulation passed. So did real processes, in the case that first showed the bug and in rolling restarts with each anchor down for 0.2 to 3 s.
+
 ## Cost
 An anchor that is down for over a second now loses its vote, and must get it back before it serves, which takes two more entries. If another anchor dies in that moment, service waits as in bug 78. With four anchors, the fourth takes the vote and keeps it.
 A firewall that resets an anchor's open connections and refuses new ones meets bug 78 after a second, where it took 10 s. And since the other two no longer wait for that anchor, they go on by themselves if a recovery is forced on it
