@@ -2,6 +2,7 @@
 
 mod fair_queue;
 mod request_tokenizer;
+mod window;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
+use self::window::Window;
 use crate::main_loop::StatusClient;
 
 /// A gateway that reads nothing for this long is disconnected, and can follow its streams afresh.
@@ -73,6 +75,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         sender,
         follower,
         backups,
+        window: Window::new(),
         preparing: JoinSet::new(),
         working: BTreeSet::new(),
         say_working: Instant::now(),
@@ -91,6 +94,7 @@ struct Connection {
     follower: Follower,
     /// The streams that the gateway follows on another anchor.
     backups: Follower,
+    window: Window,
     /// Openings that are being tokenized, after which they go to the ledger.
     preparing: JoinSet<(u64, Lookup, Result<StreamRequest, Refusal>)>,
     /// The requests that the tokenizer has, and when the gateway is next told so.
@@ -118,6 +122,7 @@ impl Connection {
         let (mut awaited, mut is_serving) = (self.service.ledger.awaited(), false);
         let mut full = self.service.ledger.full();
         loop {
+            let is_open = self.window.is_open();
             tokio::select! {
                 biased;
                 Ok(()) = grants.changed() => self.send_grants(&mut grants).await?,
@@ -148,7 +153,8 @@ impl Connection {
                         self.send_page(&mut page).await?;
                     }
                     // Tokens go first, or a flood of answers would pause every reply on this link.
-                    if let Some(updates) = self.follower.next().now_or_never() {
+                    if is_open && let Some(updates) = self.follower.next().now_or_never()
+                    {
                         self.deliver(updates).await?;
                     }
                     self.send(answer).await?;
@@ -169,9 +175,16 @@ impl Connection {
                     }
                 }
                 message = receiver.recv() => self.on_message(message?).await?,
-                updates = self.follower.next() => self.deliver(updates).await?,
-                Updates { committed, .. } = self.backups.next() => {
-                    self.deliver(Updates { committed, ..Updates::default() }).await?;
+                updates = self.follower.next(), if is_open => {
+                    self.deliver(updates).await?;
+                    // Otherwise one account that fills the window would stop everyone's backups.
+                    if let Some(Updates { committed, .. }) = self.backups.next().now_or_never() {
+                        self.send_tokens(&committed).await?;
+                    }
+                }
+                updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
+                () = sleep_until(self.window.last_change() + SEND_TIMEOUT), if !is_open => {
+                    return Err(CloseReason::NotReading);
                 }
             }
         }
@@ -265,6 +278,7 @@ impl Connection {
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
             FromGateway::Backup { stream, from } => self.backups.follow(stream, from),
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
+            FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
         }
         Ok(())
@@ -280,12 +294,7 @@ impl Connection {
     }
 
     async fn deliver(&mut self, updates: Updates) -> Result<(), CloseReason> {
-        if !updates.committed.is_empty() {
-            let tokenizer = self.service.tokenizer.vocabulary();
-            let deliveries =
-                updates.committed.iter().map(|committed| to_delivery(committed, tokenizer));
-            self.send(ToGateway::Deliveries(deliveries.collect())).await?;
-        }
+        self.send_tokens(&updates.committed).await?;
         if !updates.migrated.is_empty() {
             self.send(ToGateway::Migrated(updates.migrated)).await?;
         }
@@ -293,6 +302,16 @@ impl Connection {
             self.send(ToGateway::Gone(stream)).await?;
         }
         Ok(())
+    }
+
+    async fn send_tokens(&mut self, committed: &[Committed]) -> Result<(), CloseReason> {
+        if committed.is_empty() {
+            return Ok(());
+        }
+        self.window.add(committed.iter().map(Committed::weight).sum());
+        let tokenizer = self.service.tokenizer.vocabulary();
+        let deliveries = committed.iter().map(|committed| to_delivery(committed, tokenizer));
+        self.send(ToGateway::Deliveries(deliveries.collect())).await
     }
 
     async fn send_grants(

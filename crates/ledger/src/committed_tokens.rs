@@ -6,17 +6,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use model::{Logprobs, MAX_TOP_LOGPROBS, Token};
+use model::{Logprobs, Token};
 use protocol::serving::{End, Origin};
-use protocol::{AnchorId, Epoch, Position, StreamId};
+use protocol::{AccountId, AnchorId, Epoch, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::command::Session;
 use crate::local::{Local, Replica};
+use crate::state::State;
 
-/// The most tokens in one batch of updates, so that the state is locked only briefly. A token with
-/// log probabilities counts once more for each alternative that it may have.
+/// The [weight](Committed::weight) at which a batch of updates is full, so that the state is locked
+/// only briefly.
 const TOKENS_AT_ONCE: usize = 16_384;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
@@ -32,6 +33,38 @@ pub struct Committed {
 }
 
 impl Committed {
+    /// Reads a stream's tokens until their weight fills `room`. The `end` comes with the last.
+    fn read(
+        state: &State,
+        stream: StreamId,
+        from: Position,
+        room: usize,
+        end: Option<End>,
+    ) -> Self {
+        let (reply, _) = state.reply(stream).expect("the ledger holds it");
+        let from = from.min(Position::after(reply));
+        let all_logprobs = state.logprobs(stream);
+        let (mut range, mut weight) = (from.index()..from.index(), 0);
+        while range.end < reply.len() && weight < room {
+            weight +=
+                1 + all_logprobs.and_then(|all| all.get(range.end)).map_or(0, |it| it.top.len());
+            range.end += 1;
+        }
+        Self {
+            stream,
+            from,
+            tokens: reply[range.clone()].to_vec(),
+            logprobs: range.clone().map_while(|at| all_logprobs?.get(at).cloned()).collect(),
+            origins: state.origins(stream).get(range.clone()).unwrap_or_default().to_vec(),
+            end: end.filter(|_| range.end == reply.len()),
+        }
+    }
+
+    /// The work of passing these on: one for each token, and one for each of its alternatives.
+    pub fn weight(&self) -> usize {
+        self.tokens.len() + self.logprobs.iter().map(|it| it.top.len()).sum::<usize>()
+    }
+
     /// The stream that the tokens belong to.
     pub fn stream(&self) -> StreamId {
         self.stream
@@ -86,6 +119,7 @@ pub struct Follower {
     cursors: BTreeMap<StreamId, Cursor>,
     catching_up: Option<BoxFuture<'static, ()>>,
     catch_ups_done: u64,
+    batches: u64,
 }
 
 struct Cursor {
@@ -97,12 +131,21 @@ struct Cursor {
     certain_after: u64,
     /// If the stream has been abandoned, it is to be revived, and that end is not delivered.
     revives: bool,
+    /// The number of the last batch that had any of the stream.
+    last_read: Option<u64>,
+}
+
+/// A followed stream of which some tokens, or the end, have not been read.
+struct Unread {
+    stream: StreamId,
+    last_read: Option<u64>,
+    end: Option<End>,
 }
 
 impl Follower {
     pub(crate) fn new(local: Arc<Local>, replica: Replica) -> Self {
         let (changes, cursors) = (local.changes(), BTreeMap::new());
-        Self { local, replica, changes, cursors, catching_up: None, catch_ups_done: 0 }
+        Self { local, replica, changes, cursors, catching_up: None, catch_ups_done: 0, batches: 0 }
     }
 
     /// How many streams it follows.
@@ -122,7 +165,8 @@ impl Follower {
 
     fn add_cursor(&mut self, stream: StreamId, from: Position, revives: bool) {
         let certain_after = self.catch_ups_done + u64::from(self.catching_up.is_some()) + 1;
-        let cursor = Cursor { next: from, epoch: Epoch::default(), certain_after, revives };
+        let cursor =
+            Cursor { next: from, epoch: Epoch::default(), certain_after, revives, last_read: None };
         if self.cursors.insert(stream, cursor).is_none() {
             self.local.outbox.follow(stream);
         }
@@ -155,7 +199,8 @@ impl Follower {
     }
 
     fn read(&mut self) -> Updates {
-        let (mut updates, mut tokens_read, mut in_doubt) = (Updates::default(), 0, false);
+        let (mut updates, mut in_doubt) = (Updates::default(), false);
+        let mut by_account = BTreeMap::<_, Vec<_>>::new();
         let state = self.local.state();
         // After a change of model, deliver nothing more. This anchor is about to restart, and its
         // old tokenizer would decode the new model's tokens wrongly.
@@ -181,32 +226,14 @@ impl Follower {
                 None if cursor.certain_after <= self.catch_ups_done => updates.gone.push(stream),
                 None => in_doubt = true,
                 Some((reply, None)) if reply.len() <= cursor.next.index() => {}
-                Some(_) if tokens_read >= TOKENS_AT_ONCE => break,
-                Some((reply, end)) => {
-                    let from = cursor.next.min(Position::after(reply));
-                    let all_logprobs = state.logprobs(stream).filter(|it| !it.is_empty());
-                    let per_token = 1 + all_logprobs.map_or(0, |_| usize::from(MAX_TOP_LOGPROBS));
-                    let to = reply.len().min(from.index() + TOKENS_AT_ONCE / per_token);
-                    let tokens = reply[from.index()..to].to_vec();
-                    let logprobs = all_logprobs.map_or_else(Vec::new, |all| {
-                        (from.index()..to).filter_map(|at| all.get(at).cloned()).collect()
-                    });
-                    let origins =
-                        state.origins(stream).get(from.index()..to).unwrap_or_default().to_vec();
-                    cursor.next = from + tokens.len();
-                    tokens_read += tokens.len() * per_token;
-                    let end = end.filter(|_| to == reply.len());
-                    updates.committed.push(Committed {
-                        stream,
-                        from,
-                        tokens,
-                        logprobs,
-                        origins,
-                        end,
-                    });
+                Some((_, end)) => {
+                    let unread = Unread { last_read: cursor.last_read, stream, end };
+                    by_account.entry(state.account(stream)).or_default().push(unread);
                 }
             }
         }
+        updates.committed = share_batch(&state, &mut self.cursors, by_account, self.batches);
+        self.batches += 1;
         drop(state);
         let ended = updates.committed.iter().filter(|committed| committed.end.is_some());
         for stream in ended.map(Committed::stream).chain(updates.gone.iter().copied()) {
@@ -218,6 +245,35 @@ impl Follower {
         }
         updates
     }
+}
+
+/// Reads one batch, of which each account may fill an equal share. Within an account, the streams
+/// that have waited longest go first. So a reader that falls behind one account's tokens still gets
+/// the others' at once.
+fn share_batch(
+    state: &State,
+    cursors: &mut BTreeMap<StreamId, Cursor>,
+    by_account: BTreeMap<Option<AccountId>, Vec<Unread>>,
+    batch: u64,
+) -> Vec<Committed> {
+    let share = TOKENS_AT_ONCE.div_ceil(by_account.len().max(1));
+    let mut all = Vec::new();
+    for mut streams in by_account.into_values() {
+        streams.sort_by_key(|unread| unread.last_read);
+        let mut room = share;
+        for Unread { stream, end, .. } in streams {
+            let cursor = cursors.get_mut(&stream).expect("it is followed");
+            let committed = Committed::read(state, stream, cursor.next, room, end);
+            (cursor.next, cursor.last_read) =
+                (committed.from + committed.tokens.len(), Some(batch));
+            room = room.saturating_sub(committed.weight());
+            all.push(committed);
+            if room == 0 {
+                break;
+            }
+        }
+    }
+    all
 }
 
 impl Drop for Follower {

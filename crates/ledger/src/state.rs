@@ -221,6 +221,12 @@ impl State {
         }
     }
 
+    /// The account that a running or ended stream is charged to.
+    pub(crate) fn account(&self, stream: StreamId) -> Option<AccountId> {
+        let running = self.running.get(&stream).map(|running| running.request.account);
+        running.or_else(|| self.ended.account(stream))
+    }
+
     /// The log probabilities of a stream's committed tokens. Empty unless it asked for them.
     pub(crate) fn logprobs(&self, stream: StreamId) -> Option<&Vector<Logprobs>> {
         match self.running.get(&stream) {

@@ -115,6 +115,13 @@ pub enum FromGateway {
     },
     /// Undo a `Backup`.
     EndBackup(StreamId),
+    /// Acknowledges [`ToGateway::Deliveries`]. An anchor sends only so many that are unacknowledged.
+    Acknowledge {
+        /// How many of those messages the gateway has taken in on this link.
+        messages: u64,
+        /// How long it needed for the last of them.
+        took: Duration,
+    },
 }
 
 /// Work for an anchor's tokenizer.

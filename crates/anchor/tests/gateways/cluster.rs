@@ -216,6 +216,7 @@ pub(crate) struct Gateway {
     pub replies: BTreeMap<u128, Reply>,
     /// How long it takes over each message of tokens.
     pub reading_time: Duration,
+    acknowledged: u64,
     answer: Option<Result<Opened, Refusal>>,
 }
 
@@ -243,6 +244,7 @@ impl Gateway {
             grants: Grants::default(),
             replies: BTreeMap::new(),
             reading_time: Duration::ZERO,
+            acknowledged: 0,
             answer: None,
         };
         gateway.hear().await;
@@ -319,6 +321,9 @@ impl Gateway {
                     reply.end = delivery.end;
                     reply.deliveries += 1;
                 }
+                self.acknowledged += 1;
+                let (messages, took) = (self.acknowledged, self.reading_time);
+                self.sender.send(&FromGateway::Acknowledge { messages, took }).await.ok();
             }
         }
     }

@@ -361,7 +361,6 @@ fn any_anchor_sends_a_whole_reply_as_its_backup() {
 }
 
 #[test]
-#[should_panic(expected = "another caller's answer took")]
 fn a_gateway_that_is_slow_to_take_in_one_callers_tokens_still_gets_anothers_answer_promptly() {
     let wait = Cluster::start().with_gateway(0, async |gateway| {
         gateway.reading_time = Duration::from_millis(200);
@@ -374,4 +373,36 @@ fn a_gateway_that_is_slow_to_take_in_one_callers_tokens_still_gets_anothers_answ
         asked.elapsed()
     });
     assert!(wait < Duration::from_secs(1), "another caller's answer took {wait:?}");
+}
+
+#[test]
+fn one_accounts_backlog_of_tokens_does_not_hold_up_anothers_first() {
+    const OTHER: u128 = 24;
+    let wait = Cluster::start().with_gateway(0, async |gateway| {
+        for stream in 0..=OTHER {
+            let mut opening = opening(stream);
+            match stream {
+                OTHER => opening = OpenStream::new(opening.stream, CallerId(2), opening.chat),
+                _ => opening.chat.logprobs = Some(model::MAX_TOP_LOGPROBS),
+            }
+            gateway.open(opening).await.unwrap();
+            gateway.follow(stream).await;
+        }
+        gateway.until_all_end().await;
+
+        let whole = std::mem::take(&mut gateway.replies);
+        gateway.reading_time = Duration::from_millis(200);
+        let asked = tokio::time::Instant::now();
+        for stream in 0..=OTHER {
+            gateway.follow(stream).await;
+        }
+        gateway.until(|gateway| !gateway.replies[&OTHER].tokens.is_empty()).await;
+        let wait = asked.elapsed();
+        gateway.until_all_end().await;
+        for (stream, reply) in &whole {
+            assert_eq!((&gateway.replies[stream].tokens, reply.tokens.len()), (&reply.tokens, 200));
+        }
+        wait
+    });
+    assert!(wait < Duration::from_secs(1), "another account's first token took {wait:?}");
 }

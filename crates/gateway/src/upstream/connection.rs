@@ -12,7 +12,7 @@ use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Upstream;
 
@@ -111,6 +111,7 @@ async fn pump(
 ) -> Error {
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
     let (in_ledger, recorded) = watch::channel(None);
+    let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
         loop {
             match receiver.recv().await {
@@ -119,10 +120,12 @@ async fn pump(
                     in_ledger.send_replace(Some(Arc::new(grants.into())));
                 }
                 Ok(tokens @ ToGateway::Deliveries(_)) => {
+                    let began = Instant::now();
                     upstream.router().handle(connection, tokens);
                     // An anchor may send tokens faster than they are taken in here. Without a break,
                     // no link would get to send anything, and the anchors would close them as silent.
                     yield_now().await;
+                    acknowledge.send_modify(|last| *last = (last.0 + 1, began.elapsed()));
                 }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,
@@ -134,6 +137,11 @@ async fn pump(
         while let Some(message) = tokio::select! {
             biased;
             Some(changes) = key_changes.next() => Some(changes),
+            // These skip the queue, or one caller's large requests would hold up everyone's tokens.
+            Ok(()) = acknowledgement.changed() => {
+                let (messages, took) = *acknowledgement.borrow_and_update();
+                Some(FromGateway::Acknowledge { messages, took })
+            }
             message = queued.recv() => message,
         } {
             // Drop requests that no client waits for any more. Their memory is no longer charged to

@@ -312,6 +312,7 @@ async fn play_anchor(
                     Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
                         backed_up.send((anchor, message)).ok();
                     }
+                    Ok(FromGateway::Acknowledge { .. }) => {}
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,
                 },

@@ -72,6 +72,7 @@ impl Ledger {
         match message {
             FromGateway::Grants(_) | FromGateway::CatchUp { .. } => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
+            FromGateway::Acknowledge { .. } => {}
             FromGateway::Open { request_id, opening } => {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {
