@@ -178,7 +178,7 @@ since changed; [a table below](#old-words) translates them.
 - [82](bug-82-repeat-after-a-revival.md): a repeat got 422 once the response that it continued had been revived.
 - [83](bug-83-revival-in-progress.md): a stream that was being revived could expire, or be reported as cancelled.
 - [85](bug-85-forced-recovery-hides-a-removal.md): a thief's forced recovery hid a removal from `rotate --revoke-old`.
-- [86](bug-86-thief-answers-for-a-recipient.md) (open): a thief on the path of `rotate --revoke-old` can answer for a recipient.
+- [86](bug-86-thief-answers-for-a-recipient.md): a thief on the path of `rotate --revoke-old` could answer for a recipient.
 - [87](bug-87-gateway-replaces-the-anchors-files.md): a gateway could replace the anchor's files, and so become an anchor.
 - [88](bug-88-one-anchor-keeps-a-model-that-two-cannot-start.md): one anchor held the cluster to a model that the other two could not start.
 - [89](bug-89-crash-beside-a-hung-voter.md) (open): two of three serve nothing if one restarts while the third is hung.

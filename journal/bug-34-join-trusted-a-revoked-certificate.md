@@ -12,7 +12,7 @@ revocation. `join` then joined the names that it was sent to its folders without
 `init` and `invite` make an authority of their own for each run, and keep its key in memory. The invitation carries that one. Pinning the
 inviter's `anchor.pem` would not have been enough, since every anchor has the same one.
 
-Before it writes anything, `join` checks that each secret has one of the six names of a secrets folder, and that each model has a plain file name.
+Before it writes anything, `join` checks that each secret has one of the names of a secrets folder, and that each model has a plain file name.
 
 ## Test
 - `join_says_nothing_to_another_holder_of_the_anchors_certificate`

@@ -19,8 +19,8 @@ and believes no list, and every other anchor is shut out. The runbook now uses i
 
 A thief's forced recovery could undo the ledger's record, so each anchor also keeps it in its secrets folder ([bug 85](bug-85-forced-recovery-hides-a-removal.md)).
 
-All anchors still share one certificate. So a thief who can also intercept the command's connection to one of the recipients can answer in its place
-([bug 86](bug-86-thief-answers-for-a-recipient.md), which is open).
+All anchors still share one certificate. So a thief who could also intercept the command's connection to one of the recipients could answer in its place
+([bug 86](bug-86-thief-answers-for-a-recipient.md), since fixed).
 
 ## Test
 - `the_runbook_for_a_stolen_server_shuts_out_a_thief_who_keeps_dialling`

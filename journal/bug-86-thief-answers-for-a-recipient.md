@@ -1,27 +1,38 @@
-# Bug 86: a thief on the path of `rotate --revoke-old` can answer for a recipient
-
-This is open.
+# Bug 86: a thief on the path of `rotate --revoke-old` could answer for a recipient
 
 ## How it showed
 An independent check removed a stolen server's anchor, started it alone under the number of another, and led the connections for that other server to it.
-`secrets rotate --revoke-old --recipients` then sent it the new certificates. The thief needs both the stolen `anchor.pem` and a way to intercept
-the command's connections while it runs.
+`secrets rotate --revoke-old --recipients` then sent it the new certificates. The thief needed both the stolen `anchor.pem` and a way to intercept
+the command's connections while it ran.
 
 ## Cause
-Every anchor has the same certificate and key. So the command can tell that it has reached a holder of that key, but not which server.
+Every anchor has the same certificate and key. So the command could tell that it had reached a holder of that key, but not which server. No check of
+numbers or ledgers can help, since the thief chooses its own number and has a copy of the ledger.
 
-## What was tried
-- The command could check that each recipient has the number that the cluster lists for its address, or is in the same ledger. But the thief chooses its
-  own number, and has a copy of the ledger.
-- It could ask each recipient afterwards whether it has the certificates. But the thief can keep them and pass them on.
+## Fix
+Each anchor makes a key and a self-signed certificate, in its data folder because secrets folders are copied (`secrets/src/server_key.rs`). It shows that
+certificate to a dialler that asks for it by name. The command checks the certificate's fingerprint, and then dials with it as the only root
+(`link/src/tls/server_key.rs`). So TLS ends at that server, and a relay reads nothing. Every recipient is checked before anything is changed.
 
-No check can work while the thief's copy of the secrets is the same as the recipient's. Each server needs a key of its own, whose public half the command
-knew before the theft and from outside the ledger, which the thief can alter. `invite` usually runs without the authority's key, so it cannot certify such a key, and
-existing clusters have none. That change has not been made.
+The command learns the fingerprints in one of two ways:
+- `--recipients` must give one with each address. The operator reads it on that server, with `secrets fingerprint`. The runbook for a theft does this.
+- Otherwise it takes them from its secrets folder. An anchor records there the first fingerprint that it sees at each listed address (`anchor/src/pins.rs`),
+  and only a revocation clears that record. `--recipients` never uses the record, since a replacement may have the stolen server's address.
 
-What does work is to send nothing over the network. [The runbook](../docs/runbooks.md#a-secret-has-leaked) now says how: the command names only its own server, and the operator
-copies the files to the others with SSH, which has a key for each server. The service pauses meanwhile.
+The second way trusts the first meeting. It fails only against a thief who already had a good `anchor.pem` and intercepted that meeting, which takes
+place when a server joins, when the cluster is upgraded, and just after a revocation.
 
 ## Test
-`a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates` is expected to fail.
-`certificates_can_be_revoked_without_sending_the_new_ones_over_the_network` follows the other procedure.
+- `a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates` was expected to fail, and now passes.
+- `a_thief_who_passes_on_a_recipients_own_answers_gets_no_certificates` tries both ways, against a thief who shows the right certificate.
+- `a_folder_that_has_met_no_server_revokes_only_once_it_is_given_their_fingerprints`
+- `the_first_server_at_an_address_stays_until_certificates_are_revoked` and `a_server_keeps_its_key_until_that_is_damaged`
+
+The four older tests that use `--recipients` now give fingerprints, since the flag needs them. The test of bug 35 waits for the record before it copies the folder.
+
+## Cost
+An anchor's answer to an operator's command has one more field, and the data and secrets folders have one more file each. An anchor reads its secrets folder five more times a second.
+`--revoke-old` needs `--recipients` if its folder has met no server, or if a server's data folder has been emptied since the last revocation.
+
+## Independent check
+None yet.

@@ -14,6 +14,7 @@ mod model_folder;
 mod models;
 mod operators;
 pub mod peers;
+mod pins;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -183,7 +184,8 @@ impl Anchor {
         let link_listener = listen(&*network, "--listen", settings.listen).await?;
         let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
         let tls = settings.identity.acceptor();
-        let links = Links::new(network, settings.identity);
+        let server_certificate = settings.identity.server_certificate();
+        let links = Links::new(network.clone(), settings.identity);
         let incoming = links.incoming(link_listener);
         // The ledger must count room in the same blocks as the KV cache. Otherwise it would admit
         // streams that the cache has no room for.
@@ -226,6 +228,7 @@ impl Anchor {
             model: fingerprint,
             vocabulary: model.tokenizer().fingerprint(),
             secrets: settings.secrets.clone(),
+            server_certificate,
             model_changes: settings.model_changes,
             draft_model: draft_model.clone(),
         });
@@ -253,6 +256,9 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
+            parts.spawn(
+                pins::record(folder.clone(), ledger.clone(), network).map(|()| Error::Broken),
+            );
             parts.spawn(addresses::record(folder, ledger.clone()).map(|()| Error::Broken));
         }
         if let Some(folder) = model_folder {

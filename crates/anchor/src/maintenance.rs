@@ -41,6 +41,7 @@ pub(crate) struct Maintenance {
     pub model: Fingerprint,
     pub vocabulary: Fingerprint,
     pub secrets: Option<Folder>,
+    pub server_certificate: Option<Vec<u8>>,
     pub draft_model: Option<Arc<DraftModelFile>>,
     pub model_changes: Option<ModelChanges>,
 }
@@ -130,6 +131,7 @@ impl Maintenance {
         Inspection {
             generation: number,
             oldest_valid_generation: oldest_valid,
+            server_certificate: self.server_certificate.clone(),
             id: self.id,
             clock_ms: clock.as_millis() as u64,
             serving: *self.ledger.serving().borrow(),

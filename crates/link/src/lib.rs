@@ -28,8 +28,8 @@ pub use revocation::Generation;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
 pub use tls::{
-    ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, ToAnchors, certificate_in,
-    earliest_date,
+    ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, SERVER_NAME, ToAnchors,
+    certificate_in, earliest_date,
 };
 
 /// Why a link could not be made, or is of no more use.

@@ -1,5 +1,7 @@
 //! TLS: the certificate with which a node identifies itself, and which certificates it accepts.
 
+mod server_key;
+
 use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
@@ -20,6 +22,8 @@ use rustls::{ClientConfig, CommonState, ConfigBuilder, RootCertStore, ServerConf
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+pub use self::server_key::SERVER_NAME;
+use self::server_key::{OwnIfAsked, ServerKey};
 use crate::by_name::{ByName, Preferred};
 use crate::revocation::Floor;
 use crate::{Generation, Io, Listener, Network};
@@ -76,6 +80,9 @@ struct Member {
     authority: Vec<u8>,
     clock: Clock,
     floor: Floor,
+    /// The name that it asks for when it dials.
+    dials: ServerName<'static>,
+    server_key: ServerKey,
     /// For dialling other nodes, and for answering them.
     mutual: RwLock<(TlsConnector, TlsAcceptor)>,
     public: Arc<RwLock<TlsAcceptor>>,
@@ -86,12 +93,14 @@ struct Member {
 fn mutual(
     authority: &[u8],
     node: &str,
+    own: &ServerKey,
     clock: Clock,
 ) -> Result<(TlsConnector, TlsAcceptor), BadCertificate> {
     let (mut chain, key) = chain_and_key(node)?;
     chain.truncate(1);
     let client = client(roots(authority.into())?, clock)?.with_client_auth_cert(chain, key)?;
-    Ok((connector(client), acceptor(ByName::of_node(node)?, verifier(authority)?, clock)?))
+    let certificates = OwnIfAsked { own: own.clone(), clusters: ByName::of_node(node)? };
+    Ok((connector(client), acceptor(certificates, verifier(authority)?, clock)?))
 }
 
 fn verifier(authority: &[u8]) -> Result<Arc<dyn ClientCertVerifier>, BadCertificate> {
@@ -115,11 +124,14 @@ impl Identity {
         now: fn() -> SystemTime,
     ) -> Result<Self, BadCertificate> {
         let (authority, clock, floor) = (certificate_in(authority)?, Clock(now), Floor::default());
-        let mutual = RwLock::new(mutual(&authority, node, clock)?);
+        let (server_key, dials) = (ServerKey::default(), anchor_name());
+        let mutual = RwLock::new(mutual(&authority, node, &server_key, clock)?);
         let public = Arc::new(RwLock::new(public_acceptor(ByName::of_node(node)?)?));
         floor.raise(Generation::of(&certificate_in(node)?));
         let replaced = RwLock::default();
-        Ok(Self(Some(Arc::new(Member { authority, clock, floor, mutual, public, replaced }))))
+        let member =
+            Member { authority, clock, floor, dials, server_key, mutual, public, replaced };
+        Ok(Self(Some(Arc::new(member))))
     }
 
     /// The generation of `node`, if it is a certificate of this cluster, with its key.
@@ -138,7 +150,7 @@ impl Identity {
     pub fn replace(&self, node: &str) -> Result<(), BadCertificate> {
         let (Some(member), generation) = (&self.0, self.verify(node)?) else { return Ok(()) };
         let (mutual, public) = (
-            mutual(&member.authority, node, member.clock)?,
+            mutual(&member.authority, node, &member.server_key, member.clock)?,
             public_acceptor(ByName::of_node(node)?)?,
         );
         *member.mutual.write().expect("no holder panics") = mutual;
@@ -174,10 +186,10 @@ impl Identity {
         Acceptor(self.0.as_ref().map(|member| member.public.clone()))
     }
 
-    /// Succeeds only if the other end is an anchor of this cluster.
+    /// Succeeds only if the other end is an anchor of this cluster, or the server that is pinned.
     pub(crate) async fn dial(&self, io: Box<dyn Io>) -> io::Result<Box<dyn Io>> {
         let Some(member) = &self.0 else { return Ok(io) };
-        let io = read(&member.mutual).0.connect(anchor_name(), io).await?;
+        let io = read(&member.mutual).0.connect(member.dials.clone(), io).await?;
         member.floor.guard(shown(io.get_ref().1), io)
     }
 

@@ -105,6 +105,8 @@ pub struct Inspection {
     pub generation: u32,
     /// The oldest generation that its certificates leave valid.
     pub oldest_valid_generation: u32,
+    /// Its server's own certificate, in DER. Showing this proves nothing, since it is public.
+    pub server_certificate: Option<Vec<u8>>,
     /// What it offers to peers.
     pub draft_model: Option<Offer>,
 }

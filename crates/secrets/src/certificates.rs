@@ -149,11 +149,11 @@ fn subtree(host: &str) -> GeneralSubtree {
 
 /// A key on the curve P-256. Every browser supports it, and the library's default curve makes a
 /// handshake many times slower.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
+pub(crate) fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams, Error> {
+pub(crate) fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams, Error> {
     let mut certificate = CertificateParams::new(hosts)?;
     certificate.distinguished_name.push(DnType::CommonName, name);
     Ok(certificate)

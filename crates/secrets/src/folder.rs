@@ -1,5 +1,6 @@
 //! The folder that `--secrets` names.
 
+mod pins;
 mod removals;
 
 use std::fs::{self, File};
@@ -11,6 +12,7 @@ use link::{Generation, Identity};
 use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 
+pub use self::pins::Pins;
 use crate::durable::{self, EVERYONE, OWNER_AND_GROUP, OWNER_ONLY, create_folder, write_private};
 use crate::{
     Authority, Certificates, Error, Grant, Grants, KeyLimits, Keyring, Kind, Role, new_secret,
@@ -23,10 +25,17 @@ const GRANTS: &str = "grants.json";
 /// The keys that a gateway has heard of, if it may not replace the anchor's list.
 const GATEWAY_GRANTS: &str = "gateway-grants.json";
 const MEMBERSHIP: &str = "membership.json";
+const PINS: &str = "servers.json";
 /// Every file but the authority's certificate, which is written last since it marks a folder as
 /// complete.
-const NODE_FILES: [&str; 5] =
-    [certificate_file(Role::Anchor), certificate_file(Role::Gateway), GRANTS, CLUSTER, ANCHORS];
+const NODE_FILES: [&str; 6] = [
+    certificate_file(Role::Anchor),
+    certificate_file(Role::Gateway),
+    GRANTS,
+    CLUSTER,
+    ANCHORS,
+    PINS,
+];
 const REREAD_EVERY: Duration = Duration::from_millis(200);
 
 /// One cluster's secrets, on disk.
@@ -295,8 +304,8 @@ impl Folder {
         }
     }
 
-    /// Reads a file for a new server. A gateway can make a file that is missing, and so give the
-    /// anchor's key a second name.
+    /// Reads a file that must not be a gateway's. A gateway can make a file that is missing, and so
+    /// pin a server of its choice, or give the anchor's key a second name for `invite` to send.
     fn read_own(&self, name: &str) -> Result<String, Error> {
         let path = self.0.join(name);
         match durable::is_made_by_group(&path).map_err(|reason| Error::Read(path, reason))? {

@@ -10,16 +10,18 @@ mod folder;
 mod host;
 mod keyring;
 mod secret;
+mod server_key;
 
 use std::path::PathBuf;
 
 pub use certificates::{Authority, Certificates, Role};
 pub use durable::{create_folder, write_private, write_public};
-pub use folder::Folder;
+pub use folder::{Folder, Pins};
 pub use host::check_host;
 pub use keyring::Keyring;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
 pub use secret::{authority_in, looks_like_key, new_secret};
+pub use server_key::{ServerFingerprint, load_server_key};
 
 /// Why a secrets folder cannot be made, read or changed.
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +55,9 @@ pub enum Error {
          give --authority-key"
     )]
     NoAuthority(PathBuf, std::io::Error),
+    /// A server's own key cannot be read.
+    #[error("cannot read {0}: {1}; an anchor makes it in its --data folder when it starts")]
+    NoServerKey(PathBuf, std::io::Error),
     /// The new certificates belong to another cluster, or are older than the present ones.
     #[error("these certificates cannot be installed: {0}")]
     Refused(String),

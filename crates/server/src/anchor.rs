@@ -191,6 +191,10 @@ async fn run(flags: Flags) -> Result<()> {
         tracing::info!("loading the model, which will run on {hardware}");
     }
     let (settings, target, cost) = flags.load()?;
+    // Only a revocation needs this key, so the anchor serves without it.
+    if let Err(error) = secrets::load_server_key(&flags.data, &settings.identity) {
+        tracing::warn!(%error, "this server has no key, so `rotate --revoke-old` cannot reach it");
+    }
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
 

@@ -1,5 +1,6 @@
 //! `draftmesh secrets`: a cluster's certificates, keys and join tokens.
 
+mod fingerprints;
 mod recipients;
 pub(crate) mod rotate;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use protocol::Privacy;
-use secrets::{Folder, Grant, KeyLimits, Kind};
+use secrets::{Folder, Grant, KeyLimits, Kind, ServerFingerprint};
 use tokio::time::{Instant, sleep};
 
 /// The default `--at-once`. It is enough for one busy application, and is an eighth of a gateway's
@@ -58,6 +59,12 @@ enum Action {
     },
     /// Issue new certificates to the running nodes, for more names if need be
     Rotate(rotate::Flags),
+    /// Print the fingerprint of this server's own key, for `rotate --recipients`
+    Fingerprint {
+        /// The anchor's data folder
+        #[arg(default_value = "/var/lib/draftmesh")]
+        data: PathBuf,
+    },
 }
 
 #[derive(Subcommand)]
@@ -109,6 +116,7 @@ pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
         Action::List { dir } => Folder::at(dir).grants()?.in_force().iter().for_each(describe),
         Action::Revoke { dir, name } => revoke(&Folder::at(dir), &name).await?,
         Action::Rotate(flags) => rotate::run(flags).await?,
+        Action::Fingerprint { data } => println!("{}", ServerFingerprint::read(&data)?),
     }
     Ok(())
 }

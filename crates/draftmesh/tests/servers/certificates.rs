@@ -78,6 +78,7 @@ fn authority_key_of(first: &Server) -> String {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_from_an_old_folder_covers_the_certificates_that_it_has_not_seen() {
     let servers = cluster("--stand-in").await;
+    until(async || servers[0].secrets().pins().unwrap().servers.len() == 3).await;
     let (key, safe) = (authority_key_of(&servers[0]), servers[0].copy_of_secrets());
     servers[0].run("secrets rotate DIR").await;
     let thief = servers[2].copy_of_secrets();

@@ -63,6 +63,13 @@ impl Server {
         format!("{}:7400", self.name)
     }
 
+    /// Its address and its fingerprint, as `--recipients` takes them.
+    pub(crate) async fn recipient(&self) -> String {
+        let data = self.path("/var/lib/draftmesh");
+        let fingerprint = self.run(&format!("secrets fingerprint {}", data.display())).await;
+        format!("{}={fingerprint}", self.address())
+    }
+
     pub(crate) fn read(&self, name: &str) -> String {
         fs::read_to_string(self.path("/etc/draftmesh").join(name)).unwrap()
     }

@@ -1,14 +1,25 @@
 //! The runbook for a stolen server, with a thief who keeps the old certificate and keeps dialling.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use link::{Link, Links, Purpose, Tcp};
+use protocol::maintenance::{Reply, Request};
+use secrets::Role;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 
 use crate::rig::{Server, cluster, until};
 
 const REVOKE: &str = "secrets rotate DIR --revoke-old";
+
+async fn revoke_for(recipients: &[&Server]) -> String {
+    let recipients = join_all(recipients.iter().map(|server| server.recipient())).await;
+    format!("{REVOKE} --recipients {}", recipients.join(","))
+}
 
 /// Starts the stolen server's anchor on an empty disk, asking to join under this number.
 async fn join_as(stolen: &mut Server, id: u32, through: &Server) {
@@ -42,7 +53,7 @@ async fn the_runbook_for_a_stolen_server_shuts_out_a_thief_who_keeps_dialling() 
         let refusal = first.refusal(REVOKE).await;
         assert!(refusal.contains(&format!("anchor-7 at {}", stolen.address())), "{refusal}");
         assert!(first.read("secrets/anchor.pem") == certificate);
-        let said = first.run(&format!("{REVOKE} --recipients {targets}")).await;
+        let said = first.run(&revoke_for(&[&first, &second]).await).await;
         for (id, server) in [&first, &second].into_iter().enumerate() {
             assert!(said.contains(&format!("to anchor-{id} at {}", server.address())), "{said}");
             until(async || !thief.is_accepted_by(server).await).await;
@@ -83,8 +94,7 @@ async fn an_anchor_that_joined_after_a_removal_gets_certificates_once_it_is_conf
 
     let refusal = first.refusal(REVOKE).await;
     assert!(refusal.contains(&format!("at {}", replacement.address())), "{refusal}");
-    let all = [&first, &second, &replacement].map(Server::address).join(",");
-    first.run(&format!("{REVOKE} --recipients {all}")).await;
+    first.run(&revoke_for(&[&first, &second, &replacement]).await).await;
     assert!(replacement.read("secrets/anchor.pem") == first.read("secrets/anchor.pem"));
     // The removed server has no good certificate now, so the next revocation need not ask.
     until(async || first.try_run(REVOKE).await.status.success()).await;
@@ -148,9 +158,8 @@ async fn intercepted_by(stolen: &Server) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the thief got a new one")]
 async fn a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates() {
-    let [first, _second, mut stolen] = cluster("--stand-in").await;
+    let [first, second, mut stolen] = cluster("--stand-in").await;
     let certificate = stolen.read("secrets/anchor.pem");
     stolen.stop().await;
     first.run("anchors remove 2").await;
@@ -163,9 +172,74 @@ async fn a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates() 
     stolen.anchor = stolen.command(&alone).spawn().ok();
     until(async || stolen.metric("draftmesh_serving").await == 1.0).await;
 
-    let recipients = [first.address(), intercepted_by(&stolen).await].join(",");
-    first.try_run(&format!("{REVOKE} --recipients {recipients}")).await;
+    let revoke = revoke_for(&[&first, &second]).await;
+    let output =
+        first.try_run(&revoke.replace(&second.address(), &intercepted_by(&stolen).await)).await;
     assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has not proved"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thief_who_passes_on_a_recipients_own_answers_gets_no_certificates() {
+    let [first, mut second, mut stolen] = cluster("--stand-in").await;
+    let certificate = stolen.read("secrets/anchor.pem");
+    stolen.stop().await;
+    first.run("anchors remove 2").await;
+    until(async || first.secrets().pins().unwrap().servers.contains_key(&second.address())).await;
+
+    // The thief has all that is public of the second server, and then takes its address.
+    let identity = stolen.secrets().identity(Role::Anchor).unwrap();
+    secrets::load_server_key(&stolen.path("/var/lib/draftmesh"), &identity).unwrap();
+    let links = Links::new(Arc::new(Tcp), identity);
+    let link = links.dial(&second.address(), Purpose::Maintenance).await.unwrap();
+    let (mut requests, mut replies) = link.split::<Request, Reply>();
+    requests.send(&Request::Inspect).await.unwrap();
+    let answer = replies.recv().await.unwrap();
+    second.stop().await;
+    let mut incoming = links.listen(&second.address()).await.unwrap();
+    let posing = async {
+        let mut sessions = JoinSet::new();
+        loop {
+            tokio::select! {
+                (purpose, link) = incoming.next() => if purpose == Purpose::Maintenance {
+                    sessions.spawn(pose(link, answer.clone()));
+                },
+                Some(ended) = sessions.join_next() => ended.unwrap(),
+            }
+        }
+    };
+    let revoking = async {
+        for revoke in [REVOKE.to_owned(), revoke_for(&[&first, &second]).await] {
+            let refusal = first.refusal(&revoke).await;
+            assert!(refusal.contains("has not proved"), "{refusal}");
+        }
+    };
+    tokio::select! {
+        () = revoking => assert!(first.read("secrets/anchor.pem") == certificate),
+        () = posing => {}
+    }
+}
+
+/// Answers every request with another anchor's description of itself.
+async fn pose(link: Link, answer: Reply) {
+    let (mut replies, mut requests) = link.split::<Reply, Request>();
+    while let Ok(request) = requests.recv().await {
+        assert!(!matches!(request, Request::InstallCertificates { .. }), "the thief got a new one");
+        replies.send(&answer).await.ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_has_met_no_server_revokes_only_once_it_is_given_their_fingerprints() {
+    let [first, second, third] = cluster("--stand-in").await;
+    let safe = first.copy_of_secrets();
+    fs::remove_file(safe.path("/etc/draftmesh/secrets/servers.json")).ok();
+    let key = format!("--authority-key {}", first.secrets().authority_path().display());
+
+    let refusal = safe.refusal(&format!("{REVOKE} {key}")).await;
+    assert!(refusal.contains("draftmesh secrets fingerprint"), "{refusal}");
+    safe.run(&format!("{} {key}", revoke_for(&[&first, &second, &third]).await)).await;
+    until(async || safe.try_run(&format!("{REVOKE} {key}")).await.status.success()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -174,7 +248,7 @@ async fn certificates_can_be_revoked_without_sending_the_new_ones_over_the_netwo
     stolen.stop().await;
     first.run("anchors remove 2").await;
 
-    first.run(&format!("{REVOKE} --recipients {}", first.address())).await;
+    first.run(&revoke_for(&[&first]).await).await;
     assert!(second.read("secrets/anchor.pem") == stolen.read("secrets/anchor.pem"));
     for name in ["secrets/gateway.pem", "secrets/anchor.pem", "secrets/authority.pem"] {
         fs::write(second.path("/etc/draftmesh").join(name), first.read(name)).unwrap();

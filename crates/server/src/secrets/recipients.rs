@@ -5,6 +5,7 @@
 //! command, and the operator can then name the recipients, which no thief can influence.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,16 +15,15 @@ use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId};
 use tokio::time::{sleep, timeout};
 
+use super::fingerprints::Recipient;
 use crate::maintenance::Session;
 
 /// How long the ledger may take to commit again after a revocation. It covers several elections.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
 
-/// Opens a session with each of the anchors that the operator has named, and says which others
-/// will be shut out.
-pub(super) async fn named(links: &Links, addresses: &[Address]) -> Result<Vec<Session>> {
-    let sessions = open_each(links, addresses.iter()).await?;
+/// Says which anchors will be shut out, because they are not among these.
+pub(super) fn name_the_rest(sessions: &[Session]) {
     for (id, address) in listed_by(sessions.iter()) {
         if sessions.iter().all(|session| session.found.id != id) {
             println!(
@@ -32,16 +32,15 @@ pub(super) async fn named(links: &Links, addresses: &[Address]) -> Result<Vec<Se
             );
         }
     }
-    Ok(sessions)
 }
 
-/// Opens a session with every anchor of the cluster, unless one of them may be a removed server.
+/// The address of every anchor of the cluster, unless one of them may be a removed server.
 /// `survivors` is the record in the command's own folder, which counts even if only a thief answers.
 pub(super) async fn undoubted(
     links: &Links,
     known: &[Address],
     survivors: Option<BTreeMap<AnchorId, Address>>,
-) -> Result<Vec<Session>> {
+) -> Result<Vec<Address>> {
     let open_some = async |addresses: BTreeSet<Address>| {
         let answers = join_all(addresses.iter().map(|address| Session::open(links, address))).await;
         Vec::from_iter(answers.into_iter().flatten())
@@ -61,11 +60,12 @@ pub(super) async fn undoubted(
         doubted.is_empty(),
         "nothing was changed, because a stolen server may be among these, which were to be removed \
          or have joined since a removal: {}. Run this again with --recipients {}, and add to that \
-         list each of those that you know to be yours. The rest will be shut out",
+         list each of those that you know to be yours. The rest will be shut out. `draftmesh \
+         secrets fingerprint` prints a server's fingerprint, when it is run on that server",
         doubted.join(", "),
-        trusted.join(",")
+        Vec::from_iter(trusted.iter().map(|address| format!("{address}=FINGERPRINT"))).join(",")
     );
-    open_each(links, trusted.iter()).await
+    Ok(trusted)
 }
 
 /// Tells the ledger that the servers which were removed have no good certificate any more. If this
@@ -101,11 +101,9 @@ fn lists_of(witness: &Inspection) -> impl Iterator<Item = &BTreeMap<AnchorId, Ad
     members.into_iter().chain(survivors).chain(&witness.survivors_in_folder)
 }
 
-async fn open_each(
-    links: &Links,
-    addresses: impl Iterator<Item = &Address>,
-) -> Result<Vec<Session>> {
-    let sessions = try_join_all(addresses.map(|address| Session::open(links, address))).await;
+/// Opens a session with each recipient, once it has proved which server it is.
+pub(super) async fn open_each(secrets: &Path, recipients: &[Recipient]) -> Result<Vec<Session>> {
+    let sessions = try_join_all(recipients.iter().map(|it| it.open(secrets))).await;
     sessions.context(
         "nothing was changed; start that anchor, run `draftmesh anchors remove`, or leave it out of \
          --recipients",

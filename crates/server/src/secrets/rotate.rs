@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use link::Generation;
 use protocol::Address;
 use protocol::maintenance::Request;
-use secrets::{Authority, Certificates, Folder};
+use secrets::{Authority, Certificates, Folder, Pins};
 use tokio::time::sleep;
 
+use super::fingerprints::Recipient;
 use super::recipients;
 use crate::maintenance::{Session, known_anchors, links};
 
@@ -31,10 +33,16 @@ pub(crate) struct Flags {
     /// Also revoke every earlier certificate. Remove a stolen server's anchor first
     #[arg(long)]
     revoke_old: bool,
-    /// The --listen address of every anchor that is to get the new certificates. Any other is shut
-    /// out [default: all of them, unless one has joined since a removal]
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..", requires = "revoke_old")]
-    recipients: Vec<Address>,
+    /// The --listen address of every anchor that is to get the new certificates, with what `secrets
+    /// fingerprint` prints on its server. Any other is shut out [default: all of them, as the folder
+    /// has pinned them, unless one has joined since a removal]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        value_name = "HOST:PORT=FINGERPRINT,..",
+        requires = "revoke_old"
+    )]
+    recipients: Vec<Recipient>,
     /// The --listen address of any anchor [default: those that the folder lists, if it lists any]
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
@@ -43,12 +51,13 @@ pub(crate) struct Flags {
     authority_key: Option<PathBuf>,
 }
 
-pub(crate) async fn run(flags: Flags) -> Result<()> {
+pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     let folder = Folder::at(&flags.dir);
     let key_file = flags.authority_key.clone().unwrap_or_else(|| folder.authority_path());
     let mut authority = Authority::load(&key_file)?;
     let earlier_hosts = authority.hosts().to_vec();
     authority.add_hosts(&flags.host)?;
+    flags.choose_recipients().await?;
     let recipients = flags.open_recipients().await?;
     let renewed = flags.next_generation(&recipients)?;
     // The key's file may be on a read-only medium, which matters only if it must record a new name.
@@ -90,18 +99,28 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
 }
 
 impl Flags {
+    /// Chooses the recipients of a revocation, if the operator has named none.
+    async fn choose_recipients(&mut self) -> Result<()> {
+        if self.revoke_old && self.recipients.is_empty() {
+            let known = known_anchors(&self.anchors, &self.dir).context("nothing was revoked")?;
+            let survivors = Folder::at(&self.dir).survivors();
+            let addresses = recipients::undoubted(&links(&self.dir)?, &known, survivors).await?;
+            let pinned = addresses.into_iter().map(|it| Recipient::pinned_in(&self.dir, it));
+            self.recipients = try_join_all(pinned).await?;
+        }
+        Ok(())
+    }
+
     /// A folder that knows of no anchor can be given new certificates, but it can revoke nothing.
     async fn open_recipients(&self) -> Result<Vec<Session>> {
         let links = links(&self.dir)?;
-        if !self.recipients.is_empty() {
-            return recipients::named(&links, &self.recipients).await;
+        if self.revoke_old {
+            let sessions = recipients::open_each(&self.dir, &self.recipients).await?;
+            recipients::name_the_rest(&sessions);
+            return Ok(sessions);
         }
         match known_anchors(&self.anchors, &self.dir) {
-            Ok(known) if self.revoke_old => {
-                recipients::undoubted(&links, &known, Folder::at(&self.dir).survivors()).await
-            }
             Ok(known) => Session::open_all(&links, &known).await,
-            Err(error) if self.revoke_old => Err(error.context("nothing was revoked")),
             Err(_) => Ok(Vec::new()),
         }
     }
@@ -139,10 +158,23 @@ impl Flags {
         Folder::at(&self.dir).install(&certificates)?;
         let Certificates { authority, anchor, gateway } = certificates;
         let request = Request::InstallCertificates { authority, anchor, gateway };
-        for Session { address, .. } in recipients {
-            // Each on a new link, since an anchor that revokes certificates ends the old ones.
-            Session::open(&links(&self.dir)?, address).await?.ask(&request).await?;
+        // Each goes on a new link, since an anchor that revokes certificates ends the old ones.
+        if self.revoke_old {
+            self.pin_recipients(generation)?;
+            for recipient in &self.recipients {
+                recipient.open(&self.dir).await?.ask(&request).await?;
+            }
+        } else {
+            for Session { address, .. } in recipients {
+                Session::open(&links(&self.dir)?, address).await?.ask(&request).await?;
+            }
         }
         Ok(())
+    }
+
+    /// A revocation clears the folder's pins, and there may be no anchor here to make them again.
+    fn pin_recipients(&self, Generation { oldest_valid, .. }: Generation) -> Result<()> {
+        let servers = self.recipients.iter().map(|it| (it.address.clone(), it.fingerprint.clone()));
+        Ok(Folder::at(&self.dir).add_pins(Pins { oldest_valid, servers: servers.collect() })?)
     }
 }
