@@ -188,7 +188,7 @@ since changed; [a table below](#old-words) translates them.
 - [94](bug-94-recovery-overlooks-a-log-set-aside.md): a recovery overlooked a survivor's log that had been set aside.
 - [95](bug-95-good-pilot-taken-for-an-old-copy.md): a pilot with a good disk was taken for an old copy, and lost its commits.
 - [97](bug-97-sdk-test-races-the-grace.md): a test of the resuming transports failed on a busy machine.
-- [101](bug-101-tokens-swamp-a-gateway.md) (open): one key's log probabilities swamped a gateway's links.
+- [101](bug-101-tokens-swamp-a-gateway.md): one key's log probabilities swamped a gateway's links.
 - [110](bug-110-cancelled-response-goes-on.md) (open): a response that was read as cancelled went on.
 - [111](bug-111-slack-beside-private-chats.md) (open): beside private chats, short replies take over 1.14 times as long as with no drafts.
 - [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.

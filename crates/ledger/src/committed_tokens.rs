@@ -18,7 +18,7 @@ use crate::state::State;
 
 /// The [weight](Committed::weight) at which a batch of updates is full, so that the state is locked
 /// only briefly.
-const TOKENS_AT_ONCE: usize = 16_384;
+const TOKENS_AT_ONCE: usize = 4096;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 
 /// Tokens that a quorum has synced, and that a client may therefore see. Only the ledger makes these.

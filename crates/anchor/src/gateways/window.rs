@@ -81,7 +81,7 @@ mod tests {
 
     #[test]
     fn little_is_sent_ahead_if_the_messages_are_large_or_the_gateway_is_slow() {
-        assert_eq!(room(16_384, Duration::ZERO), 4);
+        assert_eq!(room(4096, Duration::ZERO), 16);
         assert_eq!(room(1, Duration::from_millis(200)), MIN_MESSAGES);
     }
 }
