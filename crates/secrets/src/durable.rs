@@ -22,6 +22,14 @@ pub fn write_public(path: &Path, text: &str) -> Result<(), Error> {
     write(path, text, EVERYONE)
 }
 
+/// Lets only its owner read a file, if it exists and its file system has permissions.
+pub(crate) fn make_private(path: &Path) {
+    #[cfg(unix)]
+    fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(OWNER_ONLY)).ok();
+    #[cfg(not(unix))]
+    let _ = path;
+}
+
 /// Makes a folder, and any that are missing above it. Only their owner can write in them.
 pub fn create_folder(path: &Path) -> io::Result<()> {
     let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();

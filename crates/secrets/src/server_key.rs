@@ -11,6 +11,7 @@ use link::{Identity, SERVER_NAME};
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::{named, new_key};
+use crate::durable::make_private;
 use crate::{Error, create_folder, write_private};
 
 const FILE: &str = "server.pem";
@@ -55,6 +56,8 @@ impl std::fmt::Display for ServerFingerprint {
 /// Gives `identity` the key in its anchor's `data` folder. Makes one if that is missing or damaged.
 pub fn load_server_key(data: &Path, identity: &Identity) -> Result<(), Error> {
     let path = data.join(FILE);
+    // A restore from a backup may have lost the file's permissions.
+    make_private(&path);
     match fs::read_to_string(&path) {
         Ok(pem) if identity.set_server_key(&pem).is_ok() => return Ok(()),
         Err(reason) if ![NotFound, InvalidData].contains(&reason.kind()) => {
