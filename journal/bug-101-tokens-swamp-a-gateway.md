@@ -28,7 +28,8 @@ The same attack was run with real processes on a busy machine, beside 100 short 
 | two for the gateway | 8.46 (nine chats failed), 3.20 | 0.37 |
 | one for the gateway | 3.76 | 0.30 |
 
-With a round trip of 200 ms on the gateway's links, 150 ordinary replies took 4.4 to 4.7 s at the median before, and 4.6 to 4.7 s after.
+With a round trip of 200 ms on the gateway's links, 150 ordinary replies took 4.4 to 4.7 s at the median before, and 4.6 to 4.7 s after. The cases of bugs 8, 46 to 52, 76 and 77
+were run again, and held.
 
 ## Test
 - `a_gateway_that_is_slow_to_take_in_one_callers_tokens_still_gets_anothers_answer_promptly` was expected to fail, and now passes.

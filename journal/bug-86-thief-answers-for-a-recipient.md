@@ -29,6 +29,7 @@ place when a server joins, when the cluster is upgraded, and just after a revoca
 - `the_first_server_at_an_address_stays_until_certificates_are_revoked` and `a_server_keeps_its_key_until_that_is_damaged`
 
 The four older tests that use `--recipients` now give fingerprints, since the flag needs them. The test of bug 35 waits for the record before it copies the folder.
+The cases of bugs 34 to 36 were run again with their old command lines, and held.
 
 ## Cost
 An anchor's answer to an operator's command has one more field, and the data and secrets folders have one more file each. An anchor reads its secrets folder five more times a second.
