@@ -26,7 +26,7 @@ Waiting for the operator in both cases would turn every recovery that loses some
 
 ## Test
 `replication/tests/scenarios/clocks.rs`, `an_operator_can_bring_back_the_commits_that_a_wrong_clock_dated_before_the_order`, and the seeded search
-`whatever_the_clocks_say_every_commit_is_in_some_log_or_in_a_copy_of_one`.
+`after_a_wrong_clock_and_any_faults_every_commit_is_in_some_log_or_in_a_copy_of_one`.
 
 The open part is `commits_that_a_wrong_clock_dated_before_the_order_are_kept_although_no_operator_acts`, which is expected to fail. It replaces a test of the same case
 that looked only in the log, and at once.

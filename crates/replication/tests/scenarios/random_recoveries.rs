@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+use crate::branches::force_recovery;
 use crate::cluster::{Cluster, ms};
 use crate::given_up::all_on_disks;
 use crate::random_faults::for_seeds;
@@ -21,8 +22,6 @@ struct Search {
     down: BTreeSet<usize>,
     /// The notes that an operator has agreed to lose.
     given_up: BTreeSet<u64>,
-    /// Some anchor's clock is set anew after every fault.
-    clocks_jump: bool,
 }
 
 impl Search {
@@ -38,21 +37,10 @@ impl Search {
             });
         }
         cluster.recovers();
-        Self {
-            cluster,
-            random,
-            down: BTreeSet::new(),
-            given_up: BTreeSet::new(),
-            clocks_jump: false,
-        }
+        Self { cluster, random, down: BTreeSet::new(), given_up: BTreeSet::new() }
     }
 
     fn wait(&mut self) {
-        if self.clocks_jump {
-            let anchor = self.random.random_range(self.cluster.anchors());
-            let lag = *[0, 0, 3_000, 10_000].choose(&mut self.random).unwrap();
-            self.cluster.set_clock_behind(anchor, ms(lag));
-        }
         let most = 2 << self.random.random_range(1..11);
         self.cluster.run(ms(self.random.random_range(1..most)));
     }
@@ -181,18 +169,33 @@ fn with_any_anchors(seed: u64) {
     search.cluster.take_restarts();
 }
 
-/// Snapshots are taken by size, so that no copy of a log grows old enough to be deleted.
-fn with_clocks_that_jump(seed: u64) {
+/// The search begins with a recovery whose source has a fast clock, while the others go on. Snapshots
+/// are taken by size, so that no copy of a log grows old enough to be deleted.
+fn with_a_wrong_clock(seed: u64) {
     let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
-    let bytes = *[2_000, 1 << 30].choose(&mut search.random).unwrap();
-    for anchor in search.cluster.anchors() {
-        search.cluster.configure(anchor, |it| {
+    let Search { cluster, random, .. } = &mut search;
+    let (bytes, lag) = (*[2_000, 1 << 30].choose(random).unwrap(), ms(5_000));
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |it| {
             (it.compact_every, it.compact_after_bytes) = (ms(600_000), bytes);
         });
-        search.restart(anchor);
+        cluster.kill(anchor);
+        cluster.set_clock_behind(anchor, lag);
     }
-    search.cluster.allow_splits();
-    search.clocks_jump = true;
+    cluster.run(lag);
+    cluster.anchors().for_each(|anchor| cluster.start(anchor));
+    cluster.recovers();
+    cluster.allow_splits();
+    cluster.isolate(0);
+    cluster.hide_from_operators(&Vec::from_iter(cluster.others(0)));
+    cluster.set_clock_behind(0, Duration::ZERO);
+    force_recovery(cluster);
+    cluster.run(ms(random.random_range(0..3_000)));
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.set_clock_behind(0, lag);
+    cluster.run(lag);
+    cluster.heal();
+    cluster.anchors().for_each(|anchor| cluster.start(anchor));
     search.inflict_faults(1);
     search.mend();
     let states = all_on_disks(&search.cluster);
@@ -202,8 +205,8 @@ fn with_clocks_that_jump(seed: u64) {
 }
 
 #[test]
-fn whatever_the_clocks_say_every_commit_is_in_some_log_or_in_a_copy_of_one() {
-    for_seeds("0..16", with_clocks_that_jump);
+fn after_a_wrong_clock_and_any_faults_every_commit_is_in_some_log_or_in_a_copy_of_one() {
+    for_seeds("0..16", with_a_wrong_clock);
 }
 
 #[test]
