@@ -58,6 +58,7 @@ impl Witnesses<'_> {
     }
 }
 
+/// A log that was cut back for a recovery vouches for its old branch no more than an empty one does.
 fn is_empty(report: &Report) -> bool {
-    report.summary.last.is_none()
+    report.summary.last.is_none() || report.summary.is_cut_back
 }

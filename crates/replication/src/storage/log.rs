@@ -145,13 +145,14 @@ impl Log {
     pub(crate) fn summary(&self) -> LogSummary {
         let memory = lock(&self.0.memory);
         let last = memory.last().max(memory.header.snapshot_end());
-        let Header { lineage, ballot, commands_until, .. } = &memory.header;
+        let Header { lineage, ballot, commands_until, is_cut_back, .. } = &memory.header;
         LogSummary {
             lineage: lineage.as_ref().zip(last).map(|(lineage, last)| lineage.up_to(last)),
             ballot: *ballot,
             last,
             members: memory.members(),
             commands_until: *commands_until,
+            is_cut_back: *is_cut_back,
             taken: memory.clock.now(),
         }
     }
@@ -180,6 +181,7 @@ impl Log {
         self.change(|memory| {
             memory.unwritten.header |= !std::mem::replace(&mut memory.header.caught_up, true);
             memory.unwritten.header |= memory.header.lead.take().is_some();
+            memory.unwritten.header |= std::mem::take(&mut memory.header.is_cut_back);
         });
     }
 

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use draftmesh_replication::{Disk, Error, Machine, MemoryDisk};
+use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
 use crate::clocks::part;
 use crate::cluster::{COMPACT_EVERY, Cluster, ms};
 use crate::lone_anchors::about_to_grow;
 use crate::notes::{Notes, State};
-use crate::recovery::{carry_out, plan};
+use crate::recovery::{carry_out, id, plan};
 
 /// What the names of each whole copy's files begin with.
 fn copies(disk: &MemoryDisk) -> Vec<String> {
@@ -187,6 +188,52 @@ fn an_anchor_that_gives_up_no_command_makes_no_copy() {
     cluster.until(|cluster| cluster.anchors().all(|anchor| cluster.status(anchor).serving));
     assert!(cluster.anchors().all(|anchor| copies(&cluster.disk(anchor)).is_empty()));
     cluster.take_restarts();
+}
+
+/// Of five anchors, 0 is away until it and 1 are learners. Anchor 4 stops, the rest commit a text
+/// and stop, and 0 is recovered without it.
+fn recover_beside_a_learner() -> Cluster {
+    let mut cluster = Cluster::new(5, 14);
+    cluster.record_memberships();
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |settings| settings.compact_every = ms(600_000));
+    }
+    cluster.recovers();
+    cluster.allow_splits();
+    cluster.kill(0);
+    cluster.until(|cluster| cluster.members(2) == [vec![2, 3, 4], vec![0, 1]]);
+    cluster.run(ms(2_000));
+    cluster.kill(4);
+    keep(&mut cluster, 1, "on the old branch");
+    (1..4).for_each(|anchor| cluster.kill(anchor));
+    cluster.start(0);
+    force_recovery(&mut cluster);
+    cluster
+}
+
+#[test]
+fn voters_that_were_cut_back_for_a_recovery_do_not_resume_the_old_branch_without_its_commits() {
+    for source_returns in [true, false] {
+        let mut cluster = recover_beside_a_learner();
+        for voter in 2..4 {
+            cluster.start(voter);
+            cluster.until(|cluster| cluster.stored(voter).kept.is_empty());
+            cluster.kill(voter);
+        }
+        cluster.kill(0);
+        (1..5).for_each(|anchor| cluster.start(anchor));
+        cluster.always(ms(5_000), |it| it.anchors().all(|any| it.status(any).leader.is_none()));
+        assert_eq!(cluster.awaited(2), Some(Awaited::Voters(vec![id(0)])));
+        if source_returns {
+            cluster.start(0);
+        } else {
+            force_recovery(&mut cluster);
+        }
+        cluster.commits_through(&[1, 2, 3, 4]);
+        let has_text = |anchor| cluster.state(anchor).kept == ["on the old branch"];
+        assert!((1..5).all(|anchor| has_text(anchor) != source_returns));
+        cluster.take_restarts();
+    }
 }
 
 /// Bug 137.

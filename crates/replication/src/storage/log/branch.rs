@@ -121,8 +121,12 @@ impl Log {
             return false;
         }
         self.change(|memory| {
+            // What follows a fork of its own is of a recovery that was cancelled, and never committed.
+            let mut forks = memory.header.lineage.iter().flat_map(|own| &own.forks);
+            let is_at_own_fork = forks.any(|fork| Some(fork.kept) == kept);
             memory.set_lineage(lineage);
             if memory.last() > kept {
+                memory.header.is_cut_back |= !is_at_own_fork;
                 memory.entries.retain(|entry| Some(entry.log_id) <= kept);
                 memory.rewrite_from(memory.last().next_index());
                 memory.header.caught_up = false;
