@@ -1,26 +1,29 @@
 //! Serves gateways: opens their streams, and delivers what has been committed.
 
 mod fair_queue;
+mod port;
 mod request_tokenizer;
 mod window;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
-use link::{Link, Sender};
+use link::{Link, Links, Sender};
 use model::Tokenizer;
-use protocol::AnchorId;
 use protocol::keys::Grants;
 use protocol::page::Page;
 use protocol::report::Report;
-use protocol::serving::{Delivery, FromGateway, Piece, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, FromGateway, OpenStream, Piece, Refusal, Status, ToGateway};
+use protocol::{AnchorId, GatewayId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::port::Port;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
 use crate::main_loop::StatusClient;
@@ -30,6 +33,10 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a gateway is told that its request is still in the tokenizer. It is well within the
 /// time after which a gateway would ask a second anchor.
 const SAY_WORKING_EVERY: Duration = Duration::from_millis(100);
+/// How often the ledger's record of what a gateway holds is brought up to date.
+const REVIEW_HOLDS_EVERY: Duration = Duration::from_millis(250);
+/// The most abandoned streams that a gateway is asked about at once.
+const MAX_ABANDONED: usize = 4096;
 /// The most requests of one gateway that may await their answers.
 const MAX_UNANSWERED: usize = 2048;
 /// The most streams that one gateway may follow. It is far more than can run at once.
@@ -53,6 +60,8 @@ pub struct GatewayService {
     pub tokenizer: Arc<RequestTokenizer>,
     /// Asks the pass loop what it is doing.
     pub status_client: StatusClient,
+    /// For finding out whether a gateway has died.
+    pub links: Links,
 }
 
 /// Why a gateway's link ended.
@@ -68,11 +77,16 @@ enum CloseReason {
 
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
+    let dialled_from = link.dialled_from;
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
-    let connection = Connection {
+    let mut connection = Connection {
         service,
         sender,
+        gateway: GatewayId::default(),
+        dialled_from,
+        port: JoinSet::new(),
+        review_holds: Instant::now(),
         follower,
         backups,
         window: Window::new(),
@@ -84,6 +98,9 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
+    if matches!(reason, CloseReason::Link(error) if error.is_hang_up()) {
+        connection.report_if_dead().await;
+    }
 }
 
 /// One gateway's link. No tokens are queued for it: while the gateway is slow, its positions in its
@@ -91,6 +108,12 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
 struct Connection {
     service: Arc<GatewayService>,
     sender: Sender<ToGateway>,
+    /// As in its `Hello`.
+    gateway: GatewayId,
+    dialled_from: Option<IpAddr>,
+    /// The one search for its port.
+    port: JoinSet<Option<Port>>,
+    review_holds: Instant,
     follower: Follower,
     /// The streams that the gateway follows on another anchor.
     backups: Follower,
@@ -106,7 +129,7 @@ struct Connection {
 
 impl Connection {
     async fn run(
-        mut self,
+        &mut self,
         mut receiver: link::Receiver<FromGateway>,
     ) -> Result<std::convert::Infallible, CloseReason> {
         let mut serving = self.service.ledger.serving();
@@ -140,6 +163,7 @@ impl Connection {
                     let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
                     self.send(ToGateway::Anchors(anchors.collect())).await?;
                 }
+                () = sleep_until(self.review_holds), if is_serving => self.review_holds().await?,
                 Some(answer) = self.answers.join_next() => {
                     let answer = answer.expect("opening a stream never panics");
                     if let ToGateway::Tokenized { request_id, .. } = &answer {
@@ -163,6 +187,7 @@ impl Connection {
                     let (request_id, lookup, request) =
                         prepared.expect("preparing a request never panics");
                     self.working.remove(&request_id);
+                    let request = request.map(|request| request.sent_by(self.gateway));
                     self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
                 }
                 () = sleep_until(self.say_working), if !self.working.is_empty() => {
@@ -191,6 +216,12 @@ impl Connection {
     }
 
     async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
+        if let FromGateway::Open { opening: OpenStream { stream, .. }, .. }
+        | FromGateway::Follow { stream, .. } = message
+            && self.service.ledger.holds(stream)
+        {
+            self.service.ledger.note_holder(self.gateway, [stream]);
+        }
         match message {
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }
@@ -280,8 +311,41 @@ impl Connection {
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
+            FromGateway::Hello { gateway, listen } => {
+                self.gateway = gateway;
+                self.service.ledger.note_link(gateway);
+                if self.port.is_empty() {
+                    let links = self.service.links.clone();
+                    self.port.spawn(Port::find(links, listen, self.dialled_from));
+                }
+            }
+            FromGateway::Release(streams) => {
+                for (stream, epoch) in streams {
+                    self.service.ledger.release(self.gateway, stream, epoch);
+                }
+            }
         }
         Ok(())
+    }
+
+    /// Has the gateway hold the running streams that it follows, and asks it about the abandoned ones.
+    async fn review_holds(&mut self) -> Result<(), CloseReason> {
+        self.review_holds = Instant::now() + REVIEW_HOLDS_EVERY;
+        self.service.ledger.note_holder(self.gateway, self.follower.streams());
+        let abandoned = self.service.ledger.abandoned_by(self.gateway, MAX_ABANDONED);
+        if abandoned.is_empty() { Ok(()) } else { self.send(ToGateway::Abandoned(abandoned)).await }
+    }
+
+    /// Gives up the gateway's work at once, and then tells the ledger if its port has closed too.
+    fn report_if_dead(self) -> impl Future<Output = ()> {
+        let Self { service, gateway, mut port, .. } = self;
+        async move {
+            if let Some(Ok(Some(port))) = port.join_next().await
+                && port.has_closed().await
+            {
+                service.ledger.presume_dead(gateway);
+            }
+        }
     }
 
     /// Notes that a request is going to the tokenizer, and returns what its task needs.

@@ -210,7 +210,7 @@ impl Anchor {
             kv_cache.link_tokens_per_s,
             model.block_tokens(),
             ledger.clone(),
-            links,
+            links.clone(),
             registry,
         );
 
@@ -239,6 +239,7 @@ impl Anchor {
             ledger: ledger.clone(),
             tokenizer,
             status_client,
+            links: links.clone(),
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
         let join_rules = JoinRules {

@@ -1,6 +1,7 @@
 //! The gateway's side of its links to anchors: opening streams, and following them through failovers.
 //! Nothing here knows of HTTP.
 
+mod abandonment;
 mod backup;
 mod catch_up;
 mod connection;
@@ -25,7 +26,7 @@ use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
-use protocol::{AccountId, Address, CallerId, Position, StreamId};
+use protocol::{AccountId, Address, CallerId, GatewayId, Position, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,6 +36,7 @@ pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
 pub(crate) use unstored::Receipt;
 
+use self::abandonment::{IfAbandoned, Opening};
 use self::catch_up::CatchUps;
 use self::router::AnchorRouter;
 use crate::Settings;
@@ -69,6 +71,8 @@ pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
     keys: Keyring,
     catch_ups: CatchUps,
+    /// The first message on each link.
+    hello: FromGateway,
     seed: u64,
     ids_made: AtomicU64,
     requests_sent: AtomicUsize,
@@ -78,11 +82,15 @@ pub(crate) struct Upstream {
 }
 
 impl Upstream {
-    pub(crate) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(settings: &Settings, listen: Address, metrics: Arc<Metrics>) -> Self {
+        let place = protocol::encode(&(&settings.name, &listen));
+        let digest = |scope| stream_id("draftmesh gateway", scope, &place).0 as u32;
+        let gateway = GatewayId::new(digest(0), digest(settings.seed));
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
+            hello: FromGateway::Hello { gateway, listen },
             seed: settings.seed,
             ids_made: AtomicU64::new(0),
             requests_sent: AtomicUsize::new(0),
@@ -173,6 +181,7 @@ impl Upstream {
         // Run in a separate task, which finishes even if the client leaves meanwhile. Its `Reply`
         // is then dropped, and that cancels the stream.
         let task = tokio::spawn(async move {
+            let _opening = Opening::new(upstream.clone(), opening.stream);
             let opened = upstream.start_or_find(&opening, reading).await?;
             let paid = pay(opened.committed).await;
             Ok(paid.map(|()| upstream.follow(&opening, opened, reading, asked)))
@@ -229,7 +238,9 @@ impl Upstream {
         asked: Instant,
     ) -> Reply {
         let OpenStream { stream, caller, resuming, background, .. } = *opening;
-        let transcript = self.router().follow(stream, &opened, repeatable || background);
+        let (resumable, if_abandoned) =
+            (repeatable || background, IfAbandoned::for_request(&opened));
+        let transcript = self.router().follow(stream, opened.owner, resumable, if_abandoned);
         let asked = (!resuming).then_some(asked);
         let mut reply =
             Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
@@ -250,7 +261,8 @@ impl Upstream {
         stop: &[String],
         caller: CallerId,
     ) -> Reply {
-        let transcript = self.router().follow(stream, &opened, true);
+        let if_abandoned = IfAbandoned::for_read(&opened);
+        let transcript = self.router().follow(stream, opened.owner, true, if_abandoned);
         let mut reply =
             Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None);
         reply.caller = caller;

@@ -13,7 +13,8 @@ use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{
-    AccountId, Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, StreamId,
+    AccountId, Address, AnchorId, Append, Epoch, GatewayId, JoinTokenId, LoadReport, PeerSupply,
+    StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -142,6 +143,14 @@ pub(crate) struct Heartbeat {
     pub cancelled: Vec<StreamId>,
     /// Abandoned streams whose gateways have returned, and still hold their clients' connections.
     pub to_revive: Vec<StreamId>,
+    /// Streams that have been resumed or read through a gateway which did not hold them yet.
+    pub held: Vec<(StreamId, GatewayId)>,
+    /// Streams that were abandoned in these epochs, and for which these gateways have no client.
+    pub released: Vec<(StreamId, Epoch, GatewayId)>,
+    /// Gateways that have made a link. Any other run at the place of one of them is presumed dead.
+    pub linked_gateways: Vec<GatewayId>,
+    /// Gateways whose links and ports have closed.
+    pub dead_gateways: Vec<GatewayId>,
 }
 
 /// An anchor's load, as its scheduler reported it. The report includes only the streams that the

@@ -153,6 +153,11 @@ impl Follower {
         self.cursors.len()
     }
 
+    /// The streams that it follows.
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
+        self.cursors.keys().copied()
+    }
+
     /// Follows a stream from a position in its reply, in place of any earlier follow.
     pub fn follow(&mut self, stream: StreamId, from: Position) {
         self.add_cursor(stream, from, false);

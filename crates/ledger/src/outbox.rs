@@ -8,7 +8,7 @@ use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
 use model::MAX_TOP_LOGPROBS;
-use protocol::{AnchorId, Append, LoadReport, PeerSupply, StreamId};
+use protocol::{AnchorId, Append, Epoch, GatewayId, LoadReport, PeerSupply, StreamId};
 use tokio::sync::Notify;
 
 use crate::command::{Heartbeat, Load};
@@ -35,6 +35,10 @@ struct Contents {
     appends: BTreeMap<StreamId, Append>,
     cancelled: BTreeSet<StreamId>,
     to_revive: BTreeSet<StreamId>,
+    held: BTreeSet<(StreamId, GatewayId)>,
+    released: BTreeSet<(StreamId, Epoch, GatewayId)>,
+    linked_gateways: BTreeSet<GatewayId>,
+    dead_gateways: BTreeSet<GatewayId>,
     /// How many gateways follow each stream through this anchor.
     followers: BTreeMap<StreamId, usize>,
     /// Followed at some time since the last report, though perhaps no longer.
@@ -66,6 +70,23 @@ impl Outbox {
     /// Asks for an abandoned stream to run again. The request is not repeated if it is lost.
     pub(crate) fn revive(&self, stream: StreamId) {
         note(&mut self.contents().to_revive, stream);
+    }
+
+    pub(crate) fn hold(&self, stream: StreamId, gateway: GatewayId) {
+        note(&mut self.contents().held, (stream, gateway));
+    }
+
+    /// If a release is lost, the gateway is asked again.
+    pub(crate) fn release(&self, stream: StreamId, epoch: Epoch, gateway: GatewayId) {
+        note(&mut self.contents().released, (stream, epoch, gateway));
+    }
+
+    pub(crate) fn note_link(&self, gateway: GatewayId) {
+        note(&mut self.contents().linked_gateways, gateway);
+    }
+
+    pub(crate) fn presume_dead(&self, gateway: GatewayId) {
+        note(&mut self.contents().dead_gateways, gateway);
     }
 
     pub(crate) fn report_peers(&self, peers: PeerSupply) {
@@ -129,6 +150,10 @@ impl Outbox {
             appends,
             cancelled: take(&mut contents.cancelled).into_iter().collect(),
             to_revive: take(&mut contents.to_revive).into_iter().collect(),
+            held: take(&mut contents.held).into_iter().collect(),
+            released: take(&mut contents.released).into_iter().collect(),
+            linked_gateways: take(&mut contents.linked_gateways).into_iter().collect(),
+            dead_gateways: take(&mut contents.dead_gateways).into_iter().collect(),
             followed: followed.into_iter().collect(),
             ..Heartbeat::default()
         }
@@ -144,6 +169,11 @@ impl Outbox {
             contents.mirrored.entry(stream).or_insert(standby);
         }
         heartbeat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
+        heartbeat.held.into_iter().for_each(|hold| note(&mut contents.held, hold));
+        for gateway in heartbeat.linked_gateways {
+            note(&mut contents.linked_gateways, gateway);
+        }
+        heartbeat.dead_gateways.into_iter().for_each(|it| note(&mut contents.dead_gateways, it));
         heartbeat
             .followed
             .into_iter()
@@ -205,9 +235,9 @@ fn split_front(append: &mut Append, count: usize) -> Append {
     Append { stream, epoch, from, tokens, logprobs, drafted_by, finish: None }
 }
 
-fn note(notes: &mut BTreeSet<StreamId>, stream: StreamId) {
+fn note<T: Ord>(notes: &mut BTreeSet<T>, note: T) {
     if notes.len() < MOST_NOTES {
-        notes.insert(stream);
+        notes.insert(note);
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use model::{Chat, Fingerprint, Logprobs, Request, Role, Token};
 use protocol::drafting::TicketKey;
 use protocol::serving::{OpenStream, Origin};
-use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, ChatId, GatewayId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::LoadedModel;
@@ -55,6 +55,8 @@ fn callers_chat(OpenStream { chat, operator_prompt, .. }: &OpenStream) -> Chat {
 pub struct StreamRequest {
     pub(crate) stream: StreamId,
     pub(crate) account: AccountId,
+    /// The gateway that sent it.
+    pub(crate) gateway: GatewayId,
     pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) body: BodyDigest,
     pub(crate) chat: ChatId,
@@ -98,6 +100,7 @@ impl StreamRequest {
         Self {
             stream,
             account: opening.account,
+            gateway: GatewayId::default(),
             at_once: opening.at_once,
             body: BodyDigest::of(opening, chat),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
@@ -114,6 +117,11 @@ impl StreamRequest {
             model_name: opening.model.clone(),
             most_bytes,
         }
+    }
+
+    /// Names the gateway whose client waits for the stream.
+    pub fn sent_by(self, gateway: GatewayId) -> Self {
+        Self { gateway, ..self }
     }
 
     /// Ties the request to the model whose tokenizer made its prompt.

@@ -10,6 +10,7 @@ mod charges;
 mod crashes;
 mod decisions;
 mod expiring;
+mod holders;
 mod revival;
 mod roster;
 mod running;
@@ -37,7 +38,8 @@ use self::changes::ChangeHistory;
 pub(crate) use self::charges::Charges;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
 pub(crate) use self::expiring::ENTRY_BYTES;
-use self::expiring::{Entry, Expiring};
+use self::expiring::{Entry, Expiring, Rank};
+use self::holders::Holders;
 use self::roster::Roster;
 pub(crate) use self::running::{Owned, Sum, Totals};
 use self::running::{RunningStreams, StreamMut};
@@ -81,6 +83,8 @@ pub(crate) struct State {
     ended: Expiring<StreamId, Arc<Ended>>,
     /// The abandoned streams that gateways have asked for, until the leader finds room for them.
     revivals: BTreeSet<StreamId>,
+    /// The gateways that may have a client for each running or abandoned stream.
+    holders: OrdMap<StreamId, Holders>,
     /// The streams, running or ended, that are to be erased once their client is done with them.
     unstored: OrdMap<StreamId, LatestReader>,
     /// What has been erased or has expired, by [`StreamId::completion`].
@@ -285,7 +289,7 @@ impl State {
             }
             Command::Resume(stream, _) => {
                 self.mark_followed(stream);
-                Outcome::Answer(self.describe(stream))
+                Outcome::Answer(self.act(stream, StreamAction::Find))
             }
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, _) => Outcome::Answer(self.act(stream, action)),
@@ -383,10 +387,11 @@ impl State {
             return Outcome::Answer(Err(Refusal::Unavailable));
         }
         if let Some(answer) = self.find(request.lookup()).transpose() {
-            if answer.is_ok() {
+            return Outcome::Answer(answer.and_then(|_| {
                 self.mark_followed(stream);
-            }
-            return Outcome::Answer(answer);
+                self.hold(stream, request.gateway);
+                self.act(stream, StreamAction::Find)
+            }));
         }
         if !self.is_pending(stream) {
             self.refusals.remove(stream);
@@ -403,7 +408,7 @@ impl State {
 
     fn act(&mut self, stream: StreamId, action: StreamAction) -> Result<Opened, Refusal> {
         match action {
-            StreamAction::Find => {}
+            StreamAction::Find => self.cancel_if_holders_are_dead(stream),
             StreamAction::Cancel => self.cancel(stream),
             StreamAction::Erase => self.erase(stream),
             StreamAction::Attach(reader) => self.attach(stream, reader),
@@ -420,6 +425,7 @@ impl State {
             self.end(choice, End::Cancelled);
             account = self.ended.remove(choice).map_or(account, |entry| entry.account);
             self.unstored.remove(&choice);
+            self.holders.remove(&choice);
         }
         self.add_tombstone(stream, account);
     }
@@ -432,6 +438,7 @@ impl State {
             }
         }
         heartbeat.followed.iter().for_each(|&stream| self.mark_followed(stream));
+        self.update_holders(&heartbeat);
         if self.anchors.session(anchor) != Some(session) {
             return Outcome::SessionEnded;
         }
@@ -494,11 +501,14 @@ impl State {
         let Some(stream) = self.running.remove(id) else { return drop(self.take_pending(id)) };
         self.anchors.unassign(stream.placement.owner, id);
         self.last_end = Some(self.now);
+        if end != End::Abandoned {
+            self.holders.remove(&id);
+        }
         let account = stream.request.account;
         self.running_charges.subtract(account, stream.request.most_bytes);
         let value = Arc::new(stream.into_ended(end));
         let (bytes, written) = (value.bytes(), self.retention_now());
-        self.ended.insert(id, Entry { value, account, bytes, written });
+        self.ended.insert(id, Entry { value, account, bytes, written, rank: Rank::Ordinary });
         self.restart_retention(id);
     }
 
@@ -508,6 +518,7 @@ impl State {
         let is_running = stream.choices().any(|choice| self.running.contains_key(&choice));
         let written = if is_running { Duration::MAX } else { self.retention_now() };
         stream.choices().for_each(|choice| self.ended.set_written(choice, written));
+        self.rank_choices(stream);
     }
 
     /// Records that a stream is gone. A tombstone is kept longer than the stream's text, so for

@@ -11,6 +11,7 @@ mod expiry;
 mod failover;
 mod failure_detection;
 mod histories;
+mod holders;
 mod operator;
 mod private_chats;
 mod recorded_log;

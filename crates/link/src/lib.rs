@@ -61,6 +61,20 @@ pub enum Error {
     Malformed(#[from] protocol::Malformed),
 }
 
+impl Error {
+    /// Whether the error means that the other machine is up but its process is gone, as when a
+    /// connection is refused or reset.
+    pub fn is_hang_up(&self) -> bool {
+        use std::io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
+        match self {
+            Self::Io(error) => {
+                matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe)
+            }
+            error => matches!(error, Self::Closed),
+        }
+    }
+}
+
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
         match error.kind() {

@@ -1,6 +1,7 @@
 //! Dialling and listening.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +73,11 @@ impl Links {
         matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
+    /// Whether a connection to `address` is made within `time`. It is closed again at once.
+    pub async fn is_accepted(&self, address: &Address, time: Duration) -> bool {
+        matches!(timeout(time, self.connect(address)).await, Ok(Ok(_)))
+    }
+
     /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not
     /// cancelled when a new one starts, since the network may just be slow.
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
@@ -129,7 +135,7 @@ impl Incoming {
                 accepted = self.listener.accept_from() => match accepted {
                     Ok((io, from)) => {
                         let connection = self.pending.enter(from);
-                        self.handshakes.spawn(greet(io, self.identity.clone(), connection));
+                        self.handshakes.spawn(greet(io, from, self.identity.clone(), connection));
                         self.pending.trim(MAX_HANDSHAKES);
                     }
                     Err(error) => {
@@ -144,11 +150,15 @@ impl Incoming {
 
 async fn greet(
     io: Box<dyn Io>,
+    from: IpAddr,
     identity: Identity,
     connection: PendingConnection,
 ) -> Result<(Purpose, Link), Error> {
     let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity));
-    connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
+    let (purpose, mut link) =
+        connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)??;
+    link.dialled_from = Some(from);
+    Ok((purpose, link))
 }
 
 #[cfg(test)]

@@ -26,6 +26,11 @@ id! {
 }
 
 id! {
+    /// One run of one gateway, from its start until it exits.
+    GatewayId(u64), "{:016x}"
+}
+
+id! {
     /// A cluster's id, chosen at random when it is founded.
     ClusterId(u64), "{:016x}"
 }
@@ -75,6 +80,18 @@ id! {
 id! {
     /// A place in a sequence of tokens: the number of tokens before it.
     Position(u32), "{}"
+}
+
+impl GatewayId {
+    /// `place` is a digest of the gateway's host and port, and `run` is random.
+    pub fn new(place: u32, run: u32) -> Self {
+        Self(u64::from(place) << 32 | u64::from(run))
+    }
+
+    /// Whether this is another run at the same host and port, where only one can listen at a time.
+    pub fn displaces(self, other: Self) -> bool {
+        self != other && self.0 >> 32 == other.0 >> 32
+    }
 }
 
 impl StreamId {

@@ -16,7 +16,9 @@ use crate::cluster::{Awaited, LedgerId};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
-use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, ReaderId, StreamId};
+use crate::{
+    AccountId, Address, AnchorId, CallerId, Epoch, GatewayId, Position, Privacy, ReaderId, StreamId,
+};
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +124,15 @@ pub enum FromGateway {
         /// How long it needed for the last of them.
         took: Duration,
     },
+    /// The first message on every link.
+    Hello {
+        /// Who holds the streams that are opened and followed through this link.
+        gateway: GatewayId,
+        /// Where it takes clients.
+        listen: Address,
+    },
+    /// The part of a [`ToGateway::Abandoned`] that no client of this gateway waits for.
+    Release(Vec<(StreamId, Epoch)>),
 }
 
 /// Work for an anchor's tokenizer.
@@ -282,6 +293,9 @@ pub enum ToGateway {
         /// What the ledger said, if it could be reached.
         outcome: Result<ChangeCount, Refusal>,
     },
+    /// Abandoned streams that this gateway has opened or followed, with their last epochs. This is
+    /// repeated until the gateway has released each of them, or had it revived.
+    Abandoned(Vec<(StreamId, Epoch)>),
 }
 
 /// How an anchor is doing.
@@ -316,9 +330,9 @@ pub struct Opened {
     pub created: u64,
     /// How many tokens had been committed when this answer was made.
     pub committed: Position,
-    /// The stream has ended, so no more tokens will be committed unless it is revived.
+    /// The stream has ended, so no more tokens will be committed.
     pub ended: bool,
-    /// It ended by being [abandoned](End::Abandoned).
+    /// It has been [abandoned](End::Abandoned) and may yet be revived, so it has not ended.
     pub abandoned: bool,
     /// The level that the ledger applied. It is stricter than the request's if an earlier turn of
     /// the chat was.
@@ -447,7 +461,8 @@ pub enum End {
     /// Every anchor that ran it crashed, so it is not run again.
     Deadly,
     /// No gateway followed it for the grace period, and the reply is not complete. This is the only
-    /// end that can be undone, by [`FromGateway::Revive`].
+    /// end that can be undone, by [`FromGateway::Revive`]. It becomes `Cancelled` once no gateway can
+    /// have a client for it.
     Abandoned,
 }
 

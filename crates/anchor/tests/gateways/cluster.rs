@@ -14,7 +14,7 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::keys::Grants;
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
-use protocol::{Address, AnchorId, CallerId, Position, StreamId};
+use protocol::{Address, AnchorId, CallerId, Epoch, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
 use tokio::sync::Notify;
@@ -217,6 +217,8 @@ pub(crate) struct Gateway {
     /// How long it takes over each message of tokens.
     pub reading_time: Duration,
     acknowledged: u64,
+    /// The abandoned streams that it was last asked about.
+    pub abandoned: Vec<(StreamId, Epoch)>,
     answer: Option<Result<Opened, Refusal>>,
 }
 
@@ -245,6 +247,7 @@ impl Gateway {
             replies: BTreeMap::new(),
             reading_time: Duration::ZERO,
             acknowledged: 0,
+            abandoned: Vec::new(),
             answer: None,
         };
         gateway.hear().await;
@@ -309,6 +312,7 @@ impl Gateway {
                 panic!("it was not asked for")
             }
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
+            ToGateway::Abandoned(streams) => self.abandoned = streams,
             ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {

@@ -162,8 +162,7 @@ pub(crate) async fn retrieve(
     responses((status = OK, body = ResponseObject)))]
 pub(crate) async fn cancel(stored: StoredResponse) -> Result<Response, ApiError> {
     let mut head = stored.act(StreamAction::Find).await?;
-    // Cancelling an abandoned response keeps any gateway from reviving it.
-    if !head.opened.ended || head.opened.abandoned {
+    if !head.opened.ended {
         head = stored.act(StreamAction::Cancel).await?;
     }
     stored.describe(head).await

@@ -86,6 +86,7 @@ pub(super) async fn maintain(
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
                 let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
+                outbox.try_send(upstream.hello.clone()).expect("the queue is empty");
                 upstream.router().connected(connection, outbox);
                 let failure = pump(&upstream, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());

@@ -237,6 +237,7 @@ impl Reply {
                 matches!(
                     progress.end,
                     Some(Err(StreamError::Cancelled
+                        | StreamError::Abandoned
                         | StreamError::Deadly
                         | StreamError::NoRoom
                         | StreamError::Contradicted

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use protocol::cluster::{Awaited, LedgerId};
 use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{Delivery, End, FromGateway, Opened, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, End, FromGateway, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
+use super::abandonment::IfAbandoned;
 use super::backup::Backup;
 use super::connection::{AnchorConnection, ConnectionId};
 use super::retry::{News, Outcome};
@@ -41,6 +42,8 @@ pub(super) struct AnchorRouter {
     discovered: watch::Sender<BTreeSet<Address>>,
     /// The streams that clients are reading and that have not ended.
     follows: BTreeMap<StreamId, Follow>,
+    /// How many clients wait for each stream to be opened.
+    openings: BTreeMap<StreamId, usize>,
     /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its
     /// connection goes down.
     unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
@@ -58,9 +61,7 @@ struct Follow {
     readers: usize,
     /// Whether a client who has left could come back.
     resumable: bool,
-    /// A reader found the stream not abandoned, and this gateway has wanted it ever since. So if an
-    /// anchor calls it abandoned, either the gateway was paused or cut off, or that anchor lags.
-    may_revive: bool,
+    if_abandoned: IfAbandoned,
     owner: AnchorId,
     /// The latest epoch that any anchor has reported. It is kept because an anchor that lags may
     /// report an earlier owner.
@@ -68,8 +69,8 @@ struct Follow {
     /// The connection that was last asked for its tokens, if that is still up.
     via: Option<ConnectionId>,
     backup: Backup,
-    /// The last delivery began beyond the end of the transcript, so some tokens were missed and
-    /// must be asked for again.
+    /// The stream must be asked for again. Either the last delivery began beyond the end of the
+    /// transcript, so that some tokens were missed, or its readers wait while it is abandoned.
     gap: bool,
 }
 
@@ -86,6 +87,7 @@ impl AnchorRouter {
             listed: BTreeMap::new(),
             discovered: watch::Sender::default(),
             follows: BTreeMap::new(),
+            openings: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
@@ -212,6 +214,7 @@ impl AnchorRouter {
                     .into_iter()
                     .for_each(|(stream, epoch, owner)| self.migrated(stream, epoch, owner));
             }
+            ToGateway::Abandoned(streams) => self.release_unwanted(connection, streams),
             ToGateway::Grants(_) => unreachable!("a connection gives these to the keyring"),
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
@@ -271,26 +274,48 @@ impl AnchorRouter {
         self.surveys.retain(|_, (_, reports)| !reports.is_closed());
     }
 
+    pub(super) fn begin_opening(&mut self, stream: StreamId) {
+        *self.openings.entry(stream).or_default() += 1;
+    }
+
+    pub(super) fn end_opening(&mut self, stream: StreamId) {
+        if let Some(clients @ 2..) = self.openings.remove(&stream) {
+            self.openings.insert(stream, clients - 1);
+        }
+    }
+
+    /// Tells the anchor which of these abandoned streams this gateway will never ask to revive.
+    fn release_unwanted(&mut self, connection: ConnectionId, mut streams: Vec<(StreamId, Epoch)>) {
+        streams.retain(|(stream, _)| {
+            !self.openings.contains_key(stream)
+                && !self.follows.get(stream).is_some_and(Follow::may_revive)
+        });
+        if !streams.is_empty() {
+            self.connections[connection.0].send(FromGateway::Release(streams));
+        }
+    }
+
     /// Adds a reader to a stream. It must later [`leave`](Self::leave).
     pub(super) fn follow(
         &mut self,
         stream: StreamId,
-        opened: &Opened,
+        owner: AnchorId,
         resumable: bool,
+        if_abandoned: IfAbandoned,
     ) -> watch::Receiver<Transcript> {
         let follow = self.follows.entry(stream).or_insert_with(|| Follow {
             transcript: watch::Sender::default(),
             readers: 0,
             resumable,
-            may_revive: false,
-            owner: opened.owner,
+            if_abandoned,
+            owner,
             epoch: Epoch::default(),
             via: None,
             backup: Backup::default(),
             gap: false,
         });
         follow.readers += 1;
-        follow.may_revive |= !opened.abandoned;
+        follow.if_abandoned = follow.if_abandoned.max(if_abandoned);
         follow.route(stream, &mut self.connections);
         follow.back_up(stream, &mut self.connections);
         let transcript = follow.transcript.subscribe();
@@ -457,8 +482,11 @@ impl AnchorRouter {
     fn deliver(&mut self, connection: ConnectionId, mut delivery: Delivery) {
         let stream = delivery.stream;
         let Some(follow) = self.follows.get_mut(&stream) else { return };
-        let revives = delivery.end.take_if(|end| follow.may_revive && *end == End::Abandoned);
-        if revives.is_some() && follow.via != Some(connection) {
+        follow.if_abandoned.note_length(delivery.from + delivery.pieces.len());
+        let may_go_on =
+            |end: &mut End| *end == End::Abandoned && follow.if_abandoned != IfAbandoned::Fail;
+        let is_stopped = delivery.end.take_if(may_go_on).is_some();
+        if is_stopped && follow.via != Some(connection) {
             follow.backup.lose(connection);
         }
         let mut merge = Merge::Repeat;
@@ -466,11 +494,13 @@ impl AnchorRouter {
             merge = transcript.add(delivery);
             matches!(merge, Merge::Grew | Merge::Ended)
         });
-        if revives.is_some() && follow.via == Some(connection) {
+        let is_stopped = is_stopped && follow.via == Some(connection);
+        if is_stopped && follow.may_revive() {
             let from = follow.transcript.borrow().length();
             self.connections[connection.0].send(FromGateway::Revive { stream, from });
         }
         match merge {
+            Merge::Repeat | Merge::Grew if is_stopped && !follow.may_revive() => follow.gap = true,
             Merge::Repeat => {}
             Merge::Grew => follow.gap = false,
             Merge::Gap => follow.gap = true,
@@ -498,6 +528,10 @@ impl AnchorRouter {
 }
 
 impl Follow {
+    fn may_revive(&self) -> bool {
+        self.if_abandoned == IfAbandoned::Revive
+    }
+
     /// Follows the stream through a serving anchor, unless it already is or there is none. Returns
     /// whether it changed anchors.
     fn route(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) -> bool {
@@ -512,7 +546,7 @@ impl Follow {
 
     /// A stream that had ended before it was followed is sent all at once, and needs no backup.
     fn back_up(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) {
-        if let Some(via) = self.via.filter(|_| self.may_revive) {
+        if let Some(via) = self.via.filter(|_| self.may_revive()) {
             self.backup.maintain((stream, self.transcript.borrow().length()), via, connections);
         }
     }

@@ -11,6 +11,8 @@ use protocol::serving::{Delivery, DraftCounts, End, Piece};
 pub(crate) enum StreamError {
     #[error("this stream was cancelled or abandoned before it finished")]
     Cancelled,
+    #[error("this stream was abandoned, and can go on only for a client that is still connected")]
+    Abandoned,
     #[error("this stream's server was lost, and no other has room for so long a text")]
     NoRoom,
     #[error("every server that ran this request crashed, so it was ended; do not send it again")]
@@ -110,7 +112,8 @@ impl Transcript {
             End::Finished(finish, drafts) => {
                 StreamError::of(finish).map_or(Ok((finish, drafts)), Err)
             }
-            End::Cancelled | End::Abandoned => Err(StreamError::Cancelled),
+            End::Cancelled => Err(StreamError::Cancelled),
+            End::Abandoned => Err(StreamError::Abandoned),
             End::Deadly => Err(StreamError::Deadly),
             End::NoRoom => Err(StreamError::NoRoom),
         });

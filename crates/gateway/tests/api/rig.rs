@@ -313,6 +313,7 @@ async fn play_anchor(
                         backed_up.send((anchor, message)).ok();
                     }
                     Ok(FromGateway::Acknowledge { .. }) => {}
+                    Ok(FromGateway::Hello { .. }) => {}
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,
                 },

@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{AccountId, AnchorId, Append, Position, StandbyStream, StreamId};
+use protocol::{AccountId, AnchorId, Append, Epoch, GatewayId, Position, StandbyStream, StreamId};
 use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
@@ -111,7 +111,10 @@ impl Ledger {
             if action == StreamAction::Find {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
                 let state = self.local.state();
-                return state.check_key(account).and_then(|()| state.describe(stream));
+                // Finding such a stream cancels it, and that has to be logged.
+                if !state.has_only_dead_holders(stream) {
+                    return state.check_key(account).and_then(|()| state.describe(stream));
+                }
             }
             match self.replica.propose(Command::Act(stream, action, account)).await {
                 Ok(Outcome::Answer(answer)) => answer,
@@ -145,6 +148,35 @@ impl Ledger {
     /// Ends a running stream, with the next heartbeat.
     pub fn cancel(&self, stream: StreamId) {
         self.local.outbox.cancel(stream);
+    }
+
+    /// Notes that `gateway` has clients for these streams, so that none of them is given up before
+    /// it has been asked.
+    pub fn note_holder(&self, gateway: GatewayId, streams: impl IntoIterator<Item = StreamId>) {
+        let state = self.local.state();
+        for stream in streams.into_iter().filter(|&stream| state.lacks_holder(stream, gateway)) {
+            self.local.outbox.hold(stream, gateway);
+        }
+    }
+
+    /// Up to `most` abandoned streams for which `gateway` may have clients, with their last epochs.
+    pub fn abandoned_by(&self, gateway: GatewayId, most: usize) -> Vec<(StreamId, Epoch)> {
+        self.local.state().abandoned_by(gateway).take(most).collect()
+    }
+
+    /// Notes that `gateway` has no client for a stream that was abandoned in `epoch`.
+    pub fn release(&self, gateway: GatewayId, stream: StreamId, epoch: Epoch) {
+        self.local.outbox.release(stream, epoch, gateway);
+    }
+
+    /// Notes that a gateway has made a link, which shows that any earlier run in its place is over.
+    pub fn note_link(&self, gateway: GatewayId) {
+        self.local.outbox.note_link(gateway);
+    }
+
+    /// Notes that a gateway's process seems to have ended, and its clients' connections with it.
+    pub fn presume_dead(&self, gateway: GatewayId) {
+        self.local.outbox.presume_dead(gateway);
     }
 
     /// Says that `standby` has caught up with a stream's KV cache, which makes the stream cheap to

@@ -4,7 +4,7 @@
 //! ends, the account is charged for what it does store. An account may hold up to twice the room
 //! that is still free, so one alone can fill two thirds. Beyond that, each of its new streams takes
 //! the place of its own oldest finished ones, and is refused if it has none. No other key's streams
-//! are dropped to make room. An abandoned stream may yet be revived, so it goes after all the others.
+//! are dropped to make room. Nor is an abandoned stream whose client may still be waiting.
 //!
 //! Anyone can use many addresses, so all patrons together have the share of one key. When they
 //! exceed it, finished streams are dropped from the address that holds most. Streams that have only

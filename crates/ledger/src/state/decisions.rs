@@ -83,6 +83,7 @@ impl State {
     pub(super) fn expire_streams(&mut self, expired: Expired) {
         for (stream, account) in self.ended.expire(expired) {
             self.unstored.remove(&stream);
+            self.holders.remove(&stream);
             self.add_tombstone(stream, account);
         }
     }
@@ -107,7 +108,9 @@ impl State {
         }
         let revision = self.anchors.assign(to.placement.owner, id);
         self.running_charges.add(request.account, request.most_bytes);
+        let gateway = request.gateway;
         self.running.insert(Running::new(request, to, revision, self.now));
+        self.hold(id, gateway);
         self.restart_retention(id);
         Some(())
     }

@@ -1,15 +1,12 @@
 //! A map whose entries expire, and are charged to accounts until they do.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
-use protocol::serving::Refusal;
-use protocol::{AccountId, Privacy};
+use protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::charges::Charges;
-use super::stream::Ended;
 use crate::decision::Expired;
 
 /// The memory that an entry takes in the map and its two indexes, without what its value points to.
@@ -34,31 +31,22 @@ pub(crate) struct Entry<V> {
     pub bytes: u64,
     /// By the retention clock.
     pub written: Duration,
+    pub rank: Rank,
 }
 
-/// What an [`Expiring`] map holds.
-pub(crate) trait Record: Clone {
-    /// When its account must make room, whether this goes only after the account's other records.
-    fn is_dropped_last(&self) -> bool {
-        false
-    }
-}
-
-impl Record for () {}
-impl Record for Privacy {}
-impl Record for Refusal {}
-
-impl Record for Arc<Ended> {
-    /// The client of an abandoned stream may still be waiting for the rest of it.
-    fn is_dropped_last(&self) -> bool {
-        self.abandoned.is_some()
-    }
+/// What becomes of an entry when its account must make room. Entries of every rank expire with age.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Rank {
+    #[default]
+    Ordinary,
+    DroppedLast,
+    Spared,
 }
 
 impl<V> Entry<V> {
     /// An entry whose value holds nothing on the heap.
     pub(crate) fn small(value: V, account: AccountId, written: Duration) -> Self {
-        Self { value, account, bytes: ENTRY_BYTES, written }
+        Self { value, account, bytes: ENTRY_BYTES, written, rank: Rank::Ordinary }
     }
 }
 
@@ -69,7 +57,7 @@ impl<K: Ord + Clone, V: Clone> Default for Expiring<K, V> {
     }
 }
 
-impl<K: Ord + Copy + Default, V: Record> Expiring<K, V> {
+impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
     pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
@@ -103,9 +91,9 @@ impl<K: Ord + Copy + Default, V: Record> Expiring<K, V> {
         account: AccountId,
         time: Duration,
     ) -> impl Iterator<Item = (K, &Entry<V>)> {
-        [false, true].into_iter().flat_map(move |last| {
+        [Rank::Ordinary, Rank::DroppedLast].into_iter().flat_map(move |rank| {
             let old = self.of(account).take_while(move |(_, entry)| entry.written <= time);
-            old.filter(move |(_, entry)| entry.value.is_dropped_last() == last)
+            old.filter(move |(_, entry)| entry.rank == rank)
         })
     }
 
@@ -121,6 +109,12 @@ impl<K: Ord + Copy + Default, V: Record> Expiring<K, V> {
     pub(super) fn set_written(&mut self, key: K, written: Duration) {
         if let Some(entry) = self.remove(key) {
             self.insert(key, Entry { written, ..entry });
+        }
+    }
+
+    pub(super) fn set_rank(&mut self, key: K, rank: Rank) {
+        if self.entries.get(&key).is_some_and(|entry| entry.rank != rank) {
+            self.entries[&key].rank = rank;
         }
     }
 

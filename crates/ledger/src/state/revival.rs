@@ -1,7 +1,7 @@
 //! Abandoning a stream that no gateway follows, and reviving it if its client had never left.
 //!
-//! The ledger cannot tell a client that has gone from a gateway that is paused or cut off. So an
-//! abandoned stream gives up its anchor, but keeps its request for as long as it keeps its reply. A
+//! Its client may have gone, or its gateway may be paused or cut off. So an abandoned stream gives up
+//! its anchor, but keeps its request until its [holders](super::holders) have said which it is. A
 //! gateway that returns with the client still connected asks for it to be revived.
 
 use std::sync::Arc;
@@ -38,7 +38,7 @@ impl State {
     /// What a client is told of an ended stream. One that awaits revival is only waiting for room.
     pub(super) fn describe_ended(&self, stream: StreamId, ended: &Ended) -> Opened {
         match ended.opened.abandoned && self.awaits_revival(stream) {
-            true => Opened { ended: false, abandoned: false, ..ended.opened.clone() },
+            true => Opened { abandoned: false, ..ended.opened.clone() },
             false => ended.opened.clone(),
         }
     }
@@ -74,9 +74,11 @@ impl State {
             && let Some(entry) = self.ended.remove(id)
         {
             let ended = Arc::unwrap_or_clone(entry.value);
-            let opened = Opened { abandoned: false, ..ended.opened };
+            let opened = Opened { ended: true, abandoned: false, ..ended.opened };
             let value = Arc::new(Ended { opened, end: End::Cancelled, abandoned: None, ..ended });
             self.ended.insert(id, Entry { bytes: value.bytes(), value, ..entry });
+            self.holders.remove(&id);
+            self.rank_choices(id);
         }
     }
 
@@ -85,7 +87,7 @@ impl State {
         self.revivals = self.revivals().map(|(request, _)| request.stream).collect();
     }
 
-    fn abandoned(&self, stream: StreamId) -> Option<&Abandoned> {
+    pub(super) fn abandoned(&self, stream: StreamId) -> Option<&Abandoned> {
         self.ended.get(stream)?.abandoned.as_deref()
     }
 }

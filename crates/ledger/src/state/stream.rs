@@ -270,10 +270,11 @@ impl Running {
         // Copy the reply to an allocation of the exact size. Shrinking the vector in place would
         // fragment the heap.
         let reply = self.reply.as_slice().into();
-        let opened = Opened { ended: true, abandoned: end == End::Abandoned, ..self.opened() };
+        let is_abandoned = end == End::Abandoned;
+        let opened = Opened { ended: !is_abandoned, abandoned: is_abandoned, ..self.opened() };
         let (logprobs, origins) = (self.logprobs, self.origins.into());
         let (body, epoch, request) = (self.request.body, self.epoch, self.request);
-        let abandoned = opened.abandoned.then(|| Box::new(Abandoned { request, epoch }));
+        let abandoned = is_abandoned.then(|| Box::new(Abandoned { request, epoch }));
         Ended { body, opened, reply, logprobs, origins, end, abandoned }
     }
 }

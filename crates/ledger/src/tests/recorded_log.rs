@@ -162,6 +162,15 @@ fn history() -> Vec<Command> {
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::Leave);
     cluster.run(2 * SECOND, &[2, 1]);
     cluster.change(0, AnchorChange::Forget);
+    let gateway = protocol::GatewayId::default();
+    let released = cluster.state.abandoned_by(gateway).next().unwrap();
+    cluster.send(1, |heartbeat| {
+        heartbeat.held = vec![(StreamId(22), protocol::GatewayId(1))];
+        heartbeat.released = vec![(released.0, released.1, gateway)];
+        heartbeat.linked_gateways = vec![protocol::GatewayId(2)];
+        heartbeat.dead_gateways = vec![gateway];
+    });
+    _ = cluster.act(10, StreamAction::Find);
     cluster.send(1, |heartbeat| heartbeat.to_revive = vec![StreamId(9), StreamId(11)]);
     cluster.run(TICK, &[2, 1]);
 

@@ -4,7 +4,7 @@ use super::operator::{NEW, OLD};
 use super::*;
 
 /// Stream 1 has five tokens, and no gateway has followed it for longer than the grace period.
-fn with_an_abandoned_stream() -> Cluster {
+pub(super) fn with_an_abandoned_stream() -> Cluster {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
     cluster.append(append(1, 0, 0..5));
@@ -13,7 +13,7 @@ fn with_an_abandoned_stream() -> Cluster {
     cluster
 }
 
-fn ask_for_revival(cluster: &mut Cluster) {
+pub(super) fn ask_for_revival(cluster: &mut Cluster) {
     cluster.send(2, |heartbeat| heartbeat.to_revive = vec![StreamId(1)]);
     cluster.run(2 * TICK, &[0, 1, 2]);
 }
@@ -32,15 +32,13 @@ fn a_revived_stream_goes_on_from_its_last_token_in_a_new_epoch() {
 #[test]
 fn neither_a_repeat_nor_a_follower_revives_a_stream() {
     let mut cluster = with_an_abandoned_stream();
-    assert!(cluster.open(&opening(1)).unwrap().ended);
+    assert!(cluster.open(&opening(1)).unwrap().abandoned);
     cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(1)]);
     cluster.run(SECOND, &[0, 1, 2]);
     assert_eq!(cluster.progress(1), Some((5, Some(End::Abandoned))));
 }
 
-/// Bug 110.
 #[test]
-#[should_panic(expected = "it was read as ended, and has gone on")]
 fn a_stream_that_has_been_read_as_ended_never_goes_on() {
     let mut cluster = with_an_abandoned_stream();
     let read = cluster.act(1, StreamAction::Find).unwrap();

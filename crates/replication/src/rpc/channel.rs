@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -38,18 +37,6 @@ pub(crate) async fn introduce(links: &Links, address: &Address) -> Result<Report
     match call_once(links, address, Request::Introduction).await? {
         Some(Reply::Report(report)) => Ok(*report),
         _ => Err(link::Error::Stranger),
-    }
-}
-
-/// Whether the error means that the other machine is up but its process is gone, as when a
-/// connection is refused or reset.
-fn is_hang_up(error: &link::Error) -> bool {
-    use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
-    match error {
-        link::Error::Io(error) => {
-            matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe)
-        }
-        error => matches!(error, link::Error::Closed),
     }
 }
 
@@ -101,7 +88,7 @@ impl Route {
                 Ok(link) => {
                     lock(&self.last_error).clear();
                     let Err(error) = self.exchange(link, first, &mut queued).await else { return };
-                    if is_hang_up(&error) {
+                    if error.is_hang_up() {
                         self.has_hung_up.store(true, Ordering::Relaxed);
                         // Dial again at once, only to learn whether the other process has died.
                         tokio::spawn(self.clone().probe());
@@ -126,7 +113,8 @@ impl Route {
         let dialled = self.links.dial(&self.address, Purpose::Replication).await;
         // Only a prompt hang-up shows a dead process. After a stall, a live listener may also hang
         // up on a handshake, for being too slow.
-        let refused = dialled.as_ref().is_err_and(is_hang_up) && started.elapsed() < LEASE;
+        let refused =
+            dialled.as_ref().is_err_and(link::Error::is_hang_up) && started.elapsed() < LEASE;
         *lock(&self.refused) = refused.then(Instant::now);
         dialled
     }

@@ -1,0 +1,85 @@
+//! What a gateway says and does about streams that the anchors have abandoned.
+
+use protocol::serving::{End, FromGateway, Opened, ToGateway};
+use protocol::{Epoch, Position, StreamId};
+use serde_json::{Value, json};
+
+use crate::rig::{Event, FINISHED, Ledger, OWNER, Response, Rig, opened};
+
+const CREATE: &str = "POST /v1/responses";
+const KEY: [(&str, &str); 1] = [("idempotency-key", "one")];
+
+async fn is_released(rig: &mut Rig, stream: StreamId) -> bool {
+    let streams = vec![(stream, Epoch(3))];
+    rig.say(OWNER, ToGateway::Abandoned(streams.clone()));
+    rig.all_heard().await.contains(&(OWNER, FromGateway::Release(streams)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_stream_is_released_only_when_no_client_waits_for_it() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&KEY, json!({}));
+    let asked = rig.hear_open().await;
+    let stream = asked.opening.stream;
+    assert!(!is_released(&mut rig, stream).await, "it is being opened");
+    rig.answer(&asked, Ok(opened()));
+    let response = response.await.unwrap();
+    assert!(!is_released(&mut rig, stream).await, "it is being read");
+    drop(response);
+    rig.all_heard().await;
+    assert!(is_released(&mut rig, stream).await);
+}
+
+fn request() -> Value {
+    json!({"model": "default", "input": "Hello"})
+}
+
+/// The id and the stream of a response, and how it is described if it was abandoned after one token.
+async fn abandoned_response(rig: &mut Rig) -> (String, StreamId, Opened) {
+    let mut ledger = Ledger::new(&["a"], FINISHED);
+    let created = ledger.call(rig, CREATE, &KEY, &request()).await.json().await;
+    let (stream, (label, _)) = ledger.streams.pop_first().unwrap();
+    let opened = Opened { abandoned: true, committed: Position(1), label, ..opened() };
+    (created["id"].as_str().unwrap().to_owned(), stream, opened)
+}
+
+/// Sends a request, and answers its first message to the anchors with `opened`.
+async fn call(rig: &mut Rig, route: &str, body: Vec<u8>, opened: Opened) -> Response {
+    let response = rig.send(route, &KEY, body);
+    let (anchor, FromGateway::Open { request_id, .. } | FromGateway::Act { request_id, .. }) =
+        rig.hear().await
+    else {
+        panic!("it did not look for the stream");
+    };
+    rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(opened) });
+    let (_, FromGateway::Follow { stream, .. }) = rig.hear().await else { panic!("no follow") };
+    rig.deliver(OWNER, stream, 0, &["a"], Some(End::Abandoned));
+    response.await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_of_an_abandoned_response_neither_revives_it_nor_sees_an_end_that_may_not_last() {
+    for (more, end, last_event) in [
+        (&["b"][..], FINISHED, "response.completed"),
+        (&[], Some(End::Cancelled), "response.incomplete"),
+    ] {
+        let mut rig = Rig::start().await;
+        let (id, stream, opened) = abandoned_response(&mut rig).await;
+        let route = format!("GET /v1/responses/{id}?stream=true");
+        let mut reader = call(&mut rig, &route, Vec::new(), opened).await;
+        assert_eq!(rig.hear().await, (OWNER, FromGateway::Follow { stream, from: Position(1) }));
+        assert!(is_released(&mut rig, stream).await);
+        rig.deliver(OWNER, stream, 1, more, end);
+        let events = reader.events().await;
+        let [.., last, Event::Closed] = &events[..] else { panic!("{events:?}") };
+        assert_eq!(last.json()["type"], last_event);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_of_an_abandoned_response_gets_an_error_and_not_a_status_that_may_not_last() {
+    let mut rig = Rig::start().await;
+    let (_, _, opened) = abandoned_response(&mut rig).await;
+    let repeat = call(&mut rig, CREATE, request().to_string().into_bytes(), opened).await;
+    assert_eq!(repeat.json().await["error"]["code"], "stream_cancelled");
+}

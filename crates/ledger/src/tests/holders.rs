@@ -1,0 +1,86 @@
+//! An abandoned stream ends for good only when no gateway can still have a client for it.
+
+use protocol::GatewayId;
+
+use super::revival::{ask_for_revival, with_an_abandoned_stream};
+use super::*;
+
+/// The gateway that every request in these tests comes from.
+pub(super) const OPENER: GatewayId = GatewayId(0);
+const OTHER: GatewayId = GatewayId(u64::MAX);
+
+pub(super) fn release(cluster: &mut Cluster, stream: u128, gateway: GatewayId) {
+    cluster.send(1, |heartbeat| heartbeat.released = vec![(StreamId(stream), Epoch(0), gateway)]);
+}
+
+fn is_read_as_ended(cluster: &mut Cluster) -> bool {
+    cluster.act(1, StreamAction::Find).unwrap().ended
+}
+
+#[test]
+fn a_stream_whose_gateway_is_silent_is_read_as_unfinished_and_can_go_on() {
+    let mut cluster = with_an_abandoned_stream();
+    cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OTHER]);
+    release(&mut cluster, 1, OTHER);
+    assert!(!is_read_as_ended(&mut cluster));
+    ask_for_revival(&mut cluster);
+    assert_eq!(cluster.progress(1), Some((5, None)));
+}
+
+#[test]
+fn a_stream_is_cancelled_for_good_when_the_last_of_its_gateways_releases_it() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.send(1, |heartbeat| heartbeat.held = vec![(StreamId(1), OTHER)]);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    release(&mut cluster, 1, OPENER);
+    assert!(!is_read_as_ended(&mut cluster));
+    assert_eq!(cluster.state.abandoned_by(OPENER).count(), 0);
+    assert_eq!(Vec::from_iter(cluster.state.abandoned_by(OTHER)), [(StreamId(1), Epoch(0))]);
+
+    release(&mut cluster, 1, OTHER);
+    ask_for_revival(&mut cluster);
+    assert!(is_read_as_ended(&mut cluster));
+    assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
+}
+
+#[test]
+fn a_release_from_before_a_revival_is_ignored() {
+    let mut cluster = with_an_abandoned_stream();
+    ask_for_revival(&mut cluster);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    release(&mut cluster, 1, OPENER);
+    assert_eq!(cluster.progress(1), Some((5, Some(End::Abandoned))));
+}
+
+#[test]
+fn a_dead_gateways_stream_is_cancelled_for_good_by_the_first_read_or_repeat() {
+    for ask in [
+        Command::Act(StreamId(1), StreamAction::Find, None),
+        Command::Resume(StreamId(1), opening(1).account),
+        submit(request(&opening(1))),
+    ] {
+        let mut cluster = with_an_abandoned_stream();
+        cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OPENER]);
+        assert!(matches!(cluster.apply(ask), Outcome::Answer(Ok(opened)) if opened.ended));
+        ask_for_revival(&mut cluster);
+        assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
+    }
+}
+
+#[test]
+fn a_gateway_is_presumed_dead_once_another_has_started_in_its_place() {
+    let mut cluster = with_an_abandoned_stream();
+    cluster.send(1, |heartbeat| heartbeat.linked_gateways = vec![OPENER, OTHER]);
+    assert!(!is_read_as_ended(&mut cluster));
+    cluster.send(1, |heartbeat| heartbeat.linked_gateways = vec![GatewayId::new(0, 1)]);
+    assert!(is_read_as_ended(&mut cluster));
+}
+
+#[test]
+fn a_gateway_that_was_wrongly_presumed_dead_revives_a_stream_that_no_one_has_asked_for() {
+    let mut cluster = with_an_abandoned_stream();
+    cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OPENER]);
+    ask_for_revival(&mut cluster);
+    assert_eq!(cluster.progress(1), Some((5, None)));
+}
