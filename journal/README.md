@@ -101,7 +101,7 @@ since changed; [a table below](#old-words) translates them.
 - [5](bug-05-interrupted-recovery.md): when a recovery's source died early, a good disk was erased in favour of a stale one.
 - [6](bug-06-restored-pilot.md): a grown pilot's first server, restored from an old image, took over and expelled the other two.
 - [7](bug-07-flipped-bit.md): with `--trust-disk`, one flipped bit lost committed entries.
-- [8](bug-08-paused-gateway-loses-replies.md) (open): a gateway that was paused or cut off for over `--grace` lost the replies of clients who had never left.
+- [8](bug-08-paused-gateway-loses-replies.md): a gateway that was paused or cut off for over `--grace` lost the replies of clients who had never left.
 - [9](bug-09-pauses-end-an-innocent-stream.md): six pauses of anchors, with no crash, ended an innocent stream.
 - [10](bug-10-unstored-response-erased-early.md): with `store: false` and an `Idempotency-Key`, a broken connection erased the running response.
 - [11](bug-11-repeat-validated-before-lookup.md): a resume or a repeat was validated before its stream was looked for.
@@ -189,7 +189,7 @@ since changed; [a table below](#old-words) translates them.
 - [95](bug-95-good-pilot-taken-for-an-old-copy.md): a pilot with a good disk was taken for an old copy, and lost its commits.
 - [97](bug-97-sdk-test-races-the-grace.md): a test of the resuming transports failed on a busy machine.
 - [101](bug-101-tokens-swamp-a-gateway.md): one key's log probabilities swamped a gateway's links.
-- [110](bug-110-cancelled-response-goes-on.md) (open): a response that was read as cancelled went on.
+- [110](bug-110-cancelled-response-goes-on.md): a response that was read as cancelled went on.
 - [111](bug-111-slack-beside-private-chats.md) (open): beside private chats, short replies take over 1.14 times as long as with no drafts.
 - [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.
 - [113](bug-113-short-replies-slower-with-peers.md) (open): at peak, the shortest replies are slower with peers than with none.

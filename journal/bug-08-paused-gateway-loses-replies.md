@@ -15,26 +15,24 @@ opens the stream after it was abandoned gets `stream_cancelled`, as before.
 
 A stream is not revived once it has been cancelled or erased, once its retention is over, or after the cluster has changed its model.
 
-An account that must make room in storage gives up its abandoned streams only after all its other streams that are old enough to drop.
-
-## What is still open
-If the account has no other such stream, a new request still takes the storage of an abandoned one, whose client may never have left.
-Refusing the request instead would let the streams of clients who really have left shut their key, or all patrons, out for the whole
-retention. `a_stream_is_revived_though_abandoned_streams_filled_its_accounts_storage` shows this, and is expected to fail.
-A choice that had finished is not spared for the sake of an abandoned choice of the same completion.
+At first, an account with no finished stream to give up still lost an abandoned one to make room, and a finished choice was not spared for an abandoned
+choice of the same completion. Since [bug 110](bug-110-cancelled-response-goes-on.md) the ledger knows whether a client may still be waiting. If one may, no choice of
+that completion is dropped, and a new request that needs the room gets 429. Streams whose clients have left are dropped like finished ones, and those of a dead gateway after them.
 
 ## Test
 - In the gateway, `a_stream_that_was_abandoned_while_its_client_stayed_is_revived_through_any_anchor` and
   `a_client_that_returns_after_its_stream_was_abandoned_is_told_that_it_was_cancelled`.
 - With whole anchors, `an_abandoned_stream_that_a_gateway_revives_has_the_tokens_that_it_would_have_had`.
-- In the ledger, `tests/revival.rs`.
+- In the ledger, `tests/revival.rs`, `a_stream_is_revived_though_abandoned_streams_filled_its_accounts_storage` and
+  `making_room_spares_a_finished_choice_while_another_choice_may_be_revived`.
 - In the simulation, `clients_get_their_whole_replies_though_their_gateways_are_away_for_longer_than_the_grace`.
 
-Two older tests expected `End::Cancelled` of an abandoned stream, and now expect `End::Abandoned`.
+Two older tests expected `End::Cancelled` of an abandoned stream, and now expect `End::Abandoned`. The test that abandoned streams do not keep their
+account from starting new ones asked for the very loss that was left. It now asks that only of streams whose clients or gateways are gone.
 
 ## Cost
-An abandoned stream's prompt is kept until its retention ends, where before only its reply was. Until then its account is charged
-storage as for a running stream, so an account at its limit loses its finished replies sooner. The link has a new message and a new end, and the ledger a new decision.
+While an abandoned stream may be revived, its prompt is kept, and its account is charged storage as for a running stream. If a silent gateway's
+streams fill an account's share, that account gets 429 until the gateway returns or their retention ends. The link has a new message and a new end, and the ledger a new decision.
 
 ## Independent check
 A gateway was paused with three choices, stored and unstored responses, twenty clients who hung up meanwhile, and requests that

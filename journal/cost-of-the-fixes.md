@@ -39,4 +39,4 @@ Some costs show only under other loads:
 ## Formats and protocols
 The link's version is 10, the ledger's 16, and the disk's format 6. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.
 To upgrade, [start afresh](../docs/runbooks.md#starting-afresh). The peer protocol is unchanged. A secrets folder may have four more files, and older folders still work.
-An abandoned stream now keeps its prompt until its retention ends.
+An abandoned stream now keeps its prompt for as long as it may be revived.
