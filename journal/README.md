@@ -205,6 +205,7 @@ since changed; [a table below](#old-words) translates them.
 - [140](bug-140-going-back-erases-stored-replies.md) (open): going back to the old model erases the replies that the new one has stored.
 - [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
 - [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
+- [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
 - [154](bug-154-a-replay-runs-out-of-fuel.md): replaying a reply could end it with `schema_too_costly`.
 
 ## Old words

@@ -133,8 +133,11 @@ async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value], route: R
 }
 
 async fn texts_are_the_oracles(interpreter: &str, script: &str, bodies: Vec<Value>, route: Route) {
-    let expected = oracle::replies(PROGRAM.as_ref(), &bodies).await.unwrap();
-    let got = ask_cluster(interpreter, script, &bodies, route).await;
+    assert_are_the_oracles(ask_cluster(interpreter, script, &bodies, route).await, &bodies).await;
+}
+
+async fn assert_are_the_oracles(got: Value, bodies: &[Value]) {
+    let expected = oracle::replies(PROGRAM.as_ref(), bodies).await.unwrap();
     let got: Vec<Vec<String>> = serde_json::from_value(got).unwrap();
     assert_eq!(got.len(), expected.len());
     for (texts, reply) in got.iter().zip(expected) {
@@ -188,8 +191,16 @@ async fn the_official_sdk_gets_from_up_what_generate_gives() {
 
 #[tokio::test]
 async fn the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways_death() {
-    texts_are_the_oracles(PYTHON, "sdk_responses.py", responses(25, 700).await, Route::Direct)
-        .await;
+    // A reply takes about as long on any machine, but Python does not. The script prints null if a reply
+    // was complete before both deaths, and is then given longer ones. Any other fault fails the test.
+    for tokens in [700, 1400, 2800] {
+        let bodies = responses(25, tokens).await;
+        let got = ask_cluster(PYTHON, "sdk_responses.py", &bodies, Route::Direct).await;
+        if !got.is_null() {
+            return assert_are_the_oracles(got, &bodies).await;
+        }
+    }
+    panic!("the replies were always complete before both deaths");
 }
 
 #[tokio::test]

@@ -50,6 +50,23 @@ def raises(error, call):
     return False
 
 
+def give_up_as_too_slow():
+    """A reply was complete before both deaths, so this run can show nothing."""
+    print("null", flush=True)
+    os._exit(0)
+
+
+def retrieve_once_served(response_id):
+    """On a crowded machine, an election can outlast the few seconds that a gateway waits for it."""
+    while True:
+        try:
+            return survivor.retrieve(response_id)
+        except openai.InternalServerError as error:
+            if error.status_code != 503:
+                raise
+            time.sleep(0.02)
+
+
 class Reader:
     """Begins on the gateway that will be killed, and resumes on the other."""
 
@@ -71,7 +88,9 @@ class Reader:
 
     def read(self, body):
         with doomed.stream(**arguments(body)) as stream:
-            assert raises(openai.APIConnectionError, lambda: self.take(stream))
+            if not raises(openai.APIConnectionError, lambda: self.take(stream)):
+                assert self.events[-1].type == "response.completed"
+                give_up_as_too_slow()
         cursor = self.events[-1].sequence_number
         with survivor.stream(response_id=self.id, starting_after=cursor) as stream:
             self.take(stream)
@@ -99,7 +118,10 @@ def text(events):
 def kill_in_mid_reply(node, readers):
     """Returns once every reader has gone on by far more than can have been on its way."""
     os.kill(pids[node], signal.SIGKILL)
-    assert all(survivor.retrieve(reader.id).status == "in_progress" for reader in readers)
+    statuses = {retrieve_once_served(reader.id).status for reader in readers}
+    assert statuses <= {"in_progress", "completed"}
+    if "completed" in statuses:
+        give_up_as_too_slow()
     goals = [len(reader.events) + 50 for reader in readers]
     until(lambda: all(reader.has(goal) for reader, goal in zip(readers, goals)))
 
