@@ -201,8 +201,8 @@ since changed; [a table below](#old-words) translates them.
 - [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md): returning voters served beside a recovered learner whose clock was slow.
 - [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gives up what it confirmed before it met the other servers.
 - [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that had no record of their successors formed a second cluster.
-- [139](bug-139-restart-with-another-file-cuts-replies.md) (open): restarting every anchor with another model's file cuts the running replies.
-- [140](bug-140-going-back-erases-stored-replies.md) (open): going back to the old model erases the replies that the new one has stored.
+- [139](bug-139-restart-with-another-file-cuts-replies.md): restarting every anchor with another model's file cut the running replies.
+- [140](bug-140-going-back-erases-stored-replies.md): going back to the old model erased the replies that the new one had stored.
 - [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
 - [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.

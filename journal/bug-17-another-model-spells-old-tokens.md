@@ -14,8 +14,7 @@ share a ledger only with equal models. So when one of them joins with another mo
 the ledger makes the change there and then. It cancels the replies that were running, ends every other session, and erases the stored replies unless
 the vocabulary is the same. An anchor that differs from the majority is refused, as before.
 
-Refusing to start while a reply was unfinished would have saved that reply. But the old file may be gone by then, and the cluster could never start again.
-The cut reply is [bug 139](bug-139-restart-with-another-file-cuts-replies.md), which is open.
+The cut replies were [bug 139](bug-139-restart-with-another-file-cuts-replies.md). Since its fix, the anchors first refuse to start for one retention, so that the old model can finish them.
 
 Erasing the finished replies of another vocabulary is not counted as a bug. The operator chose the change, `draftmesh model` has always been documented to do the same, and the new model could only misspell them.
 

@@ -18,7 +18,7 @@ the ledger refuses new requests and goes back once those have ended. It calls th
 
 ## Cost
 An anchor that fails three times before a second one has started the new model now takes the cluster back, although the other two might have served. If the vocabularies differ,
-going back erases any reply that the new model has stored. That is [bug 140](bug-140-going-back-erases-stored-replies.md), which is open.
+going back erased any reply that the new model had stored. That was [bug 140](bug-140-going-back-erases-stored-replies.md).
 
 ## Independent check
 An independent check read the changed test. Its case of one anchor with the new model now expects the opposite, as the fix requires, and a case of two takes its place. It is as strict.

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use ledger::Ledger;
+use ledger::{Ledger, ModelRefusal};
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
@@ -52,6 +52,8 @@ const BACKLOG: u32 = 1024;
 /// A pause before exiting, so that gateways hear that this anchor has stopped serving, and get its
 /// last answers.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(100);
+/// How long an anchor stays when all are being refused, since the others need a quorum to hear that.
+const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 
 /// What an anchor is told when it starts.
 #[derive(Clone)]
@@ -135,6 +137,18 @@ pub enum Error {
         own: Fingerprint,
         /// The cluster's.
         served: Fingerprint,
+    },
+    /// The anchors were restarted with another model's file while replies were running.
+    #[error(
+        "the previous model has replies to finish ({streams}), so nothing was changed; start every \
+         anchor with that model, let them finish, and then change it. If that model is gone, start \
+         the anchors again in {seconds} s, which cancels those replies"
+    )]
+    UnfinishedReplies {
+        /// How many.
+        streams: u32,
+        /// How much longer the ledger keeps them for the previous model.
+        seconds: u64,
     },
     /// A pass has taken so long that it will never end.
     #[error(
@@ -299,18 +313,29 @@ impl Anchor {
                 tracing::info!("removed from the cluster");
                 return Ok(());
             }
-            served = self.ledger.other_model() => {
-                // Wait before restarting, since the other anchors may not have heard yet that the
-                // change is committed.
-                sleep(SHUTDOWN_DELAY).await;
-                return Err(Error::OtherModel { own: self.model, served });
-            }
+            refusal = self.ledger.other_model() => return Err(exit_with(self.model, refusal).await),
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
         }
         self.ledger.leave().await;
         sleep(SHUTDOWN_DELAY).await;
         Ok(())
+    }
+}
+
+/// The error with which an anchor exits when the ledger has refused its model, `own`.
+async fn exit_with(own: Fingerprint, refusal: ModelRefusal) -> Error {
+    match refusal {
+        ModelRefusal::Serves(served) => {
+            // Wait before restarting, since the other anchors may not have heard yet that the
+            // change is committed.
+            sleep(SHUTDOWN_DELAY).await;
+            Error::OtherModel { own, served }
+        }
+        ModelRefusal::Unfinished { streams, kept_for } => {
+            sleep(REFUSAL_DELAY).await;
+            Error::UnfinishedReplies { streams, seconds: kept_for.as_secs() }
+        }
     }
 }
 

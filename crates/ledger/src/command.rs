@@ -5,6 +5,7 @@
 //! its retry. Every command is designed to be harmless when that happens.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
@@ -77,8 +78,22 @@ pub(crate) enum Outcome {
     Invited(AnchorId),
     /// Whether the cluster serves the model that was ordered, or is changing to it.
     ModelOrdered(bool),
-    /// The proposer may join only with this model.
-    OtherModel(Fingerprint),
+    /// The proposer may not join with its model.
+    OtherModel(ModelRefusal),
+}
+
+/// Why an anchor may not join with the model that it has loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ModelRefusal {
+    /// It may join only with this model.
+    Serves(Fingerprint),
+    /// The anchors were restarted with another file before the old model had finished its streams.
+    Unfinished {
+        /// How many there are.
+        streams: u32,
+        /// How long it will be until this anchor may join all the same, which cancels them.
+        kept_for: Duration,
+    },
 }
 
 /// An operator's change to an anchor.
@@ -107,6 +122,10 @@ pub(crate) struct Join {
     pub kept_copies: bool,
     /// `None` only in a ledger that has no real anchors, such as an [`Unreplicated`](crate::Unreplicated).
     pub model: Option<LoadedModel>,
+    /// The time since 1970, by the anchor's clock.
+    pub date: Duration,
+    /// See [`Settings::retention`](crate::Settings::retention).
+    pub retention: Duration,
 }
 
 /// The model that an anchor has loaded.

@@ -27,7 +27,7 @@ use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;
 use crate::placement::{self, Usage};
 use crate::request::digest;
-use crate::{Member, OwnershipChanges, Settings, controller};
+use crate::{Member, ModelRefusal, OwnershipChanges, Settings, controller};
 
 /// How long a gateway's or an operator's request waits for the ledger. This matters only if the
 /// quorum has stalled: a lost quorum is noticed far sooner.
@@ -241,8 +241,8 @@ impl Ledger {
         Ok(crate::Inspection(self.local.state().clone()))
     }
 
-    /// Resolves, with the cluster's model, if this anchor cannot join because it has loaded another.
-    pub async fn other_model(&self) -> Fingerprint {
+    /// Resolves, with the reason, if this anchor cannot join because it has loaded another model.
+    pub async fn other_model(&self) -> ModelRefusal {
         let mut other = self.local.other_model.subscribe();
         let other = other.wait_for(Option::is_some).await.ok().and_then(|other| *other);
         other.expect("the sender is in `local`")

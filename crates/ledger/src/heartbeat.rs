@@ -6,16 +6,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::FutureExt;
-use model::Fingerprint;
 use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Settings;
-use crate::command::{Command, Heartbeat, Intent, Join, Outcome, Session};
+use crate::command::{Command, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session};
 use crate::local::{Local, Replica};
 
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
@@ -37,6 +36,7 @@ pub(crate) struct Heartbeater {
     replica: Replica,
     status: watch::Receiver<Status>,
     departure: watch::Sender<Departure>,
+    started: Instant,
     last_heartbeat: Instant,
     last_report_of_followed: Instant,
 }
@@ -56,6 +56,7 @@ impl Heartbeater {
             replica,
             status,
             departure,
+            started: now,
             last_heartbeat,
             last_report_of_followed,
         }
@@ -74,8 +75,8 @@ impl Heartbeater {
                         return;
                     }
                 }
-                model = self.check_model_as_learner() => {
-                    self.local.other_model.send_replace(Some(model));
+                refusal = self.check_model_as_learner() => {
+                    self.local.other_model.send_replace(Some(refusal));
                     break;
                 }
             }
@@ -95,8 +96,8 @@ impl Heartbeater {
                     }
                     self.rest().await;
                 }
-                Ok(Outcome::OtherModel(model)) => {
-                    self.local.other_model.send_replace(Some(model));
+                Ok(Outcome::OtherModel(refusal)) => {
+                    self.local.other_model.send_replace(Some(refusal));
                     break;
                 }
                 Ok(_) => session = None,
@@ -111,24 +112,25 @@ impl Heartbeater {
         self.replica.propose(Command::Join(self.introduction())).await
     }
 
-    /// Has the ledger check this anchor's model whenever its vote depends on that. Resolves, with the
-    /// cluster's model, only if the ledger refuses.
-    async fn check_model_as_learner(&self) -> Fingerprint {
+    /// Has the ledger check this anchor's model whenever its vote depends on that. Resolves only if
+    /// the ledger refuses.
+    async fn check_model_as_learner(&self) -> ModelRefusal {
         let (id, listings) = (self.settings.id, self.replica.listings());
         loop {
             sleep(IDLE_INTERVAL).await;
             let is_learner = listings.borrow().get(&id).is_some_and(|listing| !listing.voter);
             if is_learner && !self.local.may_vote(id) {
                 let check = Command::CheckModel(self.introduction());
-                if let Ok(Outcome::OtherModel(model)) = self.replica.propose(check).await {
-                    return model;
+                if let Ok(Outcome::OtherModel(refusal)) = self.replica.propose(check).await {
+                    return refusal;
                 }
             }
         }
     }
 
     fn introduction(&self) -> Join {
-        let Settings { id: anchor, ref peer_address, cache_tokens, .. } = self.settings;
+        let Settings { id: anchor, ref peer_address, cache_tokens, retention, .. } = self.settings;
+        let date = self.settings.started + self.started.elapsed();
         let after_eviction = self.local.session().is_some();
         let kept_copies = after_eviction || self.settings.kept_copies;
         Join {
@@ -138,6 +140,8 @@ impl Heartbeater {
             after_eviction,
             kept_copies,
             model: Some(self.local.model.clone()),
+            date: date.duration_since(UNIX_EPOCH).unwrap_or_default(),
+            retention,
         }
     }
 

@@ -11,7 +11,7 @@ use protocol::serving::End;
 use tokio::sync::{Notify, watch};
 
 use crate::Settings;
-use crate::command::{Command, LoadedModel, Outcome, Session};
+use crate::command::{Command, LoadedModel, ModelRefusal, Outcome, Session};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -22,8 +22,8 @@ pub(crate) type Replica = replication::Replica<Applier>;
 pub(crate) struct Local {
     pub anchor: AnchorId,
     pub model: LoadedModel,
-    /// The cluster's model, once the ledger has refused this anchor for having another.
-    pub other_model: watch::Sender<Option<Fingerprint>>,
+    /// The reason, once the ledger has refused this anchor for having another model.
+    pub other_model: watch::Sender<Option<ModelRefusal>>,
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
     pub is_stalled: AtomicBool,
     pub outbox: Outbox,

@@ -336,8 +336,8 @@ impl State {
     }
 
     fn join(&mut self, join: Join, events: &mut Vec<Event>) -> Outcome {
-        if let Err(served) = self.accept_model(&join) {
-            return Outcome::OtherModel(served);
+        if let Err(refusal) = self.accept_model(&join) {
+            return Outcome::OtherModel(refusal);
         }
         // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);

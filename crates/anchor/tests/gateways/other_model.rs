@@ -2,32 +2,80 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::serving::{OpenStream, Refusal};
 use stand_in::Weights;
 
-use crate::cluster::{Cluster, RETENTION, host, opening};
+use crate::cluster::{Cluster, RETENTION, host, opening, truth};
 
-/// A cluster that ran the model `old`, finished stream 1 and began stream 2, and now runs `new`.
+/// A cluster, and the name of the model and the date with which its anchors next start.
+struct Site {
+    cluster: Cluster,
+    next_start: Rc<Cell<(&'static str, Duration)>>,
+}
+
+impl Site {
+    /// A cluster that ran the model `old`, finished stream 1 and began stream 2. Its anchors were then
+    /// started with `new`, and have all refused.
+    fn refused() -> Self {
+        let next_start = Rc::new(Cell::new(("old", Duration::ZERO)));
+        let start = next_start.clone();
+        let mut cluster = Cluster::start_with(move |settings| {
+            let (name, date) = start.get();
+            (settings.model_name, settings.ledger.started) = (name.into(), UNIX_EPOCH + date);
+            settings.ledger.retention = 10 * RETENTION;
+        });
+        cluster.with_gateway(0, async |gateway| {
+            for (stream, tokens) in [(1, 200), (2, 10)] {
+                gateway.open(OpenStream { background: true, ..opening(stream) }).await.unwrap();
+                gateway.follow(stream).await;
+                gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
+            }
+        });
+        let mut site = Self { cluster, next_start };
+        site.restart("new", Duration::ZERO);
+        for _ in 0..3 {
+            let steps = std::iter::repeat_with(|| site.cluster.sim.step());
+            let error = steps.take(60_000).find_map(Result::err);
+            let message = error.expect("an anchor did not refuse").to_string();
+            assert!(message.contains("has replies to finish (1)"), "{message}");
+        }
+        site
+    }
+
+    fn restart(&mut self, model: &'static str, date: Duration) {
+        (0..3).for_each(|anchor| self.cluster.cut_power(anchor));
+        self.next_start.set((model, date));
+        self.cluster.weights.replace(match model {
+            "old" => Weights::built_in(),
+            _ => Weights::from_corpus(&Weights::built_in().prose(1, 50_000)).unwrap(),
+        });
+        (0..3).for_each(|anchor| self.cluster.sim.bounce(host(anchor)));
+    }
+}
+
+/// A cluster that has given stream 2 up, and runs `new`.
 fn restarted() -> Cluster {
-    let name = Rc::new(Cell::new("old"));
-    let loaded = name.clone();
-    let mut cluster = Cluster::start_with(move |settings| {
-        settings.model_name = loaded.get().into();
-        settings.ledger.retention = 10 * RETENTION;
-    });
-    cluster.with_gateway(0, async |gateway| {
-        for (stream, tokens) in [(1, 200), (2, 10)] {
-            gateway.open(OpenStream { background: true, ..opening(stream) }).await.unwrap();
+    let mut site = Site::refused();
+    site.restart("new", 11 * RETENTION);
+    site.cluster
+}
+
+#[test]
+fn anchors_refuse_another_model_until_the_old_one_has_finished_its_replies() {
+    let mut site = Site::refused();
+    site.restart("old", RETENTION);
+    site.cluster.with_gateway(0, async |gateway| {
+        for stream in [1, 2] {
             gateway.follow(stream).await;
-            gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
+            gateway.until_all_end().await;
+            assert_eq!(gateway.replies[&stream].tokens, truth(stream));
         }
     });
-    (0..3).for_each(|anchor| cluster.cut_power(anchor));
-    name.set("new");
-    cluster.weights.replace(Weights::from_corpus(&Weights::built_in().prose(1, 50_000)).unwrap());
-    (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
-    cluster
+    site.restart("new", 2 * RETENTION);
+    let opened = site.cluster.with_gateway(0, async |gateway| gateway.open(opening(3)).await);
+    assert_eq!(opened.unwrap().model, "new");
 }
 
 #[test]

@@ -21,6 +21,7 @@ impl State {
                 self.record(decision, events);
             }
             self.forget_moot_revivals();
+            self.target.end_overdue_probation(self.now);
         }
         Outcome::Recorded
     }

@@ -4,13 +4,15 @@
 //! stream is running, the leader completes the change, which ends every anchor's session. An anchor
 //! then joins again only with the new model, so no stream is ever run by two different models.
 //! Until most have done so, an anchor that could not start the new model may bring the old one back,
-//! since the rest could not keep a quorum.
+//! since the rest could not keep a quorum. That would erase every reply in a new vocabulary, so no
+//! stream is admitted in one until the change is final.
 //!
 //! Anchors whose model is a plain file are changed by hand instead. They share a ledger only if
 //! their models are equal, so one that joins with another model has a quorum that was restarted with
-//! it. The change is then made at once, and ends any stream that the old model had left unfinished.
+//! it. The change is then made at once, unless the old model has left streams unfinished. For their
+//! sake the anchor is refused, but only for one retention, since the old file may be gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use model::Fingerprint;
@@ -21,8 +23,13 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::StreamRequest;
-use crate::command::Join;
+use crate::command::{Join, ModelRefusal};
 use crate::decision::Expired;
+
+/// How long after an anchor has joined with a new vocabulary the change is final, although most have
+/// not. The ledger's clock runs only while there is a quorum, so by then the anchors that have the new
+/// model have shown that they need no others.
+const LONGEST_PROBATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Target {
@@ -30,6 +37,10 @@ pub(crate) struct Target {
     pub model: Option<Fingerprint>,
     /// The model before the latest change, until most anchors have joined with the new one.
     previous: Option<Fingerprint>,
+    /// Whether the latest change was to another vocabulary, and may yet be undone.
+    is_on_probation: bool,
+    /// When the first anchor joined with the model, by the ledger's clock.
+    first_join: Option<Duration>,
     /// The vocabulary in which the stored replies are written.
     vocabulary: Option<Fingerprint>,
     /// The names under which anchors have joined with the model. There are several only if its file
@@ -37,6 +48,9 @@ pub(crate) struct Target {
     names: BTreeSet<String>,
     /// The anchors that have been seen to have the model.
     pub holders: BTreeSet<AnchorId>,
+    /// The date at which each anchor was first refused for the sake of unfinished streams, by its own
+    /// clock. The ledger's clock would not do, since it stops when the refused anchors exit.
+    first_refusals: BTreeMap<AnchorId, Duration>,
     /// A change that has been ordered and is not complete.
     pub change: Option<ModelChange>,
 }
@@ -50,6 +64,25 @@ impl Target {
     /// Whether the cluster serves `model`, and can no longer go back to the one before.
     pub(crate) fn has_settled_on(&self, model: Fingerprint) -> bool {
         self.model == Some(model) && self.previous.is_none()
+    }
+
+    /// Whether new streams may be admitted, as far as a change of model is concerned.
+    pub(crate) fn admits_streams(&self) -> bool {
+        self.change.is_none() && !self.is_on_probation
+    }
+
+    /// Makes the latest change final, and calls off any return to the model before it.
+    fn settle(&mut self) {
+        let previous = self.previous.take();
+        self.change.take_if(|back| Some(back.to) == previous);
+        self.is_on_probation = false;
+    }
+
+    /// Keeps anchors that never return from holding up every request for ever.
+    pub(super) fn end_overdue_probation(&mut self, now: Duration) {
+        if self.is_on_probation && self.first_join.is_some_and(|it| it + LONGEST_PROBATION <= now) {
+            self.settle();
+        }
     }
 
     /// Refuses a request for a new stream unless it was tokenized for the cluster's model, and names
@@ -82,39 +115,67 @@ impl State {
         self.target.intended() == Some(change.to)
     }
 
-    /// Records the model of an anchor that is joining. Fails, with the cluster's model, if the anchor
-    /// may not join with its own.
-    pub(super) fn accept_model(&mut self, join: &Join) -> Result<(), Fingerprint> {
-        let Some(loaded) = &join.model else { return self.target.model.map_or(Ok(()), Err) };
+    /// Records the model of an anchor that is joining. Fails if the anchor may not join with it.
+    pub(super) fn accept_model(&mut self, join: &Join) -> Result<(), ModelRefusal> {
+        let Some(loaded) = &join.model else {
+            return self.target.model.map(ModelRefusal::Serves).map_or(Ok(()), Err);
+        };
         let goes_back = loaded.is_fallback
             && !join.after_eviction
             && self.target.previous == Some(loaded.fingerprint);
         let same_vocabulary = self.target.vocabulary == Some(loaded.vocabulary);
         match self.target.model {
-            Some(served) if served == loaded.fingerprint => {}
+            Some(served) if served == loaded.fingerprint => self.target.first_refusals.clear(),
             Some(served) if loaded.is_changeable && !(goes_back && self.has_no_streams()) => {
                 // Going back waits for the replies of the new model, like any other change.
                 let back = ModelChange { from: served, to: loaded.fingerprint, same_vocabulary };
                 self.target.change = self.target.change.or(goes_back.then_some(back));
                 self.target.holders.remove(&join.anchor);
-                return Err(served);
+                return Err(ModelRefusal::Serves(served));
             }
-            Some(_) => self.switch_model(loaded.fingerprint, same_vocabulary),
+            Some(_) => {
+                self.spare_unfinished_streams(join)?;
+                self.switch_model(loaded.fingerprint, same_vocabulary);
+            }
             None => self.target.model = Some(loaded.fingerprint),
         }
         // A server that was set up while a change was waiting has only the old model, and could not
         // follow the others. The change is called off.
         self.target.change.take_if(|it| !join.after_eviction && !loaded.tried.contains(&it.to));
         self.target.holders.insert(join.anchor);
+        self.target.first_join.get_or_insert(self.now);
         let holders = &self.target.holders;
         let others = self.anchors.members().filter(|member| !holders.contains(&member.id)).count();
         if !loaded.is_changeable || holders.len() > others {
-            let previous = self.target.previous.take();
-            self.target.change.take_if(|back| Some(back.to) == previous);
+            self.target.settle();
         }
         self.target.vocabulary = Some(loaded.vocabulary);
         self.target.names.insert(loaded.name.clone());
         Ok(())
+    }
+
+    /// Refuses an anchor that was restarted with another file, while the old model may yet come back
+    /// to finish its streams.
+    fn spare_unfinished_streams(&mut self, join: &Join) -> Result<(), ModelRefusal> {
+        if self.running.is_empty() {
+            return Ok(());
+        }
+        let first = self.target.first_refusals.entry(join.anchor).or_insert(join.date);
+        // The anchor's clock may have been set back since.
+        *first = join.date.min(*first);
+        let kept_for = join.retention.saturating_sub(join.date - *first);
+        if kept_for.is_zero() {
+            return Ok(());
+        }
+        // No anchor has the old model now. Recording the outage stops the streams' grace periods.
+        self.end_sessions();
+        Err(ModelRefusal::Unfinished { streams: self.running.len() as u32, kept_for })
+    }
+
+    fn end_sessions(&mut self) {
+        for anchor in Vec::from_iter(self.anchors.members().map(|member| member.id)) {
+            self.end_session(anchor);
+        }
     }
 
     /// Completes the change. `None` if that change has not been ordered, or a stream still needs
@@ -138,10 +199,9 @@ impl State {
         for stream in Vec::from_iter(self.running.keys().copied()) {
             self.end(stream, End::Cancelled);
         }
-        for anchor in Vec::from_iter(self.anchors.members().map(|member| member.id)) {
-            self.end_session(anchor);
-        }
+        self.end_sessions();
         if !same_vocabulary {
+            self.target.is_on_probation = true;
             self.expire_streams(Expired::WrittenBy(Duration::MAX));
         }
     }

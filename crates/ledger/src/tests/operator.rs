@@ -7,6 +7,7 @@ use protocol::page::{Page, PageChange, PageRefusal};
 
 use super::*;
 use crate::command::LoadedModel;
+use crate::command::ModelRefusal::{Serves, Unfinished};
 use crate::decision::{Decision, Decisions};
 
 pub(super) const OLD: Fingerprint = Fingerprint([1; 16]);
@@ -32,6 +33,17 @@ impl Cluster {
 
     pub(super) fn join_loaded(&mut self, anchor: u32, model: LoadedModel) -> Outcome {
         self.apply(Command::Join(Join { model: Some(model), ..join(anchor) }))
+    }
+
+    /// Starts an anchor at `date` with a plain file, and with a retention of a minute.
+    pub(super) fn restart_with(
+        &mut self,
+        anchor: u32,
+        file: LoadedModel,
+        date: Duration,
+    ) -> Outcome {
+        let model = Some(LoadedModel { is_changeable: false, ..file });
+        self.apply(Command::Join(Join { model, date, retention: 60 * SECOND, ..join(anchor) }))
     }
 
     pub(super) fn order(
@@ -64,7 +76,7 @@ fn the_model_changes_only_once_every_accepted_stream_has_ended() {
     assert!(cluster.order(OLD, NEW, true));
     assert!(matches!(cluster.open_with(1, OLD), Err(Refusal::Full { .. })));
     cluster.run(5 * SECOND, &[0, 1, 2]);
-    assert_eq!(cluster.join_with(2, NEW), Outcome::OtherModel(OLD));
+    assert_eq!(cluster.join_with(2, NEW), Outcome::OtherModel(Serves(OLD)));
     assert!(cluster.open_with(0, OLD).is_ok(), "it can still be resumed");
 
     cluster.finish(0);
@@ -72,7 +84,7 @@ fn the_model_changes_only_once_every_accepted_stream_has_ended() {
     assert_eq!(cluster.alive(), [0, 1, 2], "gateways need time to fetch its last tokens");
     cluster.run(2 * SECOND, &[0, 1, 2]);
     assert_eq!(cluster.alive(), [0; 0]);
-    assert_eq!(cluster.join_with(0, OLD), Outcome::OtherModel(NEW));
+    assert_eq!(cluster.join_with(0, OLD), Outcome::OtherModel(Serves(NEW)));
     (0..3).for_each(|anchor| drop(cluster.join_with(anchor, NEW)));
     assert_eq!(cluster.open_with(1, OLD), Err(Refusal::Unavailable), "it was tokenized too early");
     assert!(cluster.open_with(1, NEW).is_ok());
@@ -99,7 +111,9 @@ fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_
         cluster.finish(1);
         cluster.apply(submit(StreamRequest { model: Some(OLD), ..request(&opening(2)) }));
 
-        cluster.join_loaded(0, LoadedModel { vocabulary, is_changeable: false, ..loaded(NEW) });
+        for date in [Duration::ZERO, 60 * SECOND] {
+            cluster.restart_with(0, LoadedModel { vocabulary, ..loaded(NEW) }, date);
+        }
         cluster.run(SECOND, &[0]);
         assert_eq!(cluster.alive(), [0]);
         let kept = [Some((1, Some(End::Cancelled))), Some((2, finished(Finish::Stop))), None];
@@ -110,12 +124,34 @@ fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_
 
 /// Bug 139.
 #[test]
-#[should_panic(expected = "an accepted reply was cut")]
 fn a_restart_with_another_file_cuts_no_accepted_reply() {
     let mut cluster = serving();
     cluster.advance(false);
-    cluster.join_loaded(0, LoadedModel { is_changeable: false, ..loaded(NEW) });
+    let refusal = Outcome::OtherModel(Unfinished { streams: 1, kept_for: 60 * SECOND });
+    assert_eq!(cluster.restart_with(0, loaded(NEW), SECOND), refusal);
+    cluster.run(150 * SECOND, &[0]);
     assert_eq!(cluster.progress(0), Some((1, None)), "an accepted reply was cut");
+
+    (0..3).for_each(|anchor| drop(cluster.restart_with(anchor, loaded(OLD), 10 * SECOND)));
+    cluster.run(SECOND / 2, &[0, 1, 2]);
+    cluster.finish(0);
+    cluster.restart_with(0, loaded(NEW), 20 * SECOND);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.progress(0), Some((2, finished(Finish::Stop))));
+}
+
+#[test]
+fn unfinished_replies_are_given_up_only_once_one_anchor_has_been_refused_for_a_whole_retention() {
+    let mut cluster = serving();
+    // The old model comes back once, anchor 1's clock is fast, and anchor 0's is set back.
+    let starts = [(0, NEW, 0), (0, OLD, 1), (0, NEW, 900), (1, NEW, 5_000), (0, NEW, 100)];
+    for (anchor, model, date) in starts.into_iter().chain([(0, NEW, 159)]) {
+        cluster.restart_with(anchor, loaded(model), date * SECOND);
+        assert_eq!(cluster.progress(0), Some((0, None)));
+    }
+    cluster.restart_with(0, loaded(NEW), 160 * SECOND);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.progress(0), Some((0, Some(End::Cancelled))));
 }
 
 #[test]
@@ -145,7 +181,7 @@ fn an_anchor_that_cannot_start_the_new_model_brings_the_old_one_back_unless_most
         cluster.run(3 * SECOND, &[0, 1, 2]);
         let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
         let not_restarted = Join { model: Some(fallback.clone()), after_eviction: true, ..join(2) };
-        assert_eq!(cluster.apply(Command::Join(not_restarted)), Outcome::OtherModel(NEW));
+        assert_eq!(cluster.apply(Command::Join(not_restarted)), Outcome::OtherModel(Serves(NEW)));
         (1..=started).for_each(|anchor| drop(cluster.join_with(anchor, NEW)));
         cluster.join_loaded(0, fallback);
         assert_eq!(cluster.state.target.intended(), Some(expected));
@@ -164,7 +200,7 @@ fn going_back_waits_for_the_new_models_replies_and_is_called_off_if_most_start_i
         cluster.open_with(1, NEW).unwrap();
 
         let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
-        assert_eq!(cluster.join_loaded(0, fallback.clone()), Outcome::OtherModel(NEW));
+        assert_eq!(cluster.join_loaded(0, fallback.clone()), Outcome::OtherModel(Serves(NEW)));
         assert!(matches!(cluster.open_with(2, NEW), Err(Refusal::Full { .. })));
         if expected == NEW {
             cluster.join_with(1, NEW);
@@ -176,21 +212,55 @@ fn going_back_waits_for_the_new_models_replies_and_is_called_off_if_most_start_i
     }
 }
 
+/// A cluster of `anchors` that has left `OLD` for another vocabulary, and that none has joined since.
+fn with_a_new_vocabulary(anchors: u32) -> Cluster {
+    let (mut cluster, all) = (Cluster::new(), Vec::from_iter(0..anchors));
+    (anchors..3).for_each(|anchor| _ = cluster.change(anchor, AnchorChange::Forget));
+    all.iter().for_each(|&anchor| drop(cluster.join_with(anchor, OLD)));
+    let change = ModelChange { from: OLD, to: NEW, same_vocabulary: false };
+    cluster.apply(Command::ChangeModel(change, all.iter().copied().map(AnchorId).collect()));
+    cluster.run(3 * SECOND, &all);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+    cluster
+}
+
+fn new_vocabulary() -> LoadedModel {
+    LoadedModel { vocabulary: NEW, ..loaded(NEW) }
+}
+
 /// Bug 140.
 #[test]
-#[should_panic(expected = "a stored reply was erased")]
-fn going_back_to_another_vocabulary_keeps_the_replies_that_the_new_model_has_stored() {
-    let mut cluster = serving();
-    cluster.finish(0);
-    cluster.order(OLD, NEW, false);
-    cluster.run(3 * SECOND, &[0, 1, 2]);
-    cluster.join_loaded(2, LoadedModel { vocabulary: NEW, ..loaded(NEW) });
-    cluster.open_with(1, NEW).unwrap();
-    cluster.finish(1);
-    let stored = cluster.progress(1).unwrap();
+fn no_reply_is_stored_in_a_new_vocabulary_while_the_cluster_may_still_go_back() {
+    let mut cluster = with_a_new_vocabulary(3);
+    cluster.join_loaded(2, new_vocabulary());
+    cluster.run(SECOND, &[2]);
+    assert!(matches!(cluster.open_with(1, NEW), Err(Refusal::Full { .. })));
 
     cluster.join_loaded(0, LoadedModel { is_fallback: true, ..loaded(OLD) });
-    assert_eq!(cluster.progress(1), Some(stored), "a stored reply was erased");
+    cluster.join_with(2, OLD);
+    assert!(cluster.open_with(2, OLD).is_ok());
+}
+
+/// Bug 140.
+#[test]
+fn a_new_vocabulary_serves_however_many_anchors_are_dead_and_its_replies_are_then_kept() {
+    for anchors in 1..=5 {
+        for started in (1..=anchors).map(|count| Vec::from_iter(0..count)) {
+            let mut cluster = with_a_new_vocabulary(anchors);
+            started.iter().for_each(|&anchor| drop(cluster.join_loaded(anchor, new_vocabulary())));
+            if 2 * started.len() <= anchors as usize {
+                cluster.run(11 * SECOND, &started);
+            }
+            cluster.open_with(1, NEW).unwrap();
+            cluster.finish(1);
+            let stored = cluster.progress(1).unwrap();
+
+            let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
+            cluster.join_loaded(anchors - 1, fallback);
+            assert_eq!(cluster.progress(1), Some(stored), "a stored reply was erased");
+            assert_eq!(cluster.state.target.intended(), Some(NEW));
+        }
+    }
 }
 
 #[test]
