@@ -73,3 +73,18 @@ No test changed a key while a node was failing. These were added, and no earlier
 | [32](bug-32-revocation-that-revoked-nothing.md): a revocation revokes nothing | 9 | 0 |
 
 With the fixes in place, 1,000 of those seeds passed. The holders ask only for short replies, so a reader whose key is revoked in the middle of one is left to the gateway's own tests.
+
+## Commands that are interrupted
+The fault tests ran every operator's command to its end, apart from one test that killed `model` after its order. `draftmesh/tests/servers/interrupted.rs` now kills them on real
+servers, and then runs them again or undoes them. Clients chat meanwhile, wherever the command allows that. None may be refused, and their replies must be the oracle's.
+
+| command | where it is killed | what follows |
+|---|---|---|
+| `model` | in the upload, in the trial, and after the order | it is run again, from another server too, and leaves no files behind |
+| `invite` | before `join`, and after it | it is run again, and the new anchor is then removed |
+| `join` | in the middle of a model's file, and before it starts the services | it is run again with the same invitation |
+| `anchors remove` | after its first step, once the anchor drains, and once it has lost its vote | `anchors resume` after the first, and otherwise it is run again |
+| `anchors recover` | at its question, and 0, 10 and 100 ms after it has shown its plan | it is run again, and a stored response is still there |
+| `secrets rotate --revoke-old` | as each server gets new certificates, and as two of the three revoke the old | it is run again, and an old certificate is refused everywhere |
+
+They found no bug.

@@ -3,6 +3,7 @@
 
 mod certificates;
 mod files;
+mod interrupted;
 mod models;
 mod replacing;
 mod rig;
