@@ -167,7 +167,7 @@ since changed; [a table below](#old-words) translates them.
 - [71](bug-71-short-replies.md) (open): short replies took more than 1.2 times as long with bad peers.
 - [72](bug-72-pongs-of-zeros.md): pongs of zeros escaped the limit on messages that were not asked for.
 - [73](bug-73-slow-anchors-admit-too-much.md): under overload, slow anchors admitted too much.
-- [74](bug-74-slow-disks-stretch-retention.md) (open): on slow disks, text was kept four times as long as `--retention`.
+- [74](bug-74-slow-disks-stretch-retention.md): on slow disks, text was kept four times as long as `--retention`.
 - [75](bug-75-long-pause-after-forced-recovery.md) (open): a forced recovery paused replies for over 8.5 s.
 - [76](bug-76-long-failover-on-gigabit-ethernet.md): on Gigabit Ethernet, one anchor's loss paused replies for about 2 s.
 - [77](bug-77-lost-link-pauses-replies.md): the loss of one gateway's link to one anchor paused replies.

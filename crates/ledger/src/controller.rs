@@ -36,6 +36,9 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
                 announce(&local.full, serving && local.session().is_some() && !usage.has_room);
             }
             let round = Round { term, elapsed, crashed: &dead, stored_entries, can_all_restart };
+            if !leads {
+                planner.observe(&state, elapsed);
+            }
             leads.then(|| planner.plan(&state, round))
         };
         if let Some(decisions) = decisions {

@@ -17,6 +17,7 @@ mod policy_panics;
 mod prefix_index;
 mod private_chats;
 mod private_streams;
+mod retention_backstop;
 mod retention_clock;
 mod revival;
 mod standbys;
@@ -37,6 +38,7 @@ use self::migration::{Departures, Drains};
 use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
 use self::private_chats::PrivateChats;
+use self::retention_backstop::RetentionBackstop;
 use self::retention_clock::RetentionClock;
 use self::storage_quota::Storage;
 use self::tpot_estimate::Gains;
@@ -125,6 +127,7 @@ pub(crate) struct Planner {
     drains: Drains,
     model_change: ModelChangeTimer,
     retention_clock: RetentionClock,
+    retention_backstop: RetentionBackstop,
     last_upkeep: Duration,
     departures: Departures,
     waits: Waits,
@@ -154,14 +157,21 @@ impl Planner {
             drains: Drains::default(),
             model_change: ModelChangeTimer::default(),
             retention_clock: RetentionClock::default(),
+            retention_backstop: RetentionBackstop::default(),
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
             waits: Waits::default(),
         }
     }
 
+    /// Keeps time. An anchor that does not lead calls this in place of [`Self::plan`].
+    pub(crate) fn observe(&mut self, state: &State, elapsed: Duration) {
+        self.retention_backstop.observe(state, elapsed, self.settings.retention);
+    }
+
     /// The decisions that this anchor, as the leader, should log now.
     pub(crate) fn plan(&mut self, state: &State, round: Round<'_>) -> Decisions {
+        self.observe(state, round.elapsed);
         let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
         let now = state.now() + elapsed;
         let overrun = self.retention_clock.overrun(state, round, self.settings.retention);
@@ -182,6 +192,7 @@ impl Planner {
             let retention_now = self.retention_clock.now(state) + elapsed;
             decisions.extend(expiry::abandonments(state, now, &self.settings));
             decisions.extend(expiry::expiries(state, retention_now, &self.settings));
+            decisions.extend(self.retention_backstop.expiry(state));
             decisions.extend(self.model_change.due(state, round.can_all_restart));
         }
         Decisions { leader, term: round.term, elapsed, overrun, decisions }

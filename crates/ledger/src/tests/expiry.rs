@@ -186,9 +186,8 @@ fn neither_a_stall_before_a_reply_ends_nor_an_outage_after_it_uses_up_its_retent
     }
 }
 
-/// Bug 74 is open for such rounds, since what a round takes beyond 3 s is taken for an outage.
+/// Bug 74.
 #[test]
-#[should_panic(expected = "it outlived its retention")]
 fn text_expires_on_time_when_every_round_takes_eight_seconds() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
@@ -197,4 +196,36 @@ fn text_expires_on_time_when_every_round_takes_eight_seconds() {
         slow_round(&mut cluster, 8 * SECOND);
     }
     assert!(cluster.progress(1).is_none(), "it outlived its retention");
+}
+
+/// Bug 74.
+#[test]
+fn text_expires_on_time_and_no_sooner_when_each_slow_round_has_a_new_leader() {
+    for round in [2 * SECOND, 5 * SECOND, 12 * SECOND] {
+        let mut cluster = Cluster::new();
+        cluster.open(&opening(1)).unwrap();
+        (0..10).for_each(|_| slow_round(&mut cluster, round));
+        cluster.open(&opening(2)).unwrap();
+        cluster.finish(2);
+        let mut kept_for = Duration::ZERO;
+        while cluster.progress(2).is_some() && kept_for < 2 * RETENTION {
+            cluster.term += 1;
+            slow_round(&mut cluster, round);
+            kept_for += round;
+        }
+        assert!((RETENTION..=RETENTION + 3 * round).contains(&kept_for), "kept for {kept_for:?}");
+    }
+}
+
+#[test]
+fn outages_with_a_moment_of_service_between_them_use_up_no_retention() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    for _ in 0..20 {
+        cluster.term += 1;
+        slow_round(&mut cluster, 100 * SECOND);
+        cluster.run(TICK, &[0, 1, 2]);
+    }
+    assert!(cluster.progress(1).is_some());
 }

@@ -1,0 +1,65 @@
+//! Erases text on time when commits take seconds.
+//!
+//! Leaders then come and go between rounds, and the [retention clock](super::retention_clock) takes
+//! most of the time for elections and outages. So every anchor also times the rounds that it
+//! applies, whoever leads, and notes when it saw the retention clock pass each reading. A reply that
+//! had ended by a reading is at least as old as that note, so this never erases one early.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::LONGEST_TICK;
+use crate::decision::{Decision, Expired, Records};
+use crate::state::State;
+
+/// A long wait for a round is an outage, unless the round before it took this long too.
+const SLOW_ROUND: Duration = Duration::from_secs(1);
+/// The rest of a longer wait is an outage, however slow the disks are.
+const LONGEST_SLOW_ROUND: Duration = Duration::from_secs(30);
+const BETWEEN_NOTES: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct RetentionBackstop {
+    /// The time for which this anchor has seen rounds being committed.
+    watched: Duration,
+    /// The retention clock's latest reading.
+    reading: Duration,
+    /// How long it has stood at that reading.
+    standstill: Duration,
+    was_slow: bool,
+    /// Values of `watched`, oldest first, each with a reading that had been passed by then.
+    notes: VecDeque<(Duration, Duration)>,
+    /// The latest reading that was passed a whole retention ago.
+    overdue: Option<Duration>,
+}
+
+impl RetentionBackstop {
+    /// `elapsed` is the time since the last call.
+    pub(super) fn observe(&mut self, state: &State, elapsed: Duration, retention: Duration) {
+        self.standstill += elapsed;
+        let passed = std::mem::replace(&mut self.reading, state.retention_now());
+        if self.reading < passed {
+            // The replica has replaced its state, so the notes are of another history.
+            *self = Self::default();
+        } else if self.reading > passed {
+            let round = std::mem::take(&mut self.standstill);
+            self.watched +=
+                round.min(if self.was_slow { LONGEST_SLOW_ROUND } else { LONGEST_TICK });
+            self.was_slow = round >= SLOW_ROUND;
+            if self.notes.back().is_none_or(|&(at, _)| at + BETWEEN_NOTES <= self.watched) {
+                self.notes.push_back((self.watched, passed));
+            }
+            let is_old = |&mut (at, _): &mut (Duration, Duration)| at + retention <= self.watched;
+            while let Some((_, reading)) = self.notes.pop_front_if(is_old) {
+                self.overdue = Some(reading);
+            }
+        }
+    }
+
+    pub(super) fn expiry(&self, state: &State) -> Option<Decision> {
+        let records = Records::EndedStreams;
+        let (oldest, overdue) = (state.records(records).0?, self.overdue?);
+        (oldest <= overdue)
+            .then_some(Decision::Expire { records, expired: Expired::WrittenBy(overdue) })
+    }
+}
