@@ -57,6 +57,8 @@ pub enum Awaited {
     Consent,
     /// These anchors went on with the ledger apart from this one, so an operator must choose a side.
     Choice(Vec<AnchorId>),
+    /// The voters' copies of the ledger differ, and no majority says which is right.
+    Agreement,
 }
 
 impl fmt::Display for Awaited {
@@ -95,6 +97,9 @@ impl fmt::Display for Awaited {
                  does not serve, stop all its anchors, empty their --data, and start them again",
                 names(rivals)
             ),
+            Self::Agreement => "the voters' copies of the ledger differ and none has a majority; \
+                if this lasts, stop the anchor that you suspect, empty its --data, and start it again"
+                .into(),
         };
         formatter.write_str(&sentence)
     }

@@ -8,10 +8,12 @@
 //!
 //! Two voters that differ have no majority, and either may hold the only good copy. So neither
 //! discards anything. Each stops with [`Error::Disputed`] and replays its own disk, which cures a
-//! fault in memory. If they still differ after that, they log that and keep serving.
+//! fault in memory. If they still differ after that, no replica serves until they agree, since
+//! either state may give wrong answers.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -32,13 +34,14 @@ const INTERVAL_PER_DIGEST: u32 = 50;
 /// How long to wait for a replica that has yet to reach a checkpoint.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Logs a checkpoint now and then, while this replica leads and commands are being applied.
+/// Logs a checkpoint now and then, while this replica leads and commands are being applied. A dispute
+/// stops the commands, and only a checkpoint can end it.
 pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
     loop {
         let took = node.checkpoint.borrow().map_or(Duration::ZERO, |latest| latest.took);
         sleep(MIN_INTERVAL.max(took * INTERVAL_PER_DIGEST)).await;
         let leads = node.status.borrow().leader == Some(node.settings.id);
-        if leads && node.applier.has_changed_since_checkpoint() {
+        if leads && (node.applier.has_changed_since_checkpoint() || node.is_disputed()) {
             _ = raft.write_blank().await;
         }
     }
@@ -67,18 +70,23 @@ pub(crate) async fn compare(node: &Node, raft: &Raft, began_empty: bool) -> Erro
         // Ask the leader first. Agreeing with it is enough, and needs no new links.
         if leader != node.settings.id && count(&ask(node, &[leader], index).await, digest) == 1 {
             may_replay = true;
+            node.is_disputed.store(false, Ordering::Relaxed);
             continue;
         }
         let digests = ask(node, &voters, index).await;
+        let is_contradicted = count(&digests, digest) < digests.len();
         match digests.values().find(|&&one| 2 * count(&digests, one) > voters.len()) {
             Some(&majority) if majority != digest => return Error::Diverged { index },
-            Some(_) => may_replay = true,
+            Some(_) => {
+                may_replay = true;
+                node.is_disputed.store(false, Ordering::Relaxed);
+            }
             None if may_replay && digests.len() == voters.len() => {
                 return Error::Disputed { index };
             }
-            None => {}
+            None => _ = node.is_disputed.fetch_or(is_contradicted, Ordering::Relaxed),
         }
-        if count(&digests, digest) < digests.len() {
+        if is_contradicted {
             tracing::error!(index, "the anchors' copies of the ledger differ at this entry");
         }
     }

@@ -69,6 +69,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.stalled.store(stalled, Ordering::Relaxed);
         let term = metrics.current_term;
         let awaited = match leader {
+            _ if node.is_disputed() => Awaited::Agreement,
             None if !node.rivals.borrow().is_empty() => {
                 Awaited::Choice(node.rivals.borrow().clone())
             }
@@ -80,7 +81,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.change_status(|old| Status {
             leader,
             term,
-            serving: old.serving && unbroken && current,
+            serving: old.serving && unbroken && current && !node.is_disputed(),
         });
         let serving = node.status.borrow().serving;
         node.set_awaited((!serving).then_some(awaited));
@@ -164,7 +165,11 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
         if through_leader(node, Request::ReadIndex).await.is_err() {
             continue;
         }
-        if asked.elapsed() > MAX_STALENESS || !may_vote || is_needed_as_voter(node) {
+        if asked.elapsed() > MAX_STALENESS
+            || !may_vote
+            || node.is_disputed()
+            || is_needed_as_voter(node)
+        {
             sleep(TICK).await;
             continue;
         }

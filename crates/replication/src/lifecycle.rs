@@ -70,6 +70,7 @@ pub(crate) async fn start(
         bootstrap: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
+        is_disputed: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),
         has_aside: has_aside.into(),

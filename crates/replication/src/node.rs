@@ -52,6 +52,8 @@ pub(crate) struct Node {
     pub(crate) confirmed: Mutex<Option<TokioInstant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
+    /// Whether a voter's state differs from this replica's, with no majority to say which is right.
+    pub(crate) is_disputed: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
@@ -98,6 +100,10 @@ impl Node {
         let reached = latest.wait_for(|latest| latest.is_some_and(|it| it.index >= index));
         let latest = (*reached.await.ok()?)?;
         (latest.index == index).then_some(latest.digest)
+    }
+
+    pub(crate) fn is_disputed(&self) -> bool {
+        self.is_disputed.load(Ordering::Relaxed)
     }
 
     pub(crate) fn set_awaited(&self, awaited: Option<Awaited>) {

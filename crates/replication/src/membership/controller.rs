@@ -73,8 +73,9 @@ fn inspect(
     let replicas = members.nodes().map(|(id, &Member { consulted, leaving, .. })| {
         let voter = votes(id);
         // A learner that the machine does not accept yet counts as one that is still catching up.
-        let best =
-            if voter || node.applier.may_vote(*id) { Health::Leading } else { Health::Behind };
+        // So does one that may have copied a disputed state, which its vote would make the majority's.
+        let may_vote = voter || (node.applier.may_vote(*id) && !node.is_disputed());
+        let best = if may_vote { Health::Leading } else { Health::Behind };
         (*id, MemberState { voter, consulted, leaving, health: health(id).min(best) })
     });
     Some(replicas.collect())

@@ -76,7 +76,11 @@ pub(crate) async fn ask_raft(
         Request::Digest(index) => {
             Reply::Digest(timeout(REQUEST_TIMEOUT, node.digest_at(index)).await.ok()??)
         }
-        Request::Ping | Request::ReadIndex if node.stalled.load(Ordering::Relaxed) => return None,
+        Request::Ping | Request::ReadIndex
+            if node.stalled.load(Ordering::Relaxed) || node.is_disputed() =>
+        {
+            return None;
+        }
         Request::Ping => {
             let leads = node.status.borrow().leader == Some(node.settings.id);
             Reply::Applied(leads.then(|| node.applier.count())?)

@@ -1,6 +1,7 @@
 //! A replica whose state differs from the others'.
 
-use draftmesh_replication::Error;
+use draftmesh_replication::{Error, MemoryDisk};
+use protocol::cluster::Awaited;
 
 use crate::cluster::{Cluster, ms};
 
@@ -49,12 +50,62 @@ fn of_two_voters_the_corrupt_one_is_cured_from_its_own_disk_whether_it_leads_or_
     }
 }
 
+/// Corrupts one of two voters, in its snapshot too, and runs until both have replayed their disks.
+fn dispute(cluster: &mut Cluster, corrupt: usize) {
+    cluster.corrupt_state(corrupt);
+    cluster.run(ms(8_000));
+    let restarts = cluster.take_restarts();
+    assert!(restarts.len() <= 2 && restarts.iter().all(|(_, why)| !is_emptied(why)));
+}
+
+fn is_emptied(why: &Error) -> bool {
+    !matches!(why, Error::Disputed { .. })
+}
+
+fn none_serves(cluster: &Cluster) -> bool {
+    cluster.anchors().all(|anchor| !cluster.status(anchor).serving)
+}
+
 #[test]
-fn if_the_leaders_disk_is_corrupt_too_the_other_voter_keeps_its_copy_and_both_serve() {
-    let (mut cluster, [leader, follower]) = two_voters(2, 100);
-    cluster.corrupt_state(leader);
-    cluster.run(ms(20_000));
-    cluster.recovers();
-    assert!(!cluster.state(leader).kept.is_empty() && cluster.state(follower).kept.is_empty());
-    assert!(cluster.take_restarts().len() <= 2);
+fn if_a_disk_is_corrupt_too_two_voters_keep_their_copies_and_serve_only_once_one_is_emptied() {
+    for role in 0..2 {
+        let (mut cluster, voters) = two_voters(2, 100);
+        let (corrupt, sound) = (voters[role], voters[1 - role]);
+        dispute(&mut cluster, corrupt);
+        cluster.always(ms(20_000), none_serves);
+        assert!(voters.iter().all(|&voter| cluster.awaited(voter) == Some(Awaited::Agreement)));
+        assert!(!cluster.state(corrupt).kept.is_empty() && cluster.state(sound).kept.is_empty());
+        cluster.restart_after(corrupt, MemoryDisk::wipe);
+        cluster.recovers();
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
+    }
+}
+
+#[test]
+fn a_third_anchor_that_copies_the_corrupt_voter_neither_serves_nor_outvotes_the_sound_one() {
+    for role in 0..2 {
+        let (mut cluster, voters) = two_voters(3, 100);
+        let (corrupt, sound) = (voters[role], voters[1 - role]);
+        dispute(&mut cluster, corrupt);
+        cluster.start(3 - corrupt - sound);
+        cluster.run(ms(20_000));
+        assert!(cluster.state(sound).kept.is_empty(), "the sound copy was lost");
+        assert!(none_serves(&cluster));
+        cluster.restart_after(corrupt, MemoryDisk::wipe);
+        cluster.run(ms(10_000));
+        cluster.recovers();
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
+        assert!(cluster.take_restarts().iter().all(|(it, why)| *it != sound || !is_emptied(why)));
+    }
+}
+
+/// Bug 164.
+#[test]
+#[should_panic(expected = "it serves from a corrupt state")]
+fn a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again() {
+    let mut cluster = Cluster::serving(3, 0);
+    let [_, stray] = cluster.roles();
+    cluster.corrupt_state(stray);
+    cluster.run(ms(50));
+    assert!(!cluster.status(stray).serving, "it serves from a corrupt state");
 }

@@ -1,0 +1,25 @@
+# Bug 163: two voters that differed both went on serving
+
+## How it showed
+With two voters, one replica's state was corrupted, and a snapshot took the damage to its disk. Both replayed their disks, still differed, and
+served, so an answer depended on which was asked. If a third anchor then returned, it copied the leader and was given a vote. A corrupt leader
+so gained a majority, and the only sound replica emptied its disk.
+
+## Cause
+A difference with no majority was only logged, once the replay had not cured it.
+
+## Fix
+A replica that a voter contradicts, with no majority on either side, stops serving and says why. While the leader is in that position it confirms
+no read, so that no learner serves either, and it gives no learner a vote. It goes on logging checkpoints, and service resumes at the first on
+which a majority agrees.
+
+## Test
+- `if_a_disk_is_corrupt_too_two_voters_keep_their_copies_and_serve_only_once_one_is_emptied`. It replaces a test which required that both serve.
+- `a_third_anchor_that_copies_the_corrupt_voter_neither_serves_nor_outvotes_the_sound_one`
+
+## Cost
+Two voters that differ are now an outage, until [an operator empties one](../docs/runbooks.md#only-two-anchors-vote). An anchor's status has one more
+reason for waiting. A replica that restarts forgets the dispute, and serves until the next checkpoint, which is [bug 164](bug-164-corrupt-replica-serves-until-a-checkpoint.md).
+
+## Independent check
+None yet.
