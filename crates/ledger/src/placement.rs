@@ -22,6 +22,7 @@ mod retention_clock;
 mod revival;
 mod standbys;
 mod storage_quota;
+mod tombstones;
 mod tpot_estimate;
 mod waiting_for_room;
 
@@ -41,6 +42,7 @@ use self::private_chats::PrivateChats;
 use self::retention_backstop::RetentionBackstop;
 use self::retention_clock::RetentionClock;
 use self::storage_quota::Storage;
+pub(crate) use self::tombstones::Tombstones;
 use self::tpot_estimate::Gains;
 use self::waiting_for_room::Waits;
 use crate::decision::{Decision, Decisions};
@@ -145,6 +147,7 @@ struct Plan<'a> {
     gains: Gains,
     storage: Storage<'a>,
     private_chats: PrivateChats<'a>,
+    tombstones: Tombstones<'a>,
     decisions: Vec<Decision>,
 }
 
@@ -270,6 +273,7 @@ impl Planner {
             loads,
             storage: Storage::of(state, self.retention_clock.now(state), &self.settings),
             private_chats: PrivateChats::of(state, &self.settings),
+            tombstones: Tombstones::of(state, &self.settings),
             decisions: Vec::new(),
         }
     }

@@ -53,6 +53,9 @@ pub struct Settings {
     /// The most memory that running and finished streams may take in each replica. Only the
     /// leader's setting counts.
     pub storage_bytes: u64,
+    /// The room for tombstones, of which one key can fill half. It limits how many streams can be
+    /// begun in half an hour.
+    pub tombstone_bytes: u64,
     /// How long a stream runs on with no one following it. Only the leader's setting counts.
     pub grace: Duration,
     /// How streams are placed while this anchor leads.
@@ -70,6 +73,9 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The default room for tombstones, in which one key can begin 145 streams a second.
+    pub const TOMBSTONE_BYTES: u64 = 128 << 20;
+
     /// The usual settings, with no address for peers, the date 1970 and a seed of zero.
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, cache_tokens: u64) -> Self {
         Self {
@@ -91,6 +97,7 @@ impl Settings {
             kept_copies: false,
             retention: Duration::from_secs(15 * 60),
             storage_bytes: 256 << 20,
+            tombstone_bytes: Self::TOMBSTONE_BYTES,
             grace: Duration::from_secs(30),
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,

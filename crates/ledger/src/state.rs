@@ -254,6 +254,12 @@ impl State {
         }
     }
 
+    /// Whether any choice of this stream is pending or held, or has left a tombstone.
+    pub(crate) fn knows(&self, stream: StreamId) -> bool {
+        self.tombstones.get(stream.completion()).is_some()
+            || stream.choices().any(|it| self.is_pending(it) || self.reply(it).is_some())
+    }
+
     /// Refuses an account whose key has been revoked. The gateway that accepted its request may not
     /// have heard of the revocation.
     pub(crate) fn check_key(&self, account: impl Into<Option<AccountId>>) -> Result<(), Refusal> {
@@ -292,7 +298,9 @@ impl State {
                 Outcome::Answer(self.act(stream, StreamAction::Find))
             }
             Command::Decide(round) => self.decide(round, events),
-            Command::Act(stream, action, _) => Outcome::Answer(self.act(stream, action)),
+            Command::Act(stream, action, account) => {
+                Outcome::Answer(self.act(stream, action, account.unwrap_or_default()))
+            }
             Command::RecordGrants(grants) => {
                 Arc::make_mut(&mut self.grants).merge(grants.iter().map(Grant::committed));
                 Outcome::Recorded
@@ -406,21 +414,25 @@ impl State {
         Some(self.pending.remove(index))
     }
 
-    fn act(&mut self, stream: StreamId, action: StreamAction) -> Result<Opened, Refusal> {
+    fn act(
+        &mut self,
+        stream: StreamId,
+        action: StreamAction,
+        account: AccountId,
+    ) -> Result<Opened, Refusal> {
         match action {
             StreamAction::Find => self.cancel_if_holders_are_dead(stream),
             StreamAction::Cancel => self.cancel(stream),
-            StreamAction::Erase => self.erase(stream),
+            StreamAction::Erase => self.erase(stream, account),
             StreamAction::Attach(reader) => self.attach(stream, reader),
             StreamAction::Detach { reader, was_sent } => self.detach(stream, reader, was_sent),
         }
         self.describe(stream)
     }
 
-    fn erase(&mut self, stream: StreamId) {
-        // All erasures of unknown streams are charged to one shared account, so a flood of them
-        // cannot push out the tombstones of real streams.
-        let mut account = self.tombstones.account(stream.completion()).unwrap_or_default();
+    /// The tombstone is charged to the stream's account, or if the stream is unknown, to `asker`.
+    fn erase(&mut self, stream: StreamId, asker: AccountId) {
+        let mut account = self.tombstones.account(stream.completion()).unwrap_or(asker);
         for choice in stream.choices() {
             self.end(choice, End::Cancelled);
             account = self.ended.remove(choice).map_or(account, |entry| entry.account);
@@ -522,9 +534,9 @@ impl State {
     }
 
     /// Records that a stream is gone. A tombstone is kept longer than the stream's text, so for
-    /// privacy it is charged to all patrons together and not to one address.
+    /// privacy it is charged to a group of addresses and not to one.
     fn add_tombstone(&mut self, stream: StreamId, account: AccountId) {
-        let entry = Entry::small((), account.group(), self.retention_now());
+        let entry = Entry::small((), account.blurred(), self.retention_now());
         self.tombstones.insert(stream.completion(), entry);
     }
 }

@@ -20,6 +20,7 @@ mod revival;
 mod revocation;
 mod routing;
 mod storage;
+mod tombstones;
 mod unstored;
 
 use std::collections::{BTreeMap, BTreeSet};

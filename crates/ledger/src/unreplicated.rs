@@ -30,6 +30,7 @@ impl Unreplicated {
             block_tokens,
             retention: Duration::from_secs(1),
             storage_bytes: AMPLE,
+            tombstone_bytes: AMPLE,
             grace: Duration::from_secs(1_000_000),
             placement: Policy {
                 longest_queue: Duration::MAX,

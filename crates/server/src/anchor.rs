@@ -357,6 +357,8 @@ impl Flags {
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             retention: self.retention,
             storage_bytes: u64::from(self.storage_mib) << 20,
+            tombstone_bytes: (u64::from(self.storage_mib) << 19)
+                .max(ledger::Settings::TOMBSTONE_BYTES),
             grace: self.grace,
             started: SystemTime::now(),
             system_clock: Some(SystemTime::now),

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, Outcome};
+use crate::placement::Tombstones;
 use crate::request::digest;
 use crate::{Follower, Lookup, StreamRequest};
 
@@ -115,6 +116,10 @@ impl Ledger {
                 if !state.has_only_dead_holders(stream) {
                     return state.check_key(account).and_then(|()| state.describe(stream));
                 }
+            }
+            if action == StreamAction::Erase {
+                Tombstones::of(&self.local.state(), &self.settings)
+                    .check_erasure(stream, account.unwrap_or_default())?;
             }
             match self.replica.propose(Command::Act(stream, action, account)).await {
                 Ok(Outcome::Answer(answer)) => answer,

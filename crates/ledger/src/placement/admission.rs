@@ -44,6 +44,7 @@ impl Plan<'_> {
         let reservation = request.reservation(self.loads.block_tokens);
         self.check_size(reservation)?;
         self.private_chats.check(request)?;
+        self.tombstones.check_admission(request.account)?;
         let stream = self.loads.new_holding(request, self.state);
         if !self.state.target.admits_streams()
             || !self.is_within_address_share(request.account)

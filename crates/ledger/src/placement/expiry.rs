@@ -31,13 +31,13 @@ pub(super) fn abandonments(state: &State, now: Duration, settings: &Settings) ->
 /// Forgets the records that are too old at `now`, which is a time by the retention clock.
 pub(super) fn expiries(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
     let mut decisions = Vec::new();
-    // Admission keeps streams within `storage_bytes`. Each other kind of record may take a further
-    // quarter of that amount. Beyond it, the account that is charged most loses its oldest records
-    // early. That must never happen to the record of a private chat, so admission limits those too.
+    // Admission limits streams, tombstones and the records of private chats, none of which may be
+    // dropped early. Refusals may take a quarter of `storage_bytes`. Beyond that, the account that
+    // is charged most loses its oldest.
     let quarter = settings.storage_bytes / 4;
     for (records, life, most_bytes) in [
         (Records::EndedStreams, settings.retention, u64::MAX),
-        (Records::Tombstones, TOMBSTONE_LIFE, quarter),
+        (Records::Tombstones, TOMBSTONE_LIFE, u64::MAX),
         (Records::Refusals, REFUSAL_LIFE, quarter),
         (Records::PrivateChats, PRIVACY_MEMORY, u64::MAX),
     ] {

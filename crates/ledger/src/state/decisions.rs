@@ -2,7 +2,7 @@
 //! changed since it was made.
 
 use protocol::serving::End;
-use protocol::{AnchorId, Epoch, StreamId};
+use protocol::{AccountId, AnchorId, Epoch, StreamId};
 
 use super::{Entry, Event, Running, State, StreamMut};
 use crate::command::Outcome;
@@ -63,7 +63,7 @@ impl State {
             Decision::Revive { stream, to } => self.revive(stream, self.check_destination(to)?)?,
             Decision::Erase { stream, last_wanted } => {
                 self.unstored.get(&stream).filter(|it| it.last_wanted == Some(last_wanted))?;
-                self.erase(stream);
+                self.erase(stream, AccountId::default());
             }
             Decision::Abort { stream, epoch, end } => {
                 self.in_epoch(stream, epoch)?;

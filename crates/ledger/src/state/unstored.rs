@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use protocol::{ReaderId, StreamId};
+use protocol::{AccountId, ReaderId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -40,7 +40,7 @@ impl State {
             return;
         }
         if was_sent {
-            self.erase(stream);
+            self.erase(stream, AccountId::default());
         } else {
             self.unstored.insert(stream, LatestReader { id, last_wanted: Some(self.now) });
         }

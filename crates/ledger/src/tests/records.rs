@@ -110,7 +110,6 @@ fn making_room_drops_an_accounts_oldest_streams_and_no_more_than_is_needed() {
 
 #[test]
 fn erasing_a_stream_again_leaves_its_tombstone_with_its_own_account() {
-    // Otherwise it would join the tombstones of unknown streams, which a flood can displace.
     let mut cluster = with_three_ended();
     (0..2).for_each(|_| _ = cluster.act(0, StreamAction::Erase));
     let (_, charges) = cluster.state.records(Records::Tombstones);

@@ -1,0 +1,64 @@
+//! Whether the ledger has room for the tombstone that a stream will leave.
+//!
+//! A tombstone is never dropped early, since a repeat of its request would then start a second
+//! stream under the same key. Instead, an account that has too many is refused new streams until
+//! some expire. An account may hold as much as is still free, so one alone can fill half of the
+//! room. The same rule divides the patrons' share between their addresses.
+
+use std::time::Duration;
+
+use protocol::serving::Refusal;
+use protocol::{AccountId, StreamId};
+
+use crate::Settings;
+use crate::decision::Records;
+use crate::state::{Charges, ENTRY_BYTES, State};
+
+const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(60) };
+
+/// What accounts are charged for their tombstones.
+pub(crate) struct Tombstones<'a> {
+    state: &'a State,
+    capacity: u64,
+}
+
+impl<'a> Tombstones<'a> {
+    pub(crate) fn of(state: &'a State, settings: &Settings) -> Self {
+        Self { state, capacity: settings.tombstone_bytes }
+    }
+
+    pub(super) fn check_admission(&self, account: AccountId) -> Result<(), Refusal> {
+        let room =
+            if account.is_address() { self.own_room(account) } else { self.group_room(account) };
+        if room >= ENTRY_BYTES { Ok(()) } else { Err(FULL) }
+    }
+
+    /// A stream that the ledger knows of can always be erased. The erasure of any other adds a
+    /// tombstone that admission has not allowed for. It names no address, so all patrons' together
+    /// get only as much room as one address has.
+    pub(crate) fn check_erasure(
+        &self,
+        stream: StreamId,
+        account: AccountId,
+    ) -> Result<(), Refusal> {
+        let room =
+            if account.is_patrons() { self.own_room(account) } else { self.group_room(account) };
+        let fits = room >= ENTRY_BYTES || self.state.knows(stream);
+        if fits { Ok(()) } else { Err(Refusal::Unavailable) }
+    }
+
+    /// How much more a key may take, or all patrons together.
+    fn group_room(&self, account: AccountId) -> u64 {
+        let free = self.capacity.saturating_sub(self.charges().total());
+        free.saturating_sub(self.charges().of_group(account)) / 2
+    }
+
+    /// How much of the patrons' room one of their accounts may take.
+    fn own_room(&self, account: AccountId) -> u64 {
+        self.group_room(account).saturating_sub(self.charges().of(account.blurred())) / 2
+    }
+
+    fn charges(&self) -> &Charges {
+        self.state.records(Records::Tombstones).1
+    }
+}
