@@ -83,7 +83,7 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(users.clone().run(stop.clone()));
     sleep(CALM).await;
-    injector.inflict_all(faults, setup.seed).await?;
+    injector.inflict_all(faults, setup).await?;
     sleep(CALM).await;
     stop.cancel();
     traffic.await?;

@@ -48,7 +48,7 @@ impl Plan {
         let hold = planner.plan(kind);
         let hold = planner.draw_time(hold);
         let detail = planner.detail.unwrap_or_else(|| Anchor(anchors[0]).to_string());
-        let is_noticed = matches!(kind, Kind::Kill | Kind::Terminate | Kind::Drain);
+        let is_noticed = kind.is_noticed();
         Self { what: format!("{kind:?}: {detail}"), is_noticed, steps: planner.steps, hold }
     }
 }

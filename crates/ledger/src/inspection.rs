@@ -25,6 +25,11 @@ impl Inspection {
         Planner::new(&settings).usage(&state).reserved_tokens
     }
 
+    /// How many anchors the state lists, alive or not.
+    pub fn anchors(&self) -> usize {
+        self.0.anchors().members().count()
+    }
+
     /// Reads the log on `disk`, and returns which cluster it belongs to and the state that it leads
     /// to.
     pub fn of(

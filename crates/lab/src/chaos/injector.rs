@@ -16,10 +16,13 @@ use super::disks;
 use crate::check::{Rule, Violation};
 use crate::cluster::{Cluster, Node, Role, Signal};
 use crate::faults::{DiskLoss, Firewall, Host, InForce, Kind, Plan, Step, line_up};
-use crate::history::{Observation, Record, Recorder, now};
+use crate::history::{Load, Observation, Record, Recorder, Setup, now};
 
 /// How long the cluster may take to do anything that it should do by itself, such as recover.
 const RECOVERY: Duration = Duration::from_secs(60);
+
+/// This long after a fault, the checker no longer allows the next one a longer pause.
+const LONG_CALM: Duration = Duration::from_secs(10);
 
 /// An Ethernet packet's payload, less what a tunnel takes.
 const LARGE_BYTES: usize = 1_400;
@@ -53,12 +56,20 @@ impl<'a> Injector<'a> {
     ///
     /// Faults that are never undone come last, and once each. They add anchors, whose links pass
     /// through no relay, so no later fault could cut those links.
-    pub(super) async fn inflict_all(&mut self, mut kinds: Vec<Kind>, seed: u64) -> Result<()> {
-        let rng = &mut StdRng::seed_from_u64(seed);
+    ///
+    /// At the peak, the limit of one second applies only to a fault that is noticed at once and
+    /// follows a long calm. So each such kind is inflicted once more, after such a calm.
+    pub(super) async fn inflict_all(&mut self, mut kinds: Vec<Kind>, setup: Setup) -> Result<()> {
+        let rng = &mut StdRng::seed_from_u64(setup.seed);
         let lasting: BTreeSet<Kind> = kinds.extract_if(.., |kind| kind.is_lasting()).collect();
         kinds.shuffle(rng);
-        for kind in kinds.into_iter().chain(lasting) {
-            sleep(Duration::from_millis(rng.random_range(2_000..4_000))).await;
+        let is_repeated = |kind: &Kind| kind.is_noticed() && setup.load == Load::Peak;
+        let repeated: BTreeSet<Kind> = kinds.iter().copied().filter(is_repeated).collect();
+        let soon = |kind| (kind, Duration::ZERO);
+        let repeated = repeated.into_iter().map(|kind| (kind, LONG_CALM));
+        let lasting = lasting.into_iter().map(soon);
+        for (kind, calm) in kinds.into_iter().map(soon).chain(repeated).chain(lasting) {
+            sleep(calm + Duration::from_millis(rng.random_range(2_000..4_000))).await;
             let leader = self.leader().await;
             let anchors = line_up(self.anchors(), leader, rng);
             let mut plan = Plan::draw(kind, &anchors, false, &[LARGE_BYTES], rng);

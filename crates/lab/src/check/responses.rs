@@ -127,9 +127,9 @@ impl Case<'_> {
             return running.then_some((Rule::Abandoned, "it still ran with no reader"));
         }
         let failed = match &attempt.ending {
-            // A gateway may drop a slow reader. A timeout is not a failure for a client that can
-            // resume, provided that one of its resumes finishes.
-            _ if chat.behaviour == Behaviour::Slow => false,
+            // A slow reader has no excuse of its own, since none stalls for the minute after which a
+            // gateway may drop it. A timeout is not a failure for a client that can resume, provided
+            // that one of its resumes finishes.
             Ending::Error(code) => {
                 code != "stream_erased" || !(self.is_being_erased() || self.outlasted_retention())
             }

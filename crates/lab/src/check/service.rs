@@ -25,6 +25,9 @@ const MIRRORING: Millis = 2_000;
 /// After a fault, the streams are spread evenly over the anchors again within this time.
 const SETTLING: Millis = 10_000;
 
+/// A client gives up after this long without a token.
+const PATIENCE: Millis = 90_000;
+
 /// Under overload, at least this many streams must have run at once.
 const LEAST_ADMITTED: i64 = 600;
 
@@ -51,6 +54,7 @@ pub(super) fn check_run(history: &History, report: &mut Report) {
 }
 
 fn gaps(history: &History, chat: &Chat, report: &mut Report) {
+    let mut long = Vec::new();
     for gap in first_wait(history, chat).into_iter().chain(silences(chat)) {
         let length = gap.end().saturating_sub(*gap.start());
         for (_, longest) in report.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
@@ -60,27 +64,48 @@ fn gaps(history: &History, chat: &Chat, report: &mut Report) {
         if length > limit && !is_excused(history, chat, &gap, limit) {
             let seen = format!("chat {}: a gap of {length} ms", chat.number);
             report.broken(Rule::ShortGaps, *gap.end(), seen);
+        } else if length > limit && !has_other_excuse(history, chat, &gap, limit) {
+            long.push(gap);
         }
     }
+    long.sort_unstable_by_key(|gap| *gap.start());
+    for fault in history.faults.iter().filter(|fault| fault.harm == Harm::Partial) {
+        let paused = time_covered(long.iter().filter(|gap| fault.touches(gap)));
+        if paused > LONGEST_PAUSE {
+            let seen = format!("chat {}: gaps of {paused} ms in all", chat.number);
+            report.broken(Rule::ShortGaps, fault.until, seen);
+        }
+    }
+}
+
+/// The time within any of these spans, which are in the order of their starts. A racing client's may
+/// overlap.
+fn time_covered<'a>(spans: impl Iterator<Item = &'a RangeInclusive<Millis>>) -> Millis {
+    let add = |(sum, reached): (Millis, Millis), span: &RangeInclusive<Millis>| {
+        (sum + span.end().saturating_sub(reached.max(*span.start())), reached.max(*span.end()))
+    };
+    spans.fold((0, 0), add).0
 }
 
 /// The longest that this gap may be, given the load and the faults just before it.
 ///
 /// At the peak, the limit of one second holds only if the other anchors learn of the loss at once
 /// and already have copies of the streams' KV caches. A silent anchor, or a fault within the last
-/// 10 s, adds a lease. An outage, or two faults within 2 s, allows the longest pause.
+/// 10 s, adds a lease. An outage, or two faults within 2 s, allows the longest pause. Overload allows
+/// that too, and near a fault any gap that a client will wait out.
 fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
     match history.setup.load {
         Load::Tiny | Load::Quiet => return FAILOVER,
-        Load::Overload => return Millis::MAX,
-        Load::Peak if gap.end().saturating_sub(*gap.start()) <= FAILOVER => return FAILOVER,
-        Load::Peak => {}
+        _ if gap.end().saturating_sub(*gap.start()) <= FAILOVER => return FAILOVER,
+        Load::Peak | Load::Overload => {}
     }
     let span = gap.start().saturating_sub(SETTLING - AFTERMATH)..=*gap.end();
     let recent: Vec<&Fault> = history.faults.iter().filter(|it| it.touches(&span)).collect();
     let is_outage = |it: &&Fault| matches!(it.harm, Harm::Quorum | Harm::Restart | Harm::Unbounded);
     let are_close = |[one, next]: &[&Fault; 2]| next.from < one.over() - AFTERMATH + MIRRORING;
     match recent[..] {
+        [] if history.setup.load == Load::Overload => LONGEST_PAUSE,
+        _ if history.setup.load == Load::Overload => PATIENCE,
         _ if recent.iter().any(is_outage) || recent.array_windows().any(are_close) => LONGEST_PAUSE,
         [] | [Fault { is_noticed: true, .. }] => FAILOVER,
         _ => FAILOVER + LONGEST_LEASE,
@@ -148,20 +173,29 @@ fn silences_along(attempts: &[&Attempt], behaviour: Behaviour) -> Vec<RangeInclu
 /// Whether a gap that is over its `limit` is allowed after all.
 ///
 /// Any gap is excused by an outage, or by a fault of the gateway on which the client was waiting,
-/// if that began before the gap passed its limit. A partial failure raises the limit to 5 s. A
-/// restart beside a dead anchor allows a gap that ends within 5 s of the restart.
+/// if that began before the gap passed its limit. A partial failure raises the limit to 5 s, for
+/// all of a reply's long gaps together. A restart beside a dead anchor allows a gap that ends
+/// within 5 s of the restart.
 fn is_excused(history: &History, chat: &Chat, gap: &RangeInclusive<Millis>, limit: Millis) -> bool {
-    let (start, end) = (*gap.start(), *gap.end());
-    let is_partial = history.harmed(&[Harm::Partial], start..=start + limit);
+    let is_partial = history.harmed(&[Harm::Partial], *gap.start()..=gap.start() + limit);
     let limit = if is_partial { limit.max(LONGEST_PAUSE) } else { limit };
+    *gap.end() <= gap.start() + limit || has_other_excuse(history, chat, gap, limit)
+}
+
+/// Whether an outage, a gateway's fault or a restart began before the gap had passed its `limit`.
+fn has_other_excuse(
+    history: &History,
+    chat: &Chat,
+    gap: &RangeInclusive<Millis>,
+    limit: Millis,
+) -> bool {
+    let (start, end) = (*gap.start(), *gap.end());
     let allowed = start..=start + limit;
     let waited = chat.attempts.iter().filter(|it| it.sent < start + limit && start < it.ended);
     let harms: Vec<Harm> = waited.flat_map(|attempt| outages_of(attempt.gateway)).collect();
     let ends_in_time =
         |it: &Fault| it.harm == Harm::Restart && it.touches(&allowed) && end <= it.over();
-    allowed.contains(&end)
-        || history.faults.iter().any(ends_in_time)
-        || history.harmed(&harms, allowed)
+    history.faults.iter().any(ends_in_time) || history.harmed(&harms, allowed)
 }
 
 fn no_progress(outage: &Fault, chat: &Chat, report: &mut Report) {

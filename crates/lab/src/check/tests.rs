@@ -255,6 +255,8 @@ fn a_gap_may_last_one_second_and_at_peak_longer_if_a_fault_is_silent_or_follows_
         (Load::Peak, vec![crash(0, 17_000), crash(20_000, 29_000)], 3_000),
         (Load::Peak, vec![crash(0, 19_000), crash(20_000, 29_000)], 5_000),
         (Load::Peak, vec![outage, crash(20_000, 29_000)], 5_000),
+        (Load::Overload, vec![], 5_000),
+        (Load::Overload, vec![crash(20_000, 29_000)], 90_000),
     ];
     for (load, faults, limit) in limits {
         for (gap, expected) in [(limit, &[][..]), (limit + 1, &[Rule::ShortGaps])] {
@@ -262,7 +264,10 @@ fn a_gap_may_last_one_second_and_at_peak_longer_if_a_fault_is_silent_or_follows_
             let stock = chat(Behaviour::Stock, [Attempt { sent: 20_000, ..paced(times) }]);
             let mut history = history([stock], &faults);
             history.setup.load = load;
-            assert_eq!(broken_in(&history), expected, "{faults:?}");
+            let mut rules = broken_in(&history);
+            // One chat is too few for the rule on admission under overload.
+            rules.retain(|rule| *rule != Rule::Admission);
+            assert_eq!(rules, expected, "{faults:?}");
         }
     }
 }
@@ -401,6 +406,23 @@ fn a_partial_failure_may_cost_five_seconds_and_no_more() {
     };
     assert_eq!(refused([2_000, 7_000]), []);
     assert_eq!(refused([2_000, 7_001]), [Rule::Available]);
+}
+
+#[test]
+fn a_partial_failure_may_cost_five_seconds_for_all_of_a_replys_long_gaps_together() {
+    let judged = |times, faults: &[Fault]| broken(Behaviour::Stock, [paced(times)], faults);
+    let partial = |from, until| fault(Harm::Partial, from, until);
+    assert_eq!(judged([0, 2_500, 3_000, 5_500], &[partial(0, 20_000)]), []);
+    assert_eq!(judged([0, 2_500, 3_000, 5_501], &[partial(0, 20_000)]), [Rule::ShortGaps]);
+    assert_eq!(judged([0, 4_000, 4_500, 8_500], &[partial(0, 100), partial(4_500, 9_000)]), []);
+}
+
+#[test]
+fn a_slow_readers_stream_may_break_no_more_than_anothers() {
+    for ending in [Ending::Broken("reset".into()), Ending::Error("stream_cancelled".into())] {
+        let attempts = [read(0, 1..=2, ending), read(100, 3..=4, Ending::Done)];
+        assert_eq!(broken(Behaviour::Slow, attempts, &[]), [Rule::Finishes]);
+    }
 }
 
 #[test]

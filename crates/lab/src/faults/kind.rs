@@ -122,6 +122,11 @@ impl Kind {
         [Self::value_variants(), &disks, &others].concat()
     }
 
+    /// Whether the other anchors learn of it at once.
+    pub fn is_noticed(self) -> bool {
+        matches!(self, Self::Kill | Self::Terminate | Self::Drain)
+    }
+
     /// Whether it drops only some of one anchor's packets.
     pub fn is_partial(self) -> bool {
         (Self::CutLinkOneWay..=Self::DropLargeOutbound).contains(&self)

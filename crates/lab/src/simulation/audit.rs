@@ -7,12 +7,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use ledger::{Inspection, Ledger};
-use replication::{DiskCopy, MemoryDisk};
+use protocol::AnchorId;
+use replication::{DiskCopy, MemoryDisk, Replayed};
 use tokio::time::timeout;
 
 use super::monitor::{Delivered, Monitor, now};
 use crate::check::Rule;
 use crate::faults::Host;
+use crate::history::Millis;
 
 const BETWEEN_READS: Duration = Duration::from_millis(200);
 
@@ -32,7 +34,7 @@ pub(super) async fn keep_reading(
     cache_tokens: usize,
     monitor: Monitor,
 ) -> Infallible {
-    let mut serving = ledger.serving();
+    let (mut serving, mut previous) = (ledger.serving(), None);
     loop {
         _ = timeout(BETWEEN_READS, serving.changed()).await;
         let delivered = monitor.delivered();
@@ -43,10 +45,30 @@ pub(super) async fn keep_reading(
             monitor.fail(Rule::Durable, format!("{node} caught up with {held:?} of {part:?}"));
         }
         // Running streams may never reserve more than all the anchors but one can hold.
-        let capacity = (monitor.seen().most_anchors - 1) * cache_tokens;
-        if state.reserved() > capacity as u64 {
-            monitor.fail(Rule::NoOverbooking, format!("{} tokens are reserved", state.reserved()));
+        let booking = Booking { at: now(), anchors: state.anchors(), reserved: state.reserved() };
+        let most_anchors = monitor.seen().most_anchors;
+        let anchors = previous.replace(booking).and_then(|before| booking.anchors_since(before));
+        let anchors = anchors.unwrap_or(most_anchors).min(most_anchors);
+        if booking.reserved > (anchors.saturating_sub(1) * cache_tokens) as u64 {
+            monitor.fail(Rule::NoOverbooking, format!("{booking:?}, with room on {anchors}"));
         }
+    }
+}
+
+/// What a replica says of the anchors, and of the tokens that streams have reserved on them.
+#[derive(Clone, Copy, Debug)]
+struct Booking {
+    at: Millis,
+    anchors: usize,
+    reserved: u64,
+}
+
+impl Booking {
+    /// If more has been reserved since the read just `before`, the anchors that were there for it.
+    /// Streams that were admitted before a removal may go on, but no new one may count on its room.
+    fn anchors_since(self, before: Self) -> Option<usize> {
+        let is_recent = u128::from(self.at - before.at) <= 2 * BETWEEN_READS.as_millis();
+        (is_recent && self.reserved > before.reserved).then(|| self.anchors.max(before.anchors))
     }
 }
 
@@ -56,9 +78,6 @@ pub(super) struct Disks {
     pub(super) copies: Vec<DiskCopy>,
     /// The anchor that has lost its disk, if any. It is excused until it has been seen to catch up.
     pub(super) lost: Option<u32>,
-    /// The smallest number of voters that any disk's log has named. A majority of that many disks
-    /// must hold every token.
-    fewest_voters: usize,
     cluster: Option<u64>,
     monitor: Monitor,
 }
@@ -66,7 +85,7 @@ pub(super) struct Disks {
 impl Disks {
     pub(super) fn new(monitor: Monitor) -> Self {
         let (all, copies, lost, cluster) = Default::default();
-        Self { all, copies, lost, fewest_voters: usize::MAX, cluster, monitor }
+        Self { all, copies, lost, cluster, monitor }
     }
 
     pub(super) fn add(&mut self) {
@@ -77,17 +96,24 @@ impl Disks {
     pub(super) fn audit(&mut self) {
         let excused = self.lost;
         let sound = (0..self.all.len() as u32).filter(|id| Some(*id) != excused);
-        let states: Vec<Inspection> = sound.map(|id| self.read(id)).collect();
+        let (logs, states): (Vec<_>, Vec<_>) = sound.clone().map(|id| self.read(id)).unzip();
         // The lost disk may be unreadable. If it can be read, it must not be another cluster's.
         _ = excused.map(|id| self.try_to_read(id));
-        // At least two disks are required whatever the logs say, or a cluster could pass by wrongly
-        // shrinking itself to one voter.
-        let due = (self.fewest_voters / 2 + 1).max(2);
+        // The most advanced log has every commit, and so names the voters that are in force.
+        let latest = logs.into_iter().flatten().max_by_key(|log| log.last);
+        let memberships = latest.map_or_else(Vec::new, |log| log.voters);
         for part in self.monitor.delivered() {
-            let holders = states.iter().filter(|state| part.is_held_by(state));
-            if holders.count() + usize::from(excused.is_some()) < due {
-                let held = states.iter().map(|state| state.reply(part.stream).map(<[_]>::len));
-                let seen = format!("the disks have {:?} of {part:?}", Vec::from_iter(held));
+            let holders = sound.clone().zip(&states).filter(|(_, state)| part.is_held_by(state));
+            let holders = Vec::from_iter(holders.map(|(id, _)| id).chain(excused).map(AnchorId));
+            // At least two disks are required whatever the logs say, or a cluster could pass by
+            // wrongly shrinking itself to one voter.
+            let is_majority = |voters: &Vec<AnchorId>| {
+                2 * voters.iter().filter(|voter| holders.contains(voter)).count() > voters.len()
+            };
+            if holders.len() < 2 || !memberships.iter().any(is_majority) {
+                let held =
+                    Vec::from_iter(states.iter().map(|it| it.reply(part.stream).map(<[_]>::len)));
+                let seen = format!("the disks have {held:?} of {part:?}, and {memberships:?} vote");
                 return self.monitor.fail(Rule::Synced, seen);
             }
         }
@@ -96,25 +122,26 @@ impl Disks {
 
     /// Whether the lost disk, if there is one, has synced all of `delivered`.
     pub(super) fn has_recovered(&mut self, delivered: &[Delivered]) -> bool {
-        let Some(state) = self.lost.map(|id| self.read(id)) else { return true };
+        let Some((_, state)) = self.lost.map(|id| self.read(id)) else { return true };
         delivered.iter().all(|part| part.is_held_by(&state))
     }
 
-    fn read(&mut self, id: u32) -> Inspection {
+    fn read(&mut self, id: u32) -> (Option<Replayed>, Inspection) {
         self.try_to_read(id).unwrap_or_else(|error| {
             self.monitor.fail(Rule::Synced, format!("{}: {error}", Host::Anchor(id)));
-            Inspection::default()
+            Default::default()
         })
     }
 
-    fn try_to_read(&mut self, id: u32) -> Result<Inspection, replication::Error> {
+    fn try_to_read(
+        &mut self,
+        id: u32,
+    ) -> Result<(Option<Replayed>, Inspection), replication::Error> {
         let (log, state) = Inspection::of(&self.all[id as usize].copy())?;
-        self.fewest_voters =
-            log.map_or(usize::MAX, |log| log.fewest_voters).min(self.fewest_voters);
-        if log.is_some_and(|log| *self.cluster.get_or_insert(log.cluster) != log.cluster) {
+        if log.as_ref().is_some_and(|log| *self.cluster.get_or_insert(log.cluster) != log.cluster) {
             let seen = format!("{} has another cluster's log", Host::Anchor(id));
             self.monitor.fail(Rule::OneCluster, seen);
         }
-        Ok(state)
+        Ok((log, state))
     }
 }

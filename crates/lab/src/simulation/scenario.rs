@@ -128,9 +128,10 @@ impl Scenario {
     fn burst(&mut self) -> Result<(), Stopped> {
         let kinds: [Kind; 5] = std::array::from_fn(|_| self.draw(|kind| !kind.needs_calm()));
         // Only the `unlucky` anchor may lose its disk, since nothing is promised if two do at once.
-        // The anchor that `stays` is never replaced, or a gateway that was paused meanwhile would
-        // know no address that still answers.
+        // If a gateway may be paused, the anchor that `stays` is never replaced, or that gateway would
+        // know no address that still answers (bug 167).
         let [unlucky, stays] = [0; 2].map(|_| self.line_up()[0]);
+        let stays = Some(stays).filter(|_| kinds.contains(&Kind::PauseGateway));
         // A stale majority needs a sound cluster to start from, and time to do its damage.
         if self.rng.random_ratio(1, 5) {
             self.overlap(Kind::StaleMajority, unlucky, stays)?;
@@ -155,12 +156,12 @@ impl Scenario {
 
     /// Inflicts a brief fault on top of those in force. It is recorded as unbounded, since no speed
     /// is promised while faults overlap.
-    fn overlap(&mut self, kind: Kind, unlucky: u32, stays: u32) -> Result<(), Stopped> {
+    fn overlap(&mut self, kind: Kind, unlucky: u32, stays: Option<u32>) -> Result<(), Stopped> {
         let (mut anchors, first) = (self.line_up(), self.faults.0.len());
         match anchors.iter().position(|&id| id == unlucky) {
             Some(place) if kind.loses_a_disk() => anchors.swap(0, place),
             None if kind.loses_a_disk() => return Ok(()),
-            _ if kind == Kind::ReplaceAnchor && anchors[0] == stays => anchors.swap(0, 1),
+            _ if kind == Kind::ReplaceAnchor && Some(anchors[0]) == stays => anchors.swap(0, 1),
             _ => {}
         }
         let (inflicted, faults) = (self.inflict(kind, &anchors, true), &mut self.faults.0);

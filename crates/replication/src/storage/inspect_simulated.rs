@@ -1,6 +1,7 @@
 //! Reading a simulated disk from outside, to see what a loss of power would leave on it.
 
 use openraft::EntryPayload;
+use protocol::AnchorId;
 
 use super::memory_disk::{DiskCopy, MemoryDisk};
 use super::{Unread, read};
@@ -8,12 +9,14 @@ use crate::machine::ErasedMachine;
 use crate::{Error, Machine};
 
 /// What a log says of its cluster.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Replayed {
     /// The cluster's number.
     pub cluster: u64,
-    /// The size of the smallest set of voters that it names.
-    pub fewest_voters: usize,
+    /// The term and the index of its last entry.
+    pub last: Option<(u64, u64)>,
+    /// The voters of its last two memberships. Only the last can be uncommitted.
+    pub voters: Vec<Vec<AnchorId>>,
 }
 
 impl DiskCopy {
@@ -43,9 +46,11 @@ impl DiskCopy {
                 EntryPayload::Blank => {}
             }
         }
-        let sizes = memberships.iter().flat_map(|it| it.get_joint_config()).map(|it| it.len());
-        let found = contents.header.lineage.zip(sizes.min());
-        Ok(found
-            .map(|(lineage, fewest_voters)| Replayed { cluster: lineage.cluster.0, fewest_voters }))
+        let voters = memberships.iter().rev().take(2).map(|it| it.voter_ids().collect()).collect();
+        let in_snapshot = contents.header.snapshot.as_ref().and_then(|it| it.meta.last_log_id);
+        let last = contents.entries.iter().map(|entry| entry.log_id).max().max(in_snapshot);
+        let last = last.map(|id| (id.leader_id.term, id.index));
+        let lineage = contents.header.lineage.as_ref().filter(|_| !memberships.is_empty());
+        Ok(lineage.map(|lineage| Replayed { cluster: lineage.cluster.0, last, voters }))
     }
 }
