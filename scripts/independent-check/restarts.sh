@@ -66,5 +66,5 @@ for ((round = 0; SECONDS < last_round; round++)); do
         pause 1000 3000
     done
 done
-wait $load
+wait $load || { echo "the load failed" >&2 && exit 1; }
 "$program" chaos check clients.jsonl faults.jsonl

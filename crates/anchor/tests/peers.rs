@@ -336,10 +336,8 @@ async fn drafts_that_were_not_asked_for_never_reach_the_pass_loop_and_are_hardly
         sent
     });
     assert!(anchor.time_to_leave().await <= 4 * SECOND);
-    // The most that can be written: 80 kB at once, 4 kB a second after that, and what the pipe
-    // holds.
-    let bytes = flood.await.unwrap() * draft(MAX_STEPS, MAX_DEPTH, MAX_CHOICES, 0.5).len();
-    assert!(bytes < 100_000 + PIPE_BYTES, "{bytes}");
+    let sent = flood.await.unwrap();
+    assert!(sent < 12, "{sent}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -170,8 +170,7 @@ fn peers_that_cannot_outrun_an_anchor_cost_it_nothing() {
 fn useless_peers_that_can_only_just_outrun_a_fast_anchor_cost_it_next_to_nothing() {
     let quiet = Rehearsal { cost: Cost::named("fast").unwrap(), ..alone(12, 60) };
     let speed_ups = speed_ups(&quiet.run(), &with_fleet("all-bad", &quiet).run());
-    // The waste cap lets drafts lose 2%.
-    assert!(speed_ups.iter().all(|&speed_up| speed_up > 1.0 / 1.02), "{speed_ups:?}");
+    assert!(speed_ups.iter().all(|&speed_up| speed_up > 0.99), "{speed_ups:?}");
 }
 
 #[test]

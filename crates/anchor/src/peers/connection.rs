@@ -36,9 +36,10 @@ const MESSAGE_PRICE: Duration = Duration::from_millis(2);
 /// each byte of such a message.
 const UNASKED_PRICE: Duration = Duration::from_millis(250);
 const UNASKED_BYTE_PRICE: Duration = Duration::from_micros(250);
-/// How much of that delay a peer can incur before it takes effect. A WebSocket library's own pings,
-/// and a repeated answer to ours, stay within this.
+/// How much of each delay a peer can incur before it takes effect. A WebSocket library's own pings,
+/// and a repeated answer to ours, stay within these.
 const UNASKED_BURST: Duration = Duration::from_secs(20);
+const UNASKED_BYTE_BURST: Duration = Duration::from_secs(1);
 /// Marks that the last ping has been answered. No ping has this value, since the count of bytes
 /// sent starts above it.
 const ANSWERED: u64 = 0;
@@ -149,7 +150,7 @@ async fn listen(
     asked: &Asked,
 ) -> Result<Infallible, CloseReason> {
     let mut allowance = server.shared_limit.allowance();
-    let unasked = RateLimiter::new(UNASKED_BURST);
+    let [unasked, unasked_bytes] = [UNASKED_BURST, UNASKED_BYTE_BURST].map(RateLimiter::new);
     loop {
         allowance.pay(MESSAGE_PRICE).await;
         let message = stream.next().await.ok_or(CloseReason::Closed)??;
@@ -169,8 +170,9 @@ async fn listen(
             Message::Close(_) => return Err(CloseReason::Closed),
             Message::Text(_) | Message::Frame(_) => return Err(CloseReason::Malformed),
         }
-        let price = UNASKED_PRICE + UNASKED_BYTE_PRICE * bytes;
-        if let Some(until) = unasked.charge(price, Instant::now()) {
+        let (now, byte_price) = (Instant::now(), UNASKED_BYTE_PRICE * bytes);
+        let until = unasked.charge(UNASKED_PRICE + byte_price, now);
+        if let Some(until) = until.max(unasked_bytes.charge(byte_price, now)) {
             sleep_until(until).await;
         }
     }

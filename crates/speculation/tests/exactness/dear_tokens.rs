@@ -26,7 +26,7 @@ pub(super) fn request(seed: i64, max_tokens: u32) -> Request {
 }
 
 /// Serves `streams` long replies exactly, with a cache and a peer for each of `at_once`. Returns the
-/// most draft tokens that a stream had in each pass, and the share of the time in which the peers
+/// depth of the deepest draft in each pass, and the share of the time in which the peers
 /// were not told to draft.
 fn run(streams: i64, at_once: usize, lies: f64, price_ms: fn(usize) -> usize) -> (Vec<usize>, f64) {
     let mut runner = proptest::test_runner::TestRunner::deterministic();
@@ -36,13 +36,18 @@ fn run(streams: i64, at_once: usize, lies: f64, price_ms: fn(usize) -> usize) ->
     let depths = Rc::<RefCell<Vec<usize>>>::default();
     let noted = Rc::clone(&depths);
     anchor.price = Box::new(move |plan| {
-        noted.borrow_mut().extend(plan.batch().iter().map(|segment| segment.drafts.len()).max());
+        noted.borrow_mut().extend(plan.batch().iter().map(depth).max());
         Duration::from_millis(price_ms(plan.tokens()) as u64)
     });
     assert_eq!(serve(&requests, &mut anchor, runner.rng(), lies).0, oracle(&requests));
     let depths = depths.take();
     let resting = 1.0 - anchor.renewals as f64 / (at_once * depths.len()) as f64;
     (depths, resting)
+}
+
+fn depth(segment: &model::Segment) -> usize {
+    let path = |node| std::iter::successors(Some(node), |&at: &usize| segment.drafts[at].parent);
+    (0..segment.drafts.len()).map(|node| path(node).count()).max().unwrap_or(0)
 }
 
 fn share(depths: &[usize], wanted: impl Fn(usize) -> bool) -> f64 {
