@@ -267,6 +267,16 @@ async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_
     assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 2);
 }
 
+/// Bug 167. Anchor 2 has replaced the others, which were switched off before the gateway heard of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the gateway never found the cluster")]
+async fn a_gateway_that_was_away_while_all_its_anchors_were_replaced_finds_the_new_one() {
+    let rig = Rig::with(|settings| settings.anchors.truncate(2)).await;
+    (0..2).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(rig.get("/health").await.status, 200, "the gateway never found the cluster");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_request_waits_out_an_election() {
     let mut rig = Rig::start().await;

@@ -114,6 +114,26 @@ fn an_anchor_with_no_peers_runs_fewer_streams_at_the_peak_and_none_when_it_is_qu
     assert!((70..120).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
 }
 
+/// Bug 168.
+#[test]
+#[should_panic(expected = "less than half of an even share")]
+fn an_anchor_that_returns_to_a_quiet_cluster_with_one_peer_gets_its_share_of_new_streams() {
+    let mut cluster = Cluster::measured();
+    cluster.report(1, ONE_PEER, (1.0, 2.0));
+    cluster.crash(2);
+    cluster.join(2);
+    cluster.run(40 * SECOND, &[0, 1, 2]);
+    let mut owners = Vec::new();
+    for stream in 0..20 {
+        cluster.open(&opening(stream)).unwrap();
+        owners.push(cluster.owner(stream));
+        cluster.finish(stream);
+        cluster.run(SECOND, &[0, 1, 2]);
+    }
+    let got = owners.iter().filter(|&&owner| owner == 2).count();
+    assert!(2 * 3 * got >= owners.len(), "less than half of an even share: {owners:?}");
+}
+
 /// Prefill is shared out evenly whatever the peers, and in a burst it is most of the cost.
 #[test]
 fn an_anchor_with_no_peers_gets_only_a_little_less_of_a_burst_of_prompts() {

@@ -184,6 +184,19 @@ fn a_stream_that_is_too_large_for_every_anchor_that_is_left_ends_with_an_error()
     assert!(!cluster.running(1).orphaned);
 }
 
+/// Bug 169.
+#[test]
+#[should_panic(expected = "an accepted stream was ended")]
+fn an_accepted_stream_outlasts_a_spell_in_which_every_cache_is_too_small_for_it() {
+    let mut cluster = Cluster::new();
+    cluster.open(&huge(0, 300_000)).unwrap();
+    for anchor in 0..3 {
+        cluster.apply(Command::Join(Join { cache_tokens: 100_000, ..join(anchor) }));
+    }
+    cluster.run(40 * SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.progress(0), Some((0, None)), "an accepted stream was ended");
+}
+
 #[test]
 fn no_stream_is_moved_to_a_standby_that_has_left_the_cluster() {
     let mut cluster = busy(30, true);

@@ -98,3 +98,15 @@ fn a_log_that_grows_fast_is_compacted_without_waiting_for_its_time() {
         assert!(cluster.anchors().all(|anchor| holds_secret(&cluster, anchor) == is_still_logged));
     }
 }
+
+/// Bug 166.
+#[test]
+#[should_panic(expected = "the stopped anchor still has the text")]
+fn erased_text_cannot_be_read_from_the_disk_of_a_stopped_anchor() {
+    let mut cluster = keeping_a_secret(1);
+    let [leader, stopped] = cluster.roles();
+    cluster.cut_power(stopped);
+    erase(&mut cluster, leader);
+    cluster.run(4 * COMPACT_EVERY);
+    assert!(!holds_secret(&cluster, stopped), "the stopped anchor still has the text");
+}

@@ -1,0 +1,21 @@
+# Bug 166: a stopped anchor keeps text past the retention (open)
+
+## How it showed
+Text was erased while one anchor was switched off, and was still on that anchor's disk long afterwards. It goes when the anchor runs again. An outage
+likewise delays every expiry by its own length.
+
+## Cause
+Only a running anchor can change its files, and only a quorum can decide that a stream has expired.
+
+## What was tried
+Nothing was built. Three cures were considered:
+
+- Encrypting each stream under a key that only the other anchors hold would make a stopped disk useless by itself. A recovery from the one disk that
+  is left would then be impossible.
+- An anchor with no quorum could erase by its own clock. Clients could then not resume after a long outage, which is promised, and a wrong clock would lose replies.
+- A removed anchor could empty its disk as it exits. That would not help one that is already off, and a mistaken removal, as in [bug 6](bug-06-restored-pilot.md), would destroy a good copy.
+
+Until there is a cure, wipe the disk of an anchor that will not run again soon.
+
+## Test
+`erased_text_cannot_be_read_from_the_disk_of_a_stopped_anchor` is expected to fail.

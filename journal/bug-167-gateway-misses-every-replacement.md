@@ -1,0 +1,17 @@
+# Bug 167: a gateway that is away while all its anchors are replaced never finds the cluster (open)
+
+## How it showed
+A seed of the simulation paused a gateway and replaced every anchor meanwhile. The test was then changed to keep one anchor. Such a gateway gives 503
+until it is restarted with an address that answers. It gives no wrong answer, and its clients can resume on another gateway.
+
+## Cause
+A gateway learns addresses only from anchors, and anchors never dial a gateway. A removed anchor exits.
+
+## What was tried
+Nothing was built. With every address that it knows switched off, a gateway has no one to ask. A removal could wait until every gateway has heard of
+a successor, but a dead gateway would then block it for ever. Anchors could dial gateways, but those have no port for that. A replacement that takes
+over the old server's name avoids the bug, since names are looked up again.
+
+## Test
+`a_gateway_that_was_away_while_all_its_anchors_were_replaced_finds_the_new_one` is expected to fail. The simulation now keeps one anchor only in
+bursts that may pause a gateway.
