@@ -88,6 +88,7 @@ since changed; [a table below](#old-words) translates them.
 - [mutants.md](mutants.md): finding the rules of the scheduler, the peers and the ledger that no test guards.
 - [fuzzing.md](fuzzing.md): fuzzing the code that parses what clients, peers and anchors send.
 - [outside-tools.md](outside-tools.md): testing the API with llm-comply and aiperf.
+- [loosened-limits.md](loosened-limits.md): the limits and tests that had been loosened, and which have been put back.
 - [bugs.md](bugs.md): the earlier bugs, and what found each.
 - [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.
 
@@ -207,6 +208,13 @@ since changed; [a table below](#old-words) translates them.
 - [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
 - [154](bug-154-a-replay-runs-out-of-fuel.md): replaying a reply could end it with `schema_too_costly`.
+- [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
+- [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.
+- [165](bug-165-full-records-lose-tombstones.md): when the tombstones were full, an erased request could start again.
+- [166](bug-166-stopped-anchor-keeps-text.md) (open): a stopped anchor keeps text past the retention.
+- [167](bug-167-gateway-misses-every-replacement.md) (open): a gateway that is away while all its anchors are replaced never finds the cluster.
+- [168](bug-168-returning-anchor-gets-no-share.md) (open): with very few peers, an anchor that returns gets no new streams.
+- [169](bug-169-accepted-replies-give-way.md) (open): an accepted reply can be given up for lack of room.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

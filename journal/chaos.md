@@ -325,7 +325,7 @@ At 702bd48, seeds 0 to 2,999 and 6,000 to 9,999 were run, and **two failed**. Th
 - Seed 8682 broke `Shares`: the anchor with fewest streams got none of 20 new ones.
 
 **Neither replayed alone**, because seeds in one process shared the cache of grammar verdicts, and since b41c27a the order of events depended on it.
-The test of exact replay caught that too, and c329fd6 cures it. So these two runs exist only at 702bd48, and the seeds have not all been run since.
+The test of exact replay caught that too, and c329fd6 cures it. So these two runs exist only at 702bd48. On later commits the same seeds, and seed 8565 below, meet other faults.
 
 Seed 1748 does fail again there if seeds 1738 to 1748 run in one process, one after another. The fault was the system's. Anchor 0 was being removed, and was sent
 its own demotion before that was committed. Anchor 2 was cut off and never heard of it. Anchor 1 then lost its disk, and no one could be
@@ -355,6 +355,8 @@ These ran before the last changes, on the behaviour of 3a73f39.
 | the fuzzer `schema` | It stopped at an input that took over 10 s on an overloaded machine. That input replays in 0.8 s. It then ran for 5 minutes and 6,600 inputs, that one among them, and found nothing |
 
 ### Tests that had been replaced
+Several of these have since been [put back](loosened-limits.md).
+
 | test | verdict |
 |---|---|
 | the rewritten `scripts/independent-check` | As strict. The old and new checkers were read side by side, and have the same rules and limits |
