@@ -69,7 +69,7 @@ it ran in simulated time. No one else has yet checked the tests that were replac
 | `NoOverbooking` counted removed anchors | Reservations may grow only within the room of the anchors that are listed. |
 | at the peak, the 1 s applied only to a run's first fault | `chaos` repeats each kill, SIGTERM and drain after a calm of over 10 s. |
 
-Simulation seeds 0 to SEEDS pass with these rules. The first and the last change apply only to real processes under those loads, and were not run there.
+Simulation seeds 0 to 699 pass with these rules. The first and the last change apply only to real processes under those loads, and were not run there.
 
 ## Documents that disagreed
 In each case the stronger statement stands.
