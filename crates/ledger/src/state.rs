@@ -295,7 +295,8 @@ impl State {
             }
             Command::Resume(stream, _) => {
                 self.mark_followed(stream);
-                Outcome::Answer(self.act(stream, StreamAction::Find))
+                self.cancel_if_holders_are_dead(stream);
+                Outcome::Answer(self.describe(stream))
             }
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, account) => {
@@ -398,7 +399,8 @@ impl State {
             return Outcome::Answer(answer.and_then(|_| {
                 self.mark_followed(stream);
                 self.hold(stream, request.gateway);
-                self.act(stream, StreamAction::Find)
+                self.cancel_if_holders_are_dead(stream);
+                self.describe(stream)
             }));
         }
         if !self.is_pending(stream) {
