@@ -40,7 +40,6 @@ use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
 use self::private_chats::PrivateChats;
 use self::retention_backstop::RetentionBackstop;
-use self::retention_clock::RetentionClock;
 use self::storage_quota::Storage;
 pub(crate) use self::tombstones::Tombstones;
 use self::tpot_estimate::Gains;
@@ -128,7 +127,6 @@ pub(crate) struct Planner {
     detector: FailureDetector,
     drains: Drains,
     model_change: ModelChangeTimer,
-    retention_clock: RetentionClock,
     retention_backstop: RetentionBackstop,
     last_upkeep: Duration,
     departures: Departures,
@@ -159,7 +157,6 @@ impl Planner {
             detector: FailureDetector::default(),
             drains: Drains::default(),
             model_change: ModelChangeTimer::default(),
-            retention_clock: RetentionClock::default(),
             retention_backstop: RetentionBackstop::default(),
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
@@ -177,7 +174,7 @@ impl Planner {
         self.observe(state, round.elapsed);
         let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
         let now = state.now() + elapsed;
-        let overrun = self.retention_clock.overrun(state, round, self.settings.retention);
+        let overrun = retention_clock::overrun(state, round);
         let mut decisions = self.detector.evictions(state, leader, now, round);
         let upkeep =
             now.abs_diff(self.last_upkeep) >= UPKEEP_INTERVAL || self.has_departures(state);
@@ -192,7 +189,7 @@ impl Planner {
         }
         if upkeep {
             self.last_upkeep = now;
-            let retention_now = self.retention_clock.now(state) + elapsed;
+            let retention_now = retention_clock::now(state, self.settings.retention) + elapsed;
             decisions.extend(expiry::abandonments(state, now, &self.settings));
             decisions.extend(expiry::expiries(state, retention_now, &self.settings));
             decisions.extend(self.retention_backstop.expiry(state));
@@ -271,7 +268,11 @@ impl Planner {
             waits: &mut self.waits,
             gains: Gains::fit(loads.available().map(|(_, anchor)| anchor)),
             loads,
-            storage: Storage::of(state, self.retention_clock.now(state), &self.settings),
+            storage: Storage::of(
+                state,
+                retention_clock::now(state, self.settings.retention),
+                &self.settings,
+            ),
             private_chats: PrivateChats::of(state, &self.settings),
             tombstones: Tombstones::of(state, &self.settings),
             decisions: Vec::new(),

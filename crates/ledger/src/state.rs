@@ -53,6 +53,8 @@ use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
 use crate::{Lookup, StreamRequest};
 
+const TENTH: Duration = Duration::from_millis(100);
+
 /// All that the anchors agree on. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -60,6 +62,9 @@ pub(crate) struct State {
     now: Duration,
     /// How far the retention clock is ahead of the ledger's, because of slow rounds.
     overrun: Duration,
+    /// For each overrun of a round, in tenths of a second, the retention clock's reading after the
+    /// latest such round. A new leader needs these as much as the one that timed them.
+    overruns: BTreeMap<u32, Duration>,
     /// The term and the leader of the latest decisions.
     leader: Option<(u64, AnchorId)>,
     anchors: AnchorTable,
@@ -127,6 +132,19 @@ impl State {
     /// The time by the clock that records expire by.
     pub(crate) fn retention_now(&self) -> Duration {
         self.now + self.overrun
+    }
+
+    /// Each length of overrun that there has been, rounded up, and when the latest such round ended.
+    pub(crate) fn overruns(&self) -> impl Iterator<Item = (Duration, Duration)> {
+        self.overruns.iter().map(|(&tenths, &end)| (tenths * TENTH, end))
+    }
+
+    fn add_overrun(&mut self, overrun: Duration) {
+        self.overrun += overrun;
+        if !overrun.is_zero() {
+            let tenths = overrun.as_nanos().div_ceil(TENTH.as_nanos()) as u32;
+            self.overruns.insert(tenths, self.retention_now());
+        }
     }
 
     pub(crate) fn term(&self) -> Option<u64> {

@@ -14,34 +14,18 @@ use crate::state::State;
 /// may therefore have been an outage.
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
-pub(super) struct RetentionClock {
-    /// The longest recent overrun, and until when a record may be kept that was written during it.
-    longest_overrun: (Duration, Duration),
+/// How much further this round moves the retention clock than the ledger's clock.
+pub(super) fn overrun(state: &State, round: Round<'_>) -> Duration {
+    let has_led = state.term() == Some(round.term);
+    let elapsed = if has_led { round.elapsed.min(LONGEST_ROUND) } else { Duration::ZERO };
+    elapsed.saturating_sub(LONGEST_TICK)
 }
 
-impl RetentionClock {
-    /// How much further this round moves the retention clock than the ledger's clock.
-    pub(super) fn overrun(
-        &mut self,
-        state: &State,
-        round: Round<'_>,
-        retention: Duration,
-    ) -> Duration {
-        let has_led = state.term() == Some(round.term);
-        let elapsed = if has_led { round.elapsed.min(LONGEST_ROUND) } else { Duration::ZERO };
-        let (overrun, now) = (elapsed.saturating_sub(LONGEST_TICK), state.retention_now());
-        let (longest, until) = self.longest_overrun;
-        if overrun >= longest || now > until {
-            self.longest_overrun = (overrun, now + 2 * overrun + retention);
-        }
-        overrun
-    }
-
-    /// The time against which the age of a record is measured. The leader knows how long a round
-    /// took only when it plans the next, so a record's time can be up to two rounds too early.
-    /// Allowing for that keeps a record from expiring before it is due.
-    pub(super) fn now(&self, state: &State) -> Duration {
-        state.retention_now().saturating_sub(2 * self.longest_overrun.0)
-    }
+/// The time against which the age of a record is measured. The leader knows how long a round took
+/// only when it plans the next, so a record's time can be up to two rounds too early. Allowing for
+/// that, for as long as such a record may be kept, keeps it from expiring before it is due.
+pub(super) fn now(state: &State, retention: Duration) -> Duration {
+    let now = state.retention_now();
+    let recent = state.overruns().filter(|&(overrun, end)| now <= end + overrun + retention);
+    now.saturating_sub(2 * recent.map(|(overrun, _)| overrun).max().unwrap_or_default())
 }

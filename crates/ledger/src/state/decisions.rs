@@ -13,7 +13,7 @@ impl State {
         if self.leader.is_none_or(|(term, _)| term <= round.term) {
             self.leader = Some((round.term, round.leader));
             self.now += round.elapsed;
-            self.overrun += round.overrun;
+            self.add_overrun(round.overrun);
             if !self.anchors.members().any(|member| member.is_available()) {
                 self.last_outage = self.now;
             }

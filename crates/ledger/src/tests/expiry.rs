@@ -227,3 +227,35 @@ fn outages_with_a_moment_of_service_between_them_use_up_no_retention() {
     }
     assert!(cluster.progress(1).is_some());
 }
+
+/// Ends stream 1 at the end of a stall, which the leader times only afterwards.
+fn finish_in_a_stall(cluster: &mut Cluster, stall: Duration) {
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    slow_round(cluster, stall);
+}
+
+fn assert_kept_for_the_retention(cluster: &mut Cluster, anchors: &[u32]) {
+    cluster.run(RETENTION - 5 * TICK, anchors);
+    assert!(cluster.progress(1).is_some(), "it was erased early");
+    cluster.run(7 * SECOND, anchors);
+    assert_eq!(cluster.progress(1), None);
+}
+
+/// Bug 152.
+#[test]
+fn a_reply_that_ended_in_a_stall_is_not_erased_early_by_the_next_leader() {
+    let mut cluster = Cluster::new();
+    finish_in_a_stall(&mut cluster, 3 * SECOND);
+    assert_kept_for_the_retention(&mut cluster, &[1, 0, 2]);
+}
+
+/// Bug 152.
+#[test]
+fn a_reply_that_ended_in_a_stall_is_not_erased_early_once_a_longer_stall_is_forgotten() {
+    let mut cluster = Cluster::new();
+    slow_round(&mut cluster, 3 * SECOND);
+    cluster.run(RETENTION / 2, &[0, 1, 2]);
+    finish_in_a_stall(&mut cluster, 2 * SECOND);
+    assert_kept_for_the_retention(&mut cluster, &[0, 1, 2]);
+}
