@@ -139,7 +139,7 @@ impl Maintenance {
             survivors,
             survivors_in_folder,
             peer_address: own.map(|member| member.peer_address),
-            running_streams: self.ledger.report().running_streams,
+            unfinished_streams: self.ledger.unfinished_streams(),
             model: self.model,
             intended_model: self.ledger.intended_model(),
             vocabulary: self.vocabulary,

@@ -93,8 +93,8 @@ pub struct Inspection {
     pub survivors_in_folder: Option<BTreeMap<AnchorId, Address>>,
     /// Where it tells peers to reach it, once it has joined.
     pub peer_address: Option<Address>,
-    /// How many streams are running in the whole cluster.
-    pub running_streams: u32,
+    /// How many streams in the whole cluster are running, or may yet be revived.
+    pub unfinished_streams: u32,
     /// The fingerprint of its model.
     pub model: Fingerprint,
     /// The model that its replica of the ledger is changing to, or else the one that it records.

@@ -186,7 +186,7 @@ async fn await_model(links: &Links, anchors: Vec<Address>, model: Fingerprint) -
         let progress = match found
             .iter()
             .filter(|it| it.model != model && it.serving)
-            .map(|it| it.running_streams)
+            .map(|it| it.unfinished_streams)
             .max()
         {
             _ if late.is_empty() => return Ok(()),

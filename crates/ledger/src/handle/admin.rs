@@ -78,6 +78,11 @@ impl Ledger {
         self.local.state().target.intended()
     }
 
+    /// How many streams a change of model would have to wait for.
+    pub fn unfinished_streams(&self) -> u32 {
+        self.local.state().unfinished_streams() as u32
+    }
+
     /// Whether the cluster serves this anchor's model, and can no longer go back to the one before.
     pub fn is_model_settled(&self) -> bool {
         self.local.state().target.has_settled_on(self.local.model.fingerprint)

@@ -46,7 +46,7 @@ impl Plan<'_> {
         self.private_chats.check(request)?;
         self.tombstones.check_admission(request.account)?;
         let stream = self.loads.new_holding(request, self.state);
-        if !self.state.target.admits_streams()
+        if !self.state.admits_streams()
             || !self.is_within_address_share(request.account)
             || !self.has_time_for(request.account, stream)
         {
@@ -82,7 +82,7 @@ impl Plan<'_> {
             anchor.has_room(room) && self.starts_in_time(anchor, AccountId::default())
         };
         self.loads.reserved() + self.loads.fragmentation(room) + room <= self.loads.capacity
-            && self.state.target.admits_streams()
+            && self.state.admits_streams()
             && self.has_time_for(AccountId::default(), Holding { streams: 1, ..Holding::default() })
             && self.loads.available().any(can_start)
     }

@@ -13,7 +13,7 @@ const DEMOTION_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct ModelChangeTimer {
-    /// Since when a change has been waiting with no stream running.
+    /// Since when a change has been waiting with no stream unfinished.
     idle_since: Option<Duration>,
 }
 
@@ -21,7 +21,7 @@ impl ModelChangeTimer {
     /// A voter that restarts waits for every other voter, so nothing is due unless `can_all_restart`.
     pub(super) fn due(&mut self, state: &State, can_all_restart: bool) -> Option<Decision> {
         let now = state.now();
-        let change = state.target.change.filter(|_| state.running().is_empty());
+        let change = state.target.change.filter(|_| state.unfinished_streams() == 0);
         self.idle_since = change.map(|_| self.idle_since.unwrap_or(now));
         let is_delivered = now.saturating_sub(self.idle_since?) >= DELIVERY_TIME;
         let can_restart = can_all_restart

@@ -74,6 +74,10 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         self.entries.get(&key).map(|entry| entry.account)
     }
 
+    pub(super) fn written(&self, key: K) -> Option<Duration> {
+        self.entries.get(&key).map(|entry| entry.written)
+    }
+
     /// When the oldest entry was written, and what all of them are charged.
     pub(super) fn summary(&self) -> (Option<Duration>, &Charges) {
         (self.by_age.get_min().map(|&(written, _)| written), &self.charges)

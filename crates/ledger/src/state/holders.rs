@@ -10,6 +10,7 @@
 //! streams are cancelled only when someone asks for them or needs their storage.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use protocol::{Epoch, GatewayId, StreamId};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use super::expiring::Rank;
 use crate::command::Heartbeat;
+
+/// A gateway that runs has said by then whether it has a client for an abandoned stream.
+const ANSWER_TIME: Duration = Duration::from_secs(5);
 
 pub(super) type Holders = BTreeMap<GatewayId, Holder>;
 
@@ -46,6 +50,22 @@ impl State {
     pub(crate) fn has_only_dead_holders(&self, stream: StreamId) -> bool {
         let mut holders = self.holders.get(&stream).into_iter().flat_map(Holders::values);
         self.unclaimed_epoch(stream).is_some() && holders.all(|&it| it == Holder::PresumedDead)
+    }
+
+    /// How many streams are running, or have been abandoned while a client may still wait for them.
+    pub(crate) fn unfinished_streams(&self) -> usize {
+        self.running.len() + self.revivable().count()
+    }
+
+    /// Whether an abandoned stream has waited for longer than a gateway takes to answer.
+    pub(super) fn awaits_a_silent_gateway(&self) -> bool {
+        let Some(asked_by) = self.retention_now().checked_sub(ANSWER_TIME) else { return false };
+        self.revivable().any(|it| self.ended.written(it).is_some_and(|time| time <= asked_by))
+    }
+
+    fn revivable(&self) -> impl Iterator<Item = StreamId> {
+        let held = self.holders.keys().copied();
+        held.filter(|&it| self.abandoned(it).is_some() && !self.has_only_dead_holders(it))
     }
 
     pub(super) fn update_holders(&mut self, heartbeat: &Heartbeat) {

@@ -1,8 +1,8 @@
 //! Which target model the cluster serves, and the change to another.
 //!
 //! A change has two steps. First the operator's order stops new streams being admitted. Once no
-//! stream is running, the leader completes the change, which ends every anchor's session. An anchor
-//! then joins again only with the new model, so no stream is ever run by two different models.
+//! stream is running or may yet be revived, the leader completes the change, which ends every anchor's
+//! session. An anchor then joins again only with the new model, so no stream is ever run by two models.
 //! Until most have done so, an anchor that could not start the new model may bring the old one back,
 //! since the rest could not keep a quorum. That would erase every reply in a new vocabulary, so no
 //! stream is admitted in one until the change is final.
@@ -66,11 +66,6 @@ impl Target {
         self.model == Some(model) && self.previous.is_none()
     }
 
-    /// Whether new streams may be admitted, as far as a change of model is concerned.
-    pub(crate) fn admits_streams(&self) -> bool {
-        self.change.is_none() && !self.is_on_probation
-    }
-
     /// Makes the latest change final, and calls off any return to the model before it.
     fn settle(&mut self) {
         let previous = self.previous.take();
@@ -101,6 +96,13 @@ impl Target {
 }
 
 impl State {
+    /// Whether new streams may be admitted, as far as a change of model is concerned. A silent gateway
+    /// can hold a change up for a whole retention, so the old model goes on serving meanwhile.
+    pub(crate) fn admits_streams(&self) -> bool {
+        !self.target.is_on_probation
+            && (self.target.change.is_none() || self.awaits_a_silent_gateway())
+    }
+
     /// Records an order to change the model. Returns whether the cluster serves `change.to`, or is
     /// now changing to it.
     pub(super) fn order_change(
@@ -157,7 +159,7 @@ impl State {
     /// Refuses an anchor that was restarted with another file, while the old model may yet come back
     /// to finish its streams.
     fn spare_unfinished_streams(&mut self, join: &Join) -> Result<(), ModelRefusal> {
-        if self.running.is_empty() {
+        if self.unfinished_streams() == 0 {
             return Ok(());
         }
         let first = self.target.first_refusals.entry(join.anchor).or_insert(join.date);
@@ -169,7 +171,7 @@ impl State {
         }
         // No anchor has the old model now. Recording the outage stops the streams' grace periods.
         self.end_sessions();
-        Err(ModelRefusal::Unfinished { streams: self.running.len() as u32, kept_for })
+        Err(ModelRefusal::Unfinished { streams: self.unfinished_streams() as u32, kept_for })
     }
 
     fn end_sessions(&mut self) {
@@ -188,7 +190,7 @@ impl State {
     }
 
     fn has_no_streams(&self) -> bool {
-        self.running.is_empty() && self.pending.is_empty()
+        self.unfinished_streams() == 0 && self.pending.is_empty()
     }
 
     /// Ends all that belongs to the old model: its streams, and its anchors' sessions.

@@ -57,7 +57,11 @@ impl Cluster {
         self.apply(Command::ChangeModel(change, tried_by)) == Outcome::ModelOrdered(true)
     }
 
-    fn open_with(&mut self, stream: u128, model: Fingerprint) -> Result<Opened, Refusal> {
+    pub(super) fn open_with(
+        &mut self,
+        stream: u128,
+        model: Fingerprint,
+    ) -> Result<Opened, Refusal> {
         self.submit(StreamRequest { model: Some(model), ..request(&opening(stream)) })
     }
 }

@@ -1,6 +1,7 @@
 //! An abandoned stream runs again if a gateway asks for that, and never otherwise.
 
-use super::operator::{NEW, OLD};
+use super::holders::{OPENER, release};
+use super::operator::{NEW, OLD, loaded};
 use super::*;
 
 /// Stream 1 has five tokens, and no gateway has followed it for longer than the grace period.
@@ -113,14 +114,56 @@ fn in_a_full_cluster_a_revival_waits_and_gets_the_next_room() {
     assert_eq!((cluster.progress(1), cluster.progress(2)), (Some((5, None)), None));
 }
 
-#[test]
-fn a_stream_is_not_revived_for_another_model() {
+/// A change of model has been ordered, and stream 1 was then abandoned, since its gateway is silent.
+fn with_a_change_ordered() -> Cluster {
     let mut cluster = Cluster::new();
     (0..3).for_each(|anchor| _ = cluster.join_with(anchor, OLD));
-    cluster.submit(StreamRequest { model: Some(OLD), ..request(&opening(1)) }).unwrap();
+    cluster.open_with(1, OLD).unwrap();
     cluster.order(OLD, NEW, true);
-    cluster.run(GRACE + 5 * SECOND, &[0, 1, 2]);
+    cluster.run(GRACE + 4 * SECOND, &[0, 1, 2]);
+    cluster
+}
+
+#[test]
+fn a_stream_is_not_revived_for_another_model() {
+    let mut cluster = with_a_change_ordered();
+    cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OPENER]);
+    cluster.run(3 * SECOND, &[0, 1, 2]);
     (0..3).for_each(|anchor| _ = cluster.join_with(anchor, NEW));
     ask_for_revival(&mut cluster);
     assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
+}
+
+/// Bug 151.
+#[test]
+fn a_change_of_model_waits_for_the_reply_of_a_paused_gateway_and_the_old_model_serves_meanwhile() {
+    let mut cluster = with_a_change_ordered();
+    assert_eq!(cluster.state.target.model, Some(OLD), "the reply can no longer go on");
+    assert!(cluster.open_with(2, OLD).is_err(), "the gateway may be about to answer");
+    cluster.run(2 * SECOND, &[0, 1, 2]);
+    cluster.open_with(2, OLD).unwrap();
+    cluster.finish(2);
+
+    ask_for_revival(&mut cluster);
+    assert!(cluster.open_with(3, OLD).is_err());
+    cluster.finish(1);
+    cluster.run(3 * SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.progress(1), Some((1, finished(Finish::Stop))));
+}
+
+#[test]
+fn a_change_of_model_goes_ahead_once_an_abandoned_stream_is_released_or_has_expired() {
+    let (mut released, mut expired) = (with_a_change_ordered(), with_a_change_ordered());
+    release(&mut released, 1, OPENER);
+    released.run(3 * SECOND, &[0, 1, 2]);
+    expired.run(RETENTION, &[0, 1, 2]);
+    assert_eq!([released, expired].map(|it| it.state.target.model), [Some(NEW); 2]);
+}
+
+/// Bug 151.
+#[test]
+fn a_restart_with_another_file_cuts_no_reply_of_a_paused_gateway() {
+    let mut cluster = with_a_change_ordered();
+    assert!(matches!(cluster.restart_with(0, loaded(NEW), SECOND), Outcome::OtherModel(_)));
 }
