@@ -142,13 +142,13 @@ pub enum Error {
     #[error(
         "the previous model has replies to finish ({streams}), so nothing was changed; start every \
          anchor with that model, let them finish, and then change it. If that model is gone, start \
-         the anchors again in {seconds} s, which cancels those replies"
+         the anchors with --cancel-replies-of {model}"
     )]
     UnfinishedReplies {
         /// How many.
         streams: u32,
-        /// How much longer the ledger keeps them for the previous model.
-        seconds: u64,
+        /// The previous model.
+        model: Fingerprint,
     },
     /// A pass has taken so long that it will never end.
     #[error(
@@ -332,9 +332,9 @@ async fn exit_with(own: Fingerprint, refusal: ModelRefusal) -> Error {
             sleep(SHUTDOWN_DELAY).await;
             Error::OtherModel { own, served }
         }
-        ModelRefusal::Unfinished { streams, kept_for } => {
+        ModelRefusal::Unfinished { streams, model } => {
             sleep(REFUSAL_DELAY).await;
-            Error::UnfinishedReplies { streams, seconds: kept_for.as_secs() }
+            Error::UnfinishedReplies { streams, model }
         }
     }
 }

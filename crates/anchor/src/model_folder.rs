@@ -67,7 +67,7 @@ impl ModelFolder {
 
     /// Where a model that has been tried is kept.
     pub fn tried(&self, model: Fingerprint) -> PathBuf {
-        self.0.join(format!("{:032x}", u128::from_be_bytes(model.0)))
+        self.0.join(model.to_string())
     }
 
     /// The models that have been tried here, and are still kept.
@@ -182,6 +182,5 @@ fn is_ours(folder: &Path) -> bool {
 
 /// The inverse of [`ModelFolder::tried`].
 fn named_model(folder: &Path) -> Option<Fingerprint> {
-    let name = folder.file_name()?.to_str().filter(|name| name.len() == 32)?;
-    Some(Fingerprint(u128::from_str_radix(name, 16).ok()?.to_be_bytes()))
+    folder.file_name()?.to_str().filter(|name| name.len() == 32)?.parse().ok()
 }

@@ -5,7 +5,6 @@
 //! its retry. Every command is designed to be harmless when that happens.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::keys::{Grant, KeyChange, KeyRefusal};
@@ -91,8 +90,8 @@ pub enum ModelRefusal {
     Unfinished {
         /// How many there are.
         streams: u32,
-        /// How long it will be until this anchor may join all the same, which cancels them.
-        kept_for: Duration,
+        /// That model.
+        model: Fingerprint,
     },
 }
 
@@ -122,10 +121,8 @@ pub(crate) struct Join {
     pub kept_copies: bool,
     /// `None` only in a ledger that has no real anchors, such as an [`Unreplicated`](crate::Unreplicated).
     pub model: Option<LoadedModel>,
-    /// The time since 1970, by the anchor's clock.
-    pub date: Duration,
-    /// See [`Settings::retention`](crate::Settings::retention).
-    pub retention: Duration,
+    /// See [`Settings::cancel_replies_of`](crate::Settings::cancel_replies_of).
+    pub cancel_replies_of: Option<Fingerprint>,
 }
 
 /// The model that an anchor has loaded.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures::FutureExt;
 use replication::{Status, Unavailable};
@@ -36,7 +36,6 @@ pub(crate) struct Heartbeater {
     replica: Replica,
     status: watch::Receiver<Status>,
     departure: watch::Sender<Departure>,
-    started: Instant,
     last_heartbeat: Instant,
     last_report_of_followed: Instant,
 }
@@ -56,7 +55,6 @@ impl Heartbeater {
             replica,
             status,
             departure,
-            started: now,
             last_heartbeat,
             last_report_of_followed,
         }
@@ -129,8 +127,7 @@ impl Heartbeater {
     }
 
     fn introduction(&self) -> Join {
-        let Settings { id: anchor, ref peer_address, cache_tokens, retention, .. } = self.settings;
-        let date = self.settings.started + self.started.elapsed();
+        let Settings { id: anchor, ref peer_address, cache_tokens, .. } = self.settings;
         let after_eviction = self.local.session().is_some();
         let kept_copies = after_eviction || self.settings.kept_copies;
         Join {
@@ -140,8 +137,7 @@ impl Heartbeater {
             after_eviction,
             kept_copies,
             model: Some(self.local.model.clone()),
-            date: date.duration_since(UNIX_EPOCH).unwrap_or_default(),
-            retention,
+            cancel_replies_of: self.settings.cancel_replies_of,
         }
     }
 

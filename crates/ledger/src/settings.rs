@@ -36,6 +36,8 @@ pub struct Settings {
     pub tried_models: Vec<Fingerprint>,
     /// This anchor has loaded the cluster's previous model again, since the new one would not start.
     pub gave_up_new_model: bool,
+    /// The operator has said that this model is gone, so its unfinished streams need not be kept for it.
+    pub cancel_replies_of: Option<Fingerprint>,
     /// What clients call this anchor's model.
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
@@ -89,6 +91,7 @@ impl Settings {
             changeable_model: false,
             tried_models: Vec::new(),
             gave_up_new_model: false,
+            cancel_replies_of: None,
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
             peer_address: Address::new(),

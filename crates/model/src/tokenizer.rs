@@ -18,6 +18,20 @@ impl From<blake3::Hash> for Fingerprint {
     }
 }
 
+impl std::fmt::Display for Fingerprint {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl std::str::FromStr for Fingerprint {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(digits: &str) -> Result<Self, Self::Err> {
+        Ok(Self(u128::from_str_radix(digits, 16)?.to_be_bytes()))
+    }
+}
+
 impl Fingerprint {
     /// The fingerprint of a vocabulary, from each token's bytes in order. Tokens with no bytes are
     /// left out, since models of different sizes in one family pad their vocabulary differently.

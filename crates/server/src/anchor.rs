@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use cost::{Charged, Cost, Pacing, TransferCost};
 use link::Tcp;
-use model::Model;
+use model::{Fingerprint, Model};
 use prometheus_client::registry::Registry;
 use protocol::{Address, AnchorId, Privacy};
 use replication::Folder;
@@ -116,6 +116,10 @@ pub(crate) struct Flags {
     /// then resumes service, without waiting for the rest or for `anchors recover`
     #[arg(long)]
     trust_disk: bool,
+    /// If the model that --model replaces is gone, cancel its unfinished replies. The error that
+    /// counts them gives its fingerprint
+    #[arg(long, value_name = "FINGERPRINT")]
+    cancel_replies_of: Option<Fingerprint>,
     /// Which peers may see any stream: open (any), trusted, or private (none). Set it on every anchor
     #[arg(long, default_value_t, value_name = "LEVEL")]
     privacy: Privacy,
@@ -353,6 +357,7 @@ impl Flags {
             changeable_model: self.model_folder.is_some(),
             tried_models: tried.context("cannot use --model")?.unwrap_or_default(),
             gave_up_new_model: self.gave_up_new_model,
+            cancel_replies_of: self.cancel_replies_of,
             trust_disk: self.trust_disk,
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             retention: self.retention,

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use model::Fingerprint;
 use protocol::serving::{OpenStream, Refusal};
 use stand_in::Weights;
 
@@ -13,18 +14,21 @@ use crate::cluster::{Cluster, RETENTION, host, opening, truth};
 struct Site {
     cluster: Cluster,
     next_start: Rc<Cell<(&'static str, Duration)>>,
+    cancel_replies_of: Rc<Cell<Option<Fingerprint>>>,
 }
 
 impl Site {
     /// A cluster that ran the model `old`, finished stream 1 and began stream 2. Its anchors were then
-    /// started with `new`, and have all refused.
-    fn refused() -> Self {
+    /// started with `new`, and have all refused. Also returns the fingerprint that they gave for `old`.
+    fn refused() -> (Self, Fingerprint) {
         let next_start = Rc::new(Cell::new(("old", Duration::ZERO)));
-        let start = next_start.clone();
+        let cancel_replies_of = Rc::new(Cell::new(None));
+        let (start, cancelled) = (next_start.clone(), cancel_replies_of.clone());
         let mut cluster = Cluster::start_with(move |settings| {
             let (name, date) = start.get();
             (settings.model_name, settings.ledger.started) = (name.into(), UNIX_EPOCH + date);
             settings.ledger.retention = 10 * RETENTION;
+            settings.ledger.cancel_replies_of = cancelled.get();
         });
         cluster.with_gateway(0, async |gateway| {
             for (stream, tokens) in [(1, 200), (2, 10)] {
@@ -33,15 +37,21 @@ impl Site {
                 gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
             }
         });
-        let mut site = Self { cluster, next_start };
+        let mut site = Self { cluster, next_start, cancel_replies_of };
         site.restart("new", Duration::ZERO);
+        let old = site.until_all_refuse();
+        (site, old)
+    }
+
+    fn until_all_refuse(&mut self) -> Fingerprint {
+        let mut message = String::new();
         for _ in 0..3 {
-            let steps = std::iter::repeat_with(|| site.cluster.sim.step());
+            let steps = std::iter::repeat_with(|| self.cluster.sim.step());
             let error = steps.take(60_000).find_map(Result::err);
-            let message = error.expect("an anchor did not refuse").to_string();
+            message = error.expect("an anchor did not refuse").to_string();
             assert!(message.contains("has replies to finish (1)"), "{message}");
         }
-        site
+        message.split_once("--cancel-replies-of ").unwrap().1.parse().unwrap()
     }
 
     fn restart(&mut self, model: &'static str, date: Duration) {
@@ -57,15 +67,19 @@ impl Site {
 
 /// A cluster that has given stream 2 up, and runs `new`.
 fn restarted() -> Cluster {
-    let mut site = Site::refused();
-    site.restart("new", 11 * RETENTION);
+    let (mut site, old) = Site::refused();
+    site.cancel_replies_of.set(Some(old));
+    site.restart("new", RETENTION);
     site.cluster
 }
 
 #[test]
 fn anchors_refuse_another_model_until_the_old_one_has_finished_its_replies() {
-    let mut site = Site::refused();
-    site.restart("old", RETENTION);
+    let (mut site, _) = Site::refused();
+    // A supervisor starts them again, long afterwards (bug 153).
+    site.restart("new", 100 * RETENTION);
+    site.until_all_refuse();
+    site.restart("old", 101 * RETENTION);
     site.cluster.with_gateway(0, async |gateway| {
         for stream in [1, 2] {
             gateway.follow(stream).await;
@@ -73,7 +87,7 @@ fn anchors_refuse_another_model_until_the_old_one_has_finished_its_replies() {
             assert_eq!(gateway.replies[&stream].tokens, truth(stream));
         }
     });
-    site.restart("new", 2 * RETENTION);
+    site.restart("new", 102 * RETENTION);
     let opened = site.cluster.with_gateway(0, async |gateway| gateway.open(opening(3)).await);
     assert_eq!(opened.unwrap().model, "new");
 }

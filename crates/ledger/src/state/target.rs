@@ -10,9 +10,9 @@
 //! Anchors whose model is a plain file are changed by hand instead. They share a ledger only if
 //! their models are equal, so one that joins with another model has a quorum that was restarted with
 //! it. The change is then made at once, unless the old model has left streams unfinished. For their
-//! sake the anchor is refused, but only for one retention, since the old file may be gone.
+//! sake the anchor is refused, until the operator says that the old file is gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::Fingerprint;
@@ -48,9 +48,6 @@ pub(crate) struct Target {
     names: BTreeSet<String>,
     /// The anchors that have been seen to have the model.
     pub holders: BTreeSet<AnchorId>,
-    /// The date at which each anchor was first refused for the sake of unfinished streams, by its own
-    /// clock. The ledger's clock would not do, since it stops when the refused anchors exit.
-    first_refusals: BTreeMap<AnchorId, Duration>,
     /// A change that has been ordered and is not complete.
     pub change: Option<ModelChange>,
 }
@@ -127,7 +124,7 @@ impl State {
             && self.target.previous == Some(loaded.fingerprint);
         let same_vocabulary = self.target.vocabulary == Some(loaded.vocabulary);
         match self.target.model {
-            Some(served) if served == loaded.fingerprint => self.target.first_refusals.clear(),
+            Some(served) if served == loaded.fingerprint => {}
             Some(served) if loaded.is_changeable && !(goes_back && self.has_no_streams()) => {
                 // Going back waits for the replies of the new model, like any other change.
                 let back = ModelChange { from: served, to: loaded.fingerprint, same_vocabulary };
@@ -135,8 +132,8 @@ impl State {
                 self.target.holders.remove(&join.anchor);
                 return Err(ModelRefusal::Serves(served));
             }
-            Some(_) => {
-                self.spare_unfinished_streams(join)?;
+            Some(served) => {
+                self.spare_unfinished_streams(join, served)?;
                 self.switch_model(loaded.fingerprint, same_vocabulary);
             }
             None => self.target.model = Some(loaded.fingerprint),
@@ -158,20 +155,18 @@ impl State {
 
     /// Refuses an anchor that was restarted with another file, while the old model may yet come back
     /// to finish its streams.
-    fn spare_unfinished_streams(&mut self, join: &Join) -> Result<(), ModelRefusal> {
-        if self.unfinished_streams() == 0 {
-            return Ok(());
-        }
-        let first = self.target.first_refusals.entry(join.anchor).or_insert(join.date);
-        // The anchor's clock may have been set back since.
-        *first = join.date.min(*first);
-        let kept_for = join.retention.saturating_sub(join.date - *first);
-        if kept_for.is_zero() {
+    fn spare_unfinished_streams(
+        &mut self,
+        join: &Join,
+        model: Fingerprint,
+    ) -> Result<(), ModelRefusal> {
+        let streams = self.unfinished_streams() as u32;
+        if streams == 0 || join.cancel_replies_of == Some(model) {
             return Ok(());
         }
         // No anchor has the old model now. Recording the outage stops the streams' grace periods.
         self.end_sessions();
-        Err(ModelRefusal::Unfinished { streams: self.unfinished_streams() as u32, kept_for })
+        Err(ModelRefusal::Unfinished { streams, model })
     }
 
     fn end_sessions(&mut self) {

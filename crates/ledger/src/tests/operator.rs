@@ -35,15 +35,15 @@ impl Cluster {
         self.apply(Command::Join(Join { model: Some(model), ..join(anchor) }))
     }
 
-    /// Starts an anchor at `date` with a plain file, and with a retention of a minute.
+    /// Starts an anchor with a plain file.
     pub(super) fn restart_with(
         &mut self,
         anchor: u32,
         file: LoadedModel,
-        date: Duration,
+        cancel_replies_of: Option<Fingerprint>,
     ) -> Outcome {
         let model = Some(LoadedModel { is_changeable: false, ..file });
-        self.apply(Command::Join(Join { model, date, retention: 60 * SECOND, ..join(anchor) }))
+        self.apply(Command::Join(Join { model, cancel_replies_of, ..join(anchor) }))
     }
 
     pub(super) fn order(
@@ -115,9 +115,7 @@ fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_
         cluster.finish(1);
         cluster.apply(submit(StreamRequest { model: Some(OLD), ..request(&opening(2)) }));
 
-        for date in [Duration::ZERO, 60 * SECOND] {
-            cluster.restart_with(0, LoadedModel { vocabulary, ..loaded(NEW) }, date);
-        }
+        cluster.restart_with(0, LoadedModel { vocabulary, ..loaded(NEW) }, Some(OLD));
         cluster.run(SECOND, &[0]);
         assert_eq!(cluster.alive(), [0]);
         let kept = [Some((1, Some(End::Cancelled))), Some((2, finished(Finish::Stop))), None];
@@ -131,29 +129,29 @@ fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_
 fn a_restart_with_another_file_cuts_no_accepted_reply() {
     let mut cluster = serving();
     cluster.advance(false);
-    let refusal = Outcome::OtherModel(Unfinished { streams: 1, kept_for: 60 * SECOND });
-    assert_eq!(cluster.restart_with(0, loaded(NEW), SECOND), refusal);
+    let refusal = Outcome::OtherModel(Unfinished { streams: 1, model: OLD });
+    assert_eq!(cluster.restart_with(0, loaded(NEW), None), refusal);
     cluster.run(150 * SECOND, &[0]);
     assert_eq!(cluster.progress(0), Some((1, None)), "an accepted reply was cut");
 
-    (0..3).for_each(|anchor| drop(cluster.restart_with(anchor, loaded(OLD), 10 * SECOND)));
+    (0..3).for_each(|anchor| drop(cluster.restart_with(anchor, loaded(OLD), None)));
     cluster.run(SECOND / 2, &[0, 1, 2]);
     cluster.finish(0);
-    cluster.restart_with(0, loaded(NEW), 20 * SECOND);
+    cluster.restart_with(0, loaded(NEW), None);
     assert_eq!(cluster.state.target.model, Some(NEW));
     assert_eq!(cluster.progress(0), Some((2, finished(Finish::Stop))));
 }
 
+/// Bug 153.
 #[test]
-fn unfinished_replies_are_given_up_only_once_one_anchor_has_been_refused_for_a_whole_retention() {
+fn unfinished_replies_are_given_up_only_if_the_operator_names_their_model() {
     let mut cluster = serving();
-    // The old model comes back once, anchor 1's clock is fast, and anchor 0's is set back.
-    let starts = [(0, NEW, 0), (0, OLD, 1), (0, NEW, 900), (1, NEW, 5_000), (0, NEW, 100)];
-    for (anchor, model, date) in starts.into_iter().chain([(0, NEW, 159)]) {
-        cluster.restart_with(anchor, loaded(model), date * SECOND);
+    for named in [None, Some(NEW)] {
+        cluster.restart_with(0, loaded(NEW), named);
+        cluster.run(2 * RETENTION, &[0]);
         assert_eq!(cluster.progress(0), Some((0, None)));
     }
-    cluster.restart_with(0, loaded(NEW), 160 * SECOND);
+    cluster.restart_with(0, loaded(NEW), Some(OLD));
     assert_eq!(cluster.state.target.model, Some(NEW));
     assert_eq!(cluster.progress(0), Some((0, Some(End::Cancelled))));
 }

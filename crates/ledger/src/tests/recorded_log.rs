@@ -184,7 +184,7 @@ fn history() -> Vec<Command> {
     cluster.join_with(2, OLD);
     cluster.join_with(1, NEW);
     cluster.apply(Command::CheckModel(Join { model: Some(loaded(OLD)), ..join(3) }));
-    cluster.restart_with(1, loaded(NEW), SECOND);
+    cluster.restart_with(1, loaded(NEW), Some(NEW));
     (1..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
     cluster.order(OLD, NEW, false);
     for stream in Vec::from_iter(cluster.state.running().keys().copied()) {

@@ -165,5 +165,5 @@ fn a_change_of_model_goes_ahead_once_an_abandoned_stream_is_released_or_has_expi
 #[test]
 fn a_restart_with_another_file_cuts_no_reply_of_a_paused_gateway() {
     let mut cluster = with_a_change_ordered();
-    assert!(matches!(cluster.restart_with(0, loaded(NEW), SECOND), Outcome::OtherModel(_)));
+    assert!(matches!(cluster.restart_with(0, loaded(NEW), None), Outcome::OtherModel(_)));
 }
