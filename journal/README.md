@@ -207,6 +207,9 @@ since changed; [a table below](#old-words) translates them.
 - [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
 - [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
+- [151](bug-151-change-of-model-cuts-a-paused-gateways-reply.md): a change of model cut the replies of a paused gateway.
+- [152](bug-152-text-erased-early-after-a-stall.md): a reply that ended during a stall of the disks was erased seconds early.
+- [153](bug-153-supervisor-cancels-the-old-models-replies.md): a supervisor's restarts cancelled the replies that were kept for the old model.
 - [154](bug-154-a-replay-runs-out-of-fuel.md): replaying a reply could end it with `schema_too_costly`.
 - [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
 - [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.

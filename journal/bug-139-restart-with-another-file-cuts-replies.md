@@ -10,19 +10,16 @@ The fix of [bug 17](bug-17-another-model-spells-old-tokens.md) made the change a
 ## Fix
 The ledger refuses the new file while a stream is running. Each anchor exits, with a message that says to start the old model and let the replies finish. Their grace periods do not run meanwhile.
 
-The old file may be gone, so the refusal lasts for one `--retention`. An anchor that is started again after that cancels the replies and makes the change, and the message says when that will be.
-The ledger's clock stops when the anchors exit, so this time is measured by dates. Each anchor's date is compared only with its own at its first refusal, and a start of the old model begins the count again.
+The old file may be gone, so the refusal at first lasted for only one `--retention`. That was [bug 153](bug-153-supervisor-cancels-the-old-models-replies.md), and it now lasts until an operator gives `--cancel-replies-of`.
 
 ## Test
 - `a_restart_with_another_file_cuts_no_accepted_reply`
-- `unfinished_replies_are_given_up_only_once_one_anchor_has_been_refused_for_a_whole_retention`
 - `anchors_refuse_another_model_until_the_old_one_has_finished_its_replies`, with whole anchors
 
-The tests of bugs 17 and 27 restart the anchors while a reply runs. They now do so twice, a retention apart, and expect what they did before.
+The tests of bugs 17 and 27 restart the anchors while a reply runs. They now do so twice, the second time with that flag, and expect what they did before.
 
 ## Cost
-A cluster whose old model is gone stays down for one retention. Something that restarts failed anchors by itself gives the replies up after that time, as does a clock that is put forward by that much.
-The ledger's `Join` command, its outcome and the state have new fields.
+The cluster stays down until an operator acts. The ledger's `Join` command, its outcome and the state have new fields.
 
 ## Independent check
 None yet.

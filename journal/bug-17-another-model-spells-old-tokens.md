@@ -14,7 +14,7 @@ share a ledger only with equal models. So when one of them joins with another mo
 the ledger makes the change there and then. It cancels the replies that were running, ends every other session, and erases the stored replies unless
 the vocabulary is the same. An anchor that differs from the majority is refused, as before.
 
-The cut replies were [bug 139](bug-139-restart-with-another-file-cuts-replies.md). Since its fix, the anchors first refuse to start for one retention, so that the old model can finish them.
+The cut replies were [bug 139](bug-139-restart-with-another-file-cuts-replies.md). Since its fix, the anchors first refuse to start, so that the old model can finish them.
 
 Erasing the finished replies of another vocabulary is not counted as a bug. The operator chose the change, `draftmesh model` has always been documented to do the same, and the new model could only misspell them.
 

@@ -11,7 +11,7 @@ That limit keeps slow commits from making anchors look dead.
 Records now expire by a second clock, which also counts the rest of each slow round (`placement/retention_clock.rs`). It
 leaves out a leader's first round and what any round takes beyond 3 s, since those are elections and outages. The leader learns the
 length of a round only afterwards, so it keeps records longer by twice the longest recent overrun. A stall therefore does not
-use up the retention of a reply that ended during it.
+use up the retention of a reply that ended during it, since [bug 152](bug-152-text-erased-early-after-a-stall.md) was fixed.
 
 With syncs of over 1.5 s, leaders come and go, the cluster serves only now and then, and that clock still stood nearly still. So each anchor also times the rounds that it applies,
 whoever leads, and notes when the clock passed each reading (`placement/retention_backstop.rs`). The leader erases what had ended by a reading that it saw a whole retention ago, which

@@ -34,6 +34,7 @@ Some costs show only under other loads:
 - The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.
 - A stream that crashes its anchors is ended after nine crashes, not six, if another anchor has been lost meanwhile.
 - Two voters that differ [serve nothing](bug-163-two-voters-that-differ-both-serve.md), and a key that keeps up over 145 streams a second [is refused](bug-165-full-records-lose-tombstones.md) unless the storage is raised.
+- A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400.
 
