@@ -22,4 +22,5 @@ The tests of bugs 17 and 27 restart the anchors while a reply runs. They now do 
 The cluster stays down until an operator acts. The ledger's `Join` command, its outcome and the state have new fields.
 
 ## Independent check
-None yet.
+The ledger's test fails without the fix, and the scripts of bugs 17 and 27 hold on real processes. The changes to those bugs' tests alter only how the new model is reached.
+The check found that the refusal overlooked abandoned streams ([bug 151](bug-151-change-of-model-cuts-a-paused-gateways-reply.md)), and that a supervisor's restarts ended it ([bug 153](bug-153-supervisor-cancels-the-old-models-replies.md)). Both are fixed.

@@ -23,4 +23,6 @@ They replace the test that was expected to fail, whose request is now refused.
 Requests get 429 until most anchors have joined, or for up to 10 s more if half of them or more are away. The ledger's state has two new fields.
 
 ## Independent check
-None yet.
+Both tests fail without the fix. The test that they replace could pass only if a request were served during the change, which nothing promises.
+With real processes and nine clients that stored responses throughout, the new model's file was spoilt after its trial on one, two and three of three anchors. The cluster kept the new model in the first case, and went back
+in the others. No response that was stored after the change was lost. The scripts of bugs 62 to 64 hold. Nothing was found.

@@ -1,7 +1,7 @@
 # Bug 151: a change of model cut the replies of a paused gateway
 
 ## How it showed
-An independent check paused a gateway in the middle of a reply, ran `draftmesh model`, and let the gateway go on after `--grace`. Its client had never left, but got `stream_cancelled`.
+An independent check paused a gateway in the middle of a reply, ran `draftmesh model`, and let the gateway go on after `--grace`. Its client had never left, but got an error after 6 of its 400 tokens.
 A restart with another `--model` file did the same. That broke D12 in [the list](../docs/verdicts.md).
 
 ## Cause
@@ -17,6 +17,8 @@ for 5 s, the old model takes new requests again, until the gateway has answered 
 - `a_change_of_model_goes_ahead_once_an_abandoned_stream_is_released_or_has_expired`, which guards against waiting for ever
 
 `a_stream_is_not_revived_for_another_model` relied on the bug to reach the new model. Its gateway is now presumed dead first, and it expects what it did before.
+
+With real processes, the client now gets all 400 tokens, and the change follows.
 
 ## Cost
 If a gateway's machine falls silent while it has a reply, a change of model waits until that gateway is started again, or for up to `--retention`.

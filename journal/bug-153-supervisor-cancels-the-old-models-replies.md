@@ -15,6 +15,8 @@ The flag names one model, so it does not cancel a later model's replies if it is
 `anchors_refuse_another_model_until_the_old_one_has_finished_its_replies` now restarts the anchors long after their first refusal. `unfinished_replies_are_given_up_only_if_the_operator_names_their_model` replaces the test of the dates.
 The tests of bugs 17 and 27 give the flag where they used to wait, and expect what they did before.
 
+With real processes, on one anchor and on three, the response now outlasts such restarts for nearly four retentions, and the old model finishes it.
+
 ## Cost
 A cluster that was started with the wrong file stays down until an operator acts. One whose old model is gone no longer has to wait. The ledger's `Join` command and its outcome have other fields.
 

@@ -40,4 +40,7 @@ Each round in the ledger's log, and the state, hold one more duration. On disks 
 ## Independent check
 A round of over 3 s was left out whole, and now counts for 3 s (`text_still_expires_when_every_round_takes_over_three_seconds`). With
 `--retention 10s`, a response was last read after 15 to 20 s with syncs of 0.7 to 1.4 s; with syncs of 1.7 s the cluster served only
-now and then, and the response was still read after about 50 s, before this change and after it. That led to the backstop, which has had no independent check.
+now and then, and the response was still read after about 50 s, before this change and after it. That led to the backstop.
+
+A second check looked for text that is erased early. It found no way for the backstop to do so, and the backstop's two tests fail without it. But the allowance for a stall could be lost, which was
+[bug 152](bug-152-text-erased-early-after-a-stall.md). The case that first showed this bug now gives 12 s. Grace periods run by the ledger's own clock, which this fix leaves alone.
