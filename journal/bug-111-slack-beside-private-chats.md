@@ -1,16 +1,23 @@
-# Bug 111: beside private chats, short replies take over 1.14 times as long as with no drafts
+# Bug 111: beside private chats, short replies took over 1.14 times as long as with no drafts
 
-This is open. It is what is left of [bug 70](bug-70-private-chats-and-selective-peers.md), and stays within the 1.2 of promise 4.
+It is what was left of [bug 70](bug-70-private-chats-and-selective-peers.md), and stayed within the 1.2 of promise 4.
 
 ## How it showed
 An independent check rehearsed replies of 32 tokens with `selective` peers, and 30% of the chats private. With each of two seeds, TPOT at p99 was 1.16 times
 that with no drafts, where the scheduler promises 1.14. It was 1.19 and 1.20 at efa2275. With no private chats, one seed gave 1.06.
 
 ## Cause
-It was not traced. It is probably that of bug 70: clients whose replies were rushed ask again sooner, and the streams that get no drafts bear that prefill.
+Placement sent more prompts to the anchors that had no private stream, as in [bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md). A stream's slack compares with its own anchor's passes, so it did not see that.
 
-## What was tried
-Only the fix for bug 70.
+## Fix
+That of bug 121, which mends this load with no change to the scheduler. The test's seed and eleven others now give 1.07 to 1.11 at p99.
+The slowest of a run's 1,500 replies took 1.03 to 1.19 times as long as the slowest with no drafts. Those are different replies among different neighbours, so that figure does not isolate what drafts cost.
 
 ## Test
-`short_replies_beside_private_chats_stay_within_their_slack` is expected to fail.
+`short_replies_beside_private_chats_stay_within_their_slack`
+
+## Cost
+That of bug 121.
+
+## Independent check
+It has not had one yet.

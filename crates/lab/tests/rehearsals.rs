@@ -99,9 +99,8 @@ fn peers_that_rush_short_replies_hardly_slow_the_others_beside_private_chats() {
     assert_hardly_slowed(&plain, fleet("attacks/selective"));
 }
 
-/// Bug 111. Promise 4 holds here, but the scheduler's own limit of 1.14 does not.
+/// The scheduler's own limit of 1.14 is stricter than promise 4.
 #[test]
-#[should_panic(expected = "slower than the slack allows")]
 fn short_replies_beside_private_chats_stay_within_their_slack() {
     let requests =
         Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
@@ -129,9 +128,7 @@ fn a_few_private_chats_do_not_crowd_the_streams_that_peers_fail_onto_the_other_a
     assert_hardly_slowed(&plain, fleet("attacks/selective"));
 }
 
-/// Bug 121, which is still open for some seeds.
 #[test]
-#[should_panic(expected = "the streams that peers failed were crowded")]
 fn a_few_private_chats_crowd_no_stream_with_another_seed_either() {
     let requests =
         Requests { max_reply_tokens: Some(48), private_share: 0.02, ..Requests::default() };

@@ -13,6 +13,7 @@ use protocol::{AccountId, AnchorId, LoadReport};
 use super::Plan;
 use super::arrivals::ARRIVAL_WINDOW;
 use super::loads::{AnchorLoad, Holding, discount};
+use super::tpot_estimate::{Offer, best_offer};
 use crate::StreamRequest;
 
 /// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
@@ -66,13 +67,15 @@ impl Plan<'_> {
             let all_prefill = anchor.recent_prefill() + prefill as f64;
             // A host's other streams will make way for a private one, so they are not counted.
             let others = if hosts.is_some() { anchor.holding.private() } else { anchor.holding };
-            let cost = self.tpot(anchor, others.with(stream), all_prefill);
-            let is_avoided = hosts.as_ref().is_some_and(|hosts| !hosts.contains(&id));
-            (fits && self.starts_in_time(anchor, request.account))
-                .then_some((is_avoided, cost, id, prefill))
+            let holding = others.with(stream);
+            (fits && self.starts_in_time(anchor, request.account)).then(|| Offer {
+                anchor: id,
+                prefill,
+                tpot: self.tpot(anchor, holding, all_prefill),
+                pass: self.plain_pass(holding, all_prefill),
+            })
         });
-        let best = offers.min_by(|one, other| one.0.cmp(&other.0).then(one.1.total_cmp(&other.1)));
-        best.map(|(_, _, owner, prefill)| (owner, prefill)).ok_or(FULL)
+        best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref()).ok_or(FULL)
     }
 
     /// Whether a short request would be admitted for an account that has nothing running.

@@ -7,6 +7,8 @@
 //!
 //! Times are in units of what one new token adds to a pass.
 
+use protocol::{AnchorId, SpeedUp};
+
 use super::Plan;
 use super::loads::{AnchorLoad, Holding};
 
@@ -21,6 +23,43 @@ const GREATEST_GAIN: f64 = 2.0;
 /// A private stream makes its anchor seem at most this many times slower. The streams that it drives
 /// away crowd the other anchors, and there a stream whose peers fail it must still keep promise 4.
 const GREATEST_HANDICAP: f64 = 1.2;
+/// The share by which an anchor's passes may be longer than the mean, for prompts that its peers have drawn
+/// there. A stream's slack does not see that, since it compares with the same anchor. This is what
+/// promise 4 leaves beyond the default slack.
+const GREATEST_EXTRA_PREFILL: f64 = 1.2 / 1.14 - 1.0;
+
+/// What a new stream would find on one anchor.
+pub(super) struct Offer {
+    pub anchor: AnchorId,
+    /// The tokens of its prompt that are not cached there.
+    pub prefill: u64,
+    pub tpot: f64,
+    pub pass: PlainPass,
+}
+
+/// What a pass costs with no drafts, and how much of that is prefill.
+#[derive(Clone, Copy)]
+pub(super) struct PlainPass {
+    whole: f64,
+    prefill: f64,
+}
+
+/// The anchor with the lowest estimate, and what it must prefill. A private stream prefers its `hosts`.
+/// Any other avoids an anchor that is busier than the rest with prompts, however good its peers look.
+pub(super) fn best_offer(offers: &[Offer], hosts: Option<&[AnchorId]>) -> Option<(AnchorId, u64)> {
+    let mean = |part: fn(PlainPass) -> f64| {
+        offers.iter().map(|offer| part(offer.pass)).sum::<f64>() / offers.len() as f64
+    };
+    let (whole, prefill) = (mean(|pass| pass.whole), mean(|pass| pass.prefill));
+    let is_avoided = |Offer { anchor, pass, .. }: &Offer| match hosts {
+        Some(hosts) => !hosts.contains(anchor),
+        None => (pass.whole - whole).min(pass.prefill - prefill) > GREATEST_EXTRA_PREFILL * whole,
+    };
+    let best = offers.iter().min_by(|one, other| {
+        is_avoided(one).cmp(&is_avoided(other)).then(one.tpot.total_cmp(&other.tpot))
+    });
+    best.map(|offer| (offer.anchor, offer.prefill))
+}
 
 /// A model of how much drafts add to a stream's speed-up: a linear function of [`peer_supply`].
 ///
@@ -46,8 +85,7 @@ impl Gains {
         for anchor in anchors {
             let (measured, holding) = (anchor.report.speed_up, anchor.holding);
             // The measurement is of all its streams, and the private ones had no peers.
-            let private = f64::from(holding.private_streams) / f64::from(holding.streams.max(1));
-            let supplied = (1.0 - private) * peer_supply(anchor, holding);
+            let supplied = mean_supply(anchor, holding);
             let (weight, gained) =
                 (f64::from(measured.taken), f64::from(measured.without_drafts - measured.taken));
             streams += weight;
@@ -56,9 +94,8 @@ impl Gains {
             squares += weight * supplied * supplied;
             products += gained * supplied;
         }
-        let mean_supply = supply / (streams + ASSUMED_STREAMS);
-        let slope =
-            (products - mean_supply * gain + TINY) / (squares - mean_supply * supply + TINY);
+        let average = supply / (streams + ASSUMED_STREAMS);
+        let slope = (products - average * gain + TINY) / (squares - average * supply + TINY);
         let from_peers = slope.clamp(0.0, 1.0);
         Self { own: ((gain - from_peers * supply) / (streams + TINY)).max(0.0), from_peers }
     }
@@ -67,6 +104,21 @@ impl Gains {
     /// peers.
     pub(super) fn speed_up(self, supply: f64) -> f64 {
         1.0 + UNLUCKY_SHARE * (self.own + self.from_peers * supply)
+    }
+
+    /// The speed-up of an anchor's slowest streams, if it ran `holding`.
+    ///
+    /// A private stream lowers it only as far as the anchor is seen to gain less from drafts. A sudden
+    /// change would send a burst of streams to the others whenever a private chat came or went.
+    fn on(self, anchor: &AnchorLoad, holding: Holding) -> f64 {
+        let expected = self.speed_up(mean_supply(anchor, holding));
+        let SpeedUp { without_drafts, taken } = anchor.report.speed_up;
+        if holding.private_streams == 0 || taken == 0.0 {
+            return expected;
+        }
+        let measured = 1.0 + UNLUCKY_SHARE * f64::from(without_drafts / taken - 1.0);
+        let least = self.speed_up(0.0).max(expected / GREATEST_HANDICAP);
+        measured.max(least).min(expected)
     }
 }
 
@@ -78,14 +130,16 @@ pub(super) fn peer_supply(anchor: &AnchorLoad, holding: Holding) -> f64 {
     GREATEST_GAIN * power / (power + streams)
 }
 
+/// The mean of [`peer_supply`] over all the streams, with none for the private ones.
+fn mean_supply(anchor: &AnchorLoad, holding: Holding) -> f64 {
+    let private = f64::from(holding.private_streams) / f64::from(holding.streams.max(1));
+    (1.0 - private) * peer_supply(anchor, holding)
+}
+
 impl Plan<'_> {
     /// The TPOT of an anchor's slowest streams, if it ran `holding` and had `prefill` tokens to prefill.
     pub(super) fn tpot(&self, anchor: &AnchorLoad, holding: Holding, prefill: f64) -> f64 {
-        let with_peers = self.gains.speed_up(peer_supply(anchor, holding));
-        let speed_up = match holding.private_streams {
-            0 => with_peers,
-            _ => self.gains.speed_up(0.0).max(with_peers / GREATEST_HANDICAP),
-        };
+        let speed_up = self.gains.on(anchor, holding);
         let decoding = self.loads.speeds.pass_cost + self.work(holding, 0.0);
         // A stream whose peers fail it bears prefill in full, so peers must not be able to draw a burst
         // of prompts to their anchor. A private stream needs more passes for its tokens than others do,
@@ -96,6 +150,12 @@ impl Plan<'_> {
             _ => self.gains.speed_up(supplies.fold(0.0, f64::max)) / speed_up,
         };
         decoding / speed_up + weight * prefill / self.policy.prefill_passes
+    }
+
+    /// A pass of an anchor that ran `holding` and had `prefill` tokens to prefill.
+    pub(super) fn plain_pass(&self, holding: Holding, prefill: f64) -> PlainPass {
+        let whole = self.loads.speeds.pass_cost + self.work(holding, prefill);
+        PlainPass { whole, prefill: self.work(Holding::default(), prefill) }
     }
 
     /// The cost that these streams and this prefill add to each pass, with no drafts.

@@ -209,6 +209,14 @@ fn peers_are_not_blamed_for_the_speed_of_streams_that_they_may_not_see() {
 }
 
 #[test]
+fn peers_draw_only_a_little_more_than_their_anchors_share_of_the_prompts() {
+    let mut cluster = Cluster::measured();
+    cluster.report(0, MANY_PEERS, (133.0, 3.0));
+    cluster.open_many(0, 0..36);
+    assert!((13..=16).contains(&cluster.loads()[0]), "{:?}", cluster.loads());
+}
+
+#[test]
 fn a_request_avoids_an_anchor_that_has_just_been_given_a_long_prompt() {
     let mut cluster = Cluster::measured();
     let busy = cluster.submit(request_with(&opening(999), vec![Token(0); 4000])).unwrap().owner;
