@@ -1,6 +1,6 @@
 # Bug 113: at peak, the shortest replies are slower with peers than with none
 
-This is open. It came with the fixes made since efa2275.
+This is fixed for short replies among long ones, where it came with the fixes made since efa2275. It is still open where every reply is short, as it was then.
 
 ## How it showed
 An independent check timed whole replies of 8 to 400 tokens at peak, from when each request was sent. The two programs ran side by side on one machine, with one seed.
@@ -19,9 +19,27 @@ Those of 48 tokens or more still gained at p99, with 42 ms against 48.
 It came between c6df0f6, which gave 48.2 against 54.2 at p99 with the same seed, and 91773a6. The fixes for [bug 70](bug-70-private-chats-and-selective-peers.md) and [bug 71](bug-71-short-replies.md) are among
 those commits. They are the likely cause, since they allow a short reply only shallow drafts and little slack.
 
-## What was tried
-Nothing yet.
+## Fix
+A peer's draft was no deeper than an eighth of the reply's `max_tokens`. A short reply among long ones therefore bore everyone's drafts, and got hardly any. The limit is there to keep hostile peers from
+bringing prompts sooner, and rushing a few short replies brings hardly any. So the depth now follows the mean `max_tokens` of the anchor's requests, if that is more.
+The later part of the fix for bug 71 came with it, and keeps peers' drafts from taking slack that a young stream has not earned.
+
+In rehearsals of the load above, whole replies at p99 took 1.12 and 0.99 times as long as with no peers before, for two seeds. For ten seeds they now take 0.90 to 0.96 times as long.
+
+## What is still open
+With 400 clients that all ask for 16 tokens, about four fifths of each pass is prefill. Every reply then takes nearly the same time with no peers: 170 ms a token at p50, and 183 at p99.
+Peers lower the median by 7 to 15%, but not evenly. Replies that end sooner bring their clients' next prompts sooner, and a stream whose drafts miss bears those prompts with no gain.
+With the fix, two seeds gave 1.03 and 1.10 times at p99, and 1.02 and 1.08 with the anchor's own drafts on. That is within promise 4, but it is not faster.
+
+Using no peers under such a load would make the two cases alike, so that chance decided which was faster, and would give up the gain at the median. It was not built.
 
 ## Test
-`peers_slow_none_of_the_shortest_replies_at_the_peak` is expected to fail. It rehearses replies of 16 tokens, which take 1.12 times as long at p99 with peers. That load
-gave 1.11 at efa2275, so the test shows the weakness, and not what has made it worse in a mixed load.
+- `short_replies_among_long_ones_gain_from_peers_at_the_peak`
+- `a_peers_draft_for_a_short_reply_is_shallow_only_where_most_replies_are_short`
+- `peers_slow_none_of_the_shortest_replies_at_the_peak`, which is expected to fail. Its load gave 1.11 at efa2275 too.
+
+## Cost
+In the mixed load, peers now lower the median by 11%, where it was 13%.
+
+## Independent check
+It has not had one yet, and the load that showed the bug has been run again only in virtual time.

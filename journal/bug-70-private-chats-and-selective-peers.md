@@ -19,7 +19,7 @@ With that weight, two seeds of three loads with private chats gave up to 1.17 ti
 `scripts/attacks` has these loads too.
 
 ## Cost
-Honest peers gain less for replies whose `max_tokens` is under 48.
+Honest peers gain less for replies whose `max_tokens` is under 48. Since [bug 113](bug-113-short-replies-slower-with-peers.md), that is so only where most replies are that short.
 
 ## Independent check
 With the fix switched off, both tests failed, though the first passes if only the change to placement is undone. Other seeds and loads held, except one with twice the clients and few private chats ([bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md)).

@@ -1,6 +1,7 @@
 # Bug 71: short replies took more than 1.2 times as long with bad peers
 
-This is fixed for a reply that is short because of its `max_tokens`. It is still open for one that ends early by itself.
+This is fixed for a reply that is short because of its `max_tokens`. For one that ends early by itself, it is fixed while drafts cost what was expected,
+and still open if they suddenly cost far more.
 
 ## How it showed
 In an independent check's rehearsals, replies of 12 tokens were 1.27 times slower at p99 under `selective` peers. When drafts suddenly cost ten times what was expected,
@@ -12,7 +13,11 @@ Every young stream borrowed the slack of 32 tokens, whether or not it would have
 ## Fix
 A stream never borrows the slack of tokens that its `max_tokens` rules out. The loan is also cut from 32 tokens to 8, except for the reserve against drafts that cost far more than was expected.
 
-So a reply that ends by itself is within the limit if it has about seven tokens or more. If drafts turn ten times dearer during it, it needs about 24.
+Peers' drafts get no loan at all. They may add to a pass only what every stream has already earned at 1.2 times, and a fifth of the token that the pass will give it.
+A stream that is short of slack therefore bars them, so the anchor drafts for such a stream itself, and it does not bar the anchor's own drafts for the others.
+
+So a reply of any length is within the limit. In rehearsals that hid `max_tokens` from the scheduler, replies of 4, 8 and 12 tokens under `selective` peers had a TPOT of at most 1.16 times at p99, in eight runs.
+Timed from the request, one of those runs, with replies of 4 tokens, gave 1.204 times. But if drafts turn ten times dearer during a reply that ends by itself, it needs about 24 tokens.
 
 ## What was tried
 With no loan at all, no pass may be much longer than usual while any stream in it is new, and at a busy anchor one nearly always is. These are rehearsals of the peak with honest peers,
@@ -31,10 +36,12 @@ Each row after the second is below the 1.4 that `the_slowest_streams_gain_nearly
 ## Test
 - `a_very_short_reply_borrows_no_slack_beyond_its_max_tokens`
 - `peers_that_rush_very_short_replies_hardly_slow_the_others`
-- `a_reply_that_ends_early_stays_within_promise_4`, which is expected to fail
+- `a_reply_that_ends_early_stays_within_promise_4`. It used to add up the loan alone. It now has the whole scheduler plan each pass, and checks the limit after every token.
+- `a_stream_with_no_slack_gets_the_anchors_drafts_although_its_peer_has_drafted`
+- `a_stream_with_no_slack_and_no_drafts_does_not_bar_what_the_anchor_has_drafted_for_others`
 
 ## Cost
-Peers speed the peak up by less, as the table's first two rows show.
+Peers speed the peak up by less, as the table's first two rows show. Lending peers nothing took that to 1.41 at p50 and 1.32 at p99.
 
 ## Independent check
 With the fix switched off, the first test still passed, because it did not time the pass that had the drafts. Mending it showed [bug 120](bug-120-drafts-in-the-prefill-pass.md).
@@ -42,3 +49,5 @@ With the fix switched off, the first test still passed, because it did not time 
 `drafts_that_took_ten_times_as_long_would_keep_promise_4_for_a_reply_that_ends_early`, which is expected to fail.
 
 A second check found the mended `a_very_short_reply_borrows_no_slack_beyond_its_max_tokens` stricter than before. It fails without the bound by `max_tokens`, and without the fix of bug 120, which its old form does not notice.
+
+The limit on peers' drafts to what has been earned has not had an independent check yet.

@@ -19,7 +19,8 @@ So the peak is about 3% slower, and takes about 9% more CPU time. Rehearsals put
 every running token is now [sent to its gateway twice](bug-77-lost-link-pauses-replies.md). No other scenario was measured again, and later fixes were not timed.
 
 Some costs show only under other loads:
-- The shortest replies gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
+- Where most replies are short, they gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
+- Peers' drafts [borrow no slack](bug-71-short-replies.md). In rehearsals that takes about 1% more from the peak's speed-up, and 2% where many replies are short.
 - With 400 clients that all ask for 8 tokens, the anchors do little but prefill. In one rehearsal with no peers, TTFT then fell from 1.6 to 0.6 s at p50, and rose from 2.2 to 6.2 s at p99. The likely cause
   is that accounts now take turns with their prompts.
 - Below about 5.5 Gbit/s between anchors, standbys prefill ahead. At 0.8 Gbit/s that slowed replies by about 30% in a simulation.

@@ -110,7 +110,16 @@ fn short_replies_beside_private_chats_stay_within_their_slack() {
     assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
 }
 
-/// Bug 113.
+#[test]
+fn short_replies_among_long_ones_gain_from_peers_at_the_peak() {
+    let requests = Requests { dataset: Some(Dataset::Mixed), ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), ..alone(400, 1_200) };
+    let p99 = |outcome: Outcome| outcome.quantile(0.99, |it| Some(it.from_send_ms()));
+    let speed_up = p99(plain.run()) / p99(with_fleet("600", &plain).run());
+    assert!(speed_up > 1.0, "{speed_up}");
+}
+
+/// Bug 113, which is still open where every reply is short.
 #[test]
 #[should_panic(expected = "slower with peers than with none")]
 fn peers_slow_none_of_the_shortest_replies_at_the_peak() {

@@ -38,7 +38,8 @@ pub(crate) mod passes {
     /// Hostile ones could end short replies in a single pass, so that their clients' next prompts
     /// crowded the passes of the streams for which they draft nothing.
     pub(crate) const MAX_PEER_DEPTH: usize = 6;
-    /// Chosen. For the same reason, a peer's draft is no deeper than a reply's `max_tokens` divided by this.
+    /// Chosen. For the same reason, a peer's draft is no deeper than a reply's `max_tokens` divided by this,
+    /// or than the anchor's usual `max_tokens` divided by this, if that is more.
     pub(crate) const FEWEST_PASSES: usize = 8;
     /// Chosen. The share of a pass's fixed cost that drafts may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;

@@ -119,9 +119,14 @@ impl Scheduler {
         }
         // Peers whose drafts have used up their credit must not keep the anchor from drafting.
         let counts_on_peers = allowances.peers >= self.waste_caps.peers.one_pass();
+        let usual_reply = offers::usual_reply(streams);
         let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| {
-            let (offers, wait) = match counts_on_peers {
-                true => (offers::gather(stream, peers, Some(own)), peers.of(stream).ready_in(now)),
+            // A stream with no slack bars peers' drafts, those for itself included, so it needs the anchor's.
+            let (offers, wait) = match counts_on_peers && !self.is_short_of_slack(stream) {
+                true => (
+                    offers::gather(stream, peers, Some(own), usual_reply),
+                    peers.of(stream).ready_in(now),
+                ),
                 false => (offers::gather_without_peers(stream, Some(own)), None),
             };
             let passes_until_peer = wait.map(|wait| wait / pass);
@@ -156,22 +161,35 @@ impl Scheduler {
             plan.add(stream, tokens, self.weight(stream, now));
         }
         if self.cost.is_settled() {
-            let budget = DraftBudget {
-                cost: &self.cost,
-                weight: self.weight_of_all(streams, now),
-                spent: self.draft_passes.spent.total(),
-                limit: self.limit_on_drafts(streams, own),
-                allowances: self.allowances(),
-            };
+            let (budget, usual_reply) =
+                (self.budget(streams, own, now), offers::usual_reply(streams));
             // No slack covers the pass that ends a stream's prefill, so its peers must wait for the next.
             let trees = chosen.iter().map(|(stream, _)| match stream.is_decoding() {
-                true => offers::gather(stream, peers, own),
+                true => offers::gather(stream, peers, own, usual_reply),
                 false => offers::gather_without_peers(stream, own),
             });
             budget.spend(&mut plan, &trees.collect::<Vec<_>>());
         }
         plan.expected = self.cost.time(PassShape::of(&plan)).duration();
         plan
+    }
+
+    /// What the next pass may spend on verifying drafts.
+    fn budget(&self, streams: &Streams, own: Option<&OwnDrafts>, now: Instant) -> DraftBudget<'_> {
+        let drafted = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
+        // The anchor has drafted on the assumption that every stream can count on one level of its drafts.
+        // If a stream that got none could then bar them, all would wait for drafts that were never verified.
+        let one_level = own.map_or(0.0, |own| own.reputation.accuracy());
+        let mut allowances = self.allowances();
+        let for_peers = self.limit_on_drafts(streams, &drafted).min(self.least_earned(streams));
+        allowances.peers = allowances.peers.min(for_peers);
+        DraftBudget {
+            cost: &self.cost,
+            weight: self.weight_of_all(streams, now),
+            spent: self.draft_passes.spent.total(),
+            limit: self.limit_on_drafts(streams, &|stream| drafted(stream).max(one_level)),
+            allowances,
+        }
     }
 
     /// The streams whose prompts the next pass works on, and how many tokens of each.
@@ -199,11 +217,15 @@ impl Scheduler {
         if stream.sampling.bars_drafts() || stream.sampler.has_missed() {
             return 1.0;
         }
-        let slack = slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance);
-        if slack < self.usual.pass {
+        if self.is_short_of_slack(stream) {
             return MAX_WEIGHT;
         }
         fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)
+    }
+
+    /// Whether a stream's slack is less than the length of a pass.
+    fn is_short_of_slack(&self, stream: &Stream) -> bool {
+        slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance) < self.usual.pass
     }
 
     /// What a delay costs all the streams together, whether or not they are in the pass.
@@ -238,6 +260,18 @@ impl Scheduler {
         self.least_slack(streams, left, own_tokens) / 2.0
     }
 
+    /// What peers' drafts may add to the next pass, given that any reply may end with it.
+    fn least_earned(&self, streams: &Streams) -> Seconds {
+        let decoding = streams.values().filter(|stream| stream.is_decoding());
+        let earned = decoding
+            .map(|it| slack::earned(&it.timing, self.usual.baseline, self.promised_tolerance()));
+        earned.fold(Seconds::FOREVER, Seconds::min) - self.draft_passes.spent.after_peers
+    }
+
+    fn promised_tolerance(&self) -> f32 {
+        self.policy.tolerance.max(PROMISED_TOLERANCE)
+    }
+
     /// What the waste caps allow, after the draft passes since the last pass.
     fn allowances(&self) -> ByOrigin<Seconds> {
         let (ByOrigin { own, peers }, spent) = (&self.waste_caps, self.draft_passes.spent);
@@ -248,12 +282,11 @@ impl Scheduler {
     }
 
     /// The most that the next pass may spend on verifying drafts, however good they look.
-    fn limit_on_drafts(&self, streams: &Streams, own: Option<&OwnDrafts>) -> Seconds {
-        let own_tokens = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
-        let tolerance = self.policy.tolerance.max(PROMISED_TOLERANCE);
+    fn limit_on_drafts(&self, streams: &Streams, own_tokens: &impl Fn(&Stream) -> f32) -> Seconds {
+        let tolerance = self.promised_tolerance();
         let left = |timing: &Timing| slack::left_for_errors(timing, self.usual.baseline, tolerance);
-        let promised = self.least_slack(streams, left, &own_tokens);
-        let safe = self.time_to_spare(streams, &own_tokens).min(promised / MAX_COST_ERROR);
+        let promised = self.least_slack(streams, left, own_tokens);
+        let safe = self.time_to_spare(streams, own_tokens).min(promised / MAX_COST_ERROR);
         let limit = safe.max(waste_cap::tolerated(&self.cost));
         limit.min(self.time_before_moved_streams_are_late(streams))
     }

@@ -24,6 +24,9 @@ pub enum Dataset {
     /// Prompts of 16 to 60 tokens and replies of 1 to 100, uniformly, for simulations.
     #[value(skip)]
     Tiny,
+    /// The prompts of `library`, and replies of 8 to 400 tokens, uniformly, for rehearsals.
+    #[value(skip)]
+    Mixed,
     /// Lengths from half to one and a half times these, uniformly, for predictions.
     #[value(skip)]
     Around {
@@ -51,6 +54,7 @@ impl Dataset {
         match self {
             Self::Trace => TRACE.lengths(rng),
             Self::Tiny => (rng.random_range(SHORTEST_PROMPT..=60), rng.random_range(1..=100)),
+            Self::Mixed => (Self::Library.lengths(rng).0, rng.random_range(8..=400)),
             Self::Around { prompt, reply } => {
                 [prompt, reply].map(|mean| rng.random_range(mean / 2..=mean * 3 / 2)).into()
             }

@@ -273,6 +273,55 @@ fn a_stream_that_is_about_to_run_out_of_slack_comes_before_all_others() {
     assert!(weights[0] < MAX_WEIGHT && weights[1] == MAX_WEIGHT, "{weights:?}");
 }
 
+/// Peers that are always wrong offer all that the passes will take, and the reply may end after any of them.
+#[test]
+fn a_reply_that_ends_early_stays_within_promise_4() {
+    let mut anchor = Anchor::new(8);
+    for stream in 1..8 {
+        let peer = anchor.scene.hire(stream);
+        anchor.scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
+    }
+    let (baseline, now) = (anchor.scheduler.usual.baseline, anchor.scene.now);
+    anchor.scene.stream(0).timing = Timing { first_token_at: Some(now), ..Timing::default() };
+    (1..8).for_each(|stream| anchor.fall_behind(stream));
+    assert!(anchor.drafts() > 0);
+    for tokens in 1..=8 {
+        let pass = baseline + ms(anchor.drafts() as f32);
+        let timing = &mut anchor.scene.stream(0).timing;
+        timing.record(1, pass, baseline, now);
+        let slowdown = timing.taken / timing.baseline;
+        assert!(
+            slowdown <= 1.2,
+            "a reply that ended after {tokens} tokens took {slowdown} times as long"
+        );
+    }
+}
+
+#[test]
+fn a_stream_with_no_slack_gets_the_anchors_drafts_although_its_peer_has_drafted() {
+    let first_paths = |slack| {
+        let mut anchor = Anchor::new(1).with_drafts();
+        let mut own = anchor.draft_model();
+        anchor.set_slack(0, slack);
+        let Scene { streams, peers, now, .. } = &anchor.scene;
+        let plan = anchor.scheduler.plan_drafts(streams, peers, &mut own, *now).unwrap();
+        plan.batch[0].paths.clone()
+    };
+    assert_ne!(first_paths(Seconds(1e4)), [[]], "the anchor goes on from the peer's tokens");
+    assert_eq!(first_paths(Seconds::ZERO), [[]]);
+}
+
+#[test]
+fn a_stream_with_no_slack_and_no_drafts_does_not_bar_what_the_anchor_has_drafted_for_others() {
+    let mut anchor = Anchor::new(3).with_drafts();
+    let mut own = anchor.draft_model();
+    own.add_step(anchor.scene.stream(1), "", &[('x', 0.9)]);
+    anchor.set_slack(2, Seconds::ZERO);
+    let Scene { streams, peers, now, .. } = &anchor.scene;
+    let plan = anchor.scheduler.plan(streams, peers, Some(&own), *now);
+    assert_eq!(Vec::from_iter(plan.batch.iter().map(|it| it.drafts.len())), [0, 1, 0]);
+}
+
 /// Bug 71, which is still open for a young stream that may end long before its `max_tokens`.
 #[test]
 #[should_panic(expected = "a young stream staked slack that it may never earn")]
