@@ -52,7 +52,7 @@ pub enum Awaited {
     Voters(Vec<AnchorId>),
     /// No voter has the ledger any more, only a learner, so an operator must force a recovery.
     Recovery,
-    /// Most voters have lost their disks and cannot tell whether they were retired, so an operator
+    /// Most voters have lost their disks, and with them what they may have committed, so an operator
     /// must force a recovery.
     Consent,
     /// These anchors went on with the ledger apart from this one, so an operator must choose a side.
@@ -87,9 +87,9 @@ impl fmt::Display for Awaited {
             Self::Recovery => "waiting for `draftmesh anchors recover`, since every voter has \
                 lost its disk and another anchor still has a copy"
                 .into(),
-            Self::Consent => "most voters have lost both their disks and their record of the \
-                members, so they may have been replaced; if this machine was retired, switch it \
-                off, and otherwise run `draftmesh anchors recover`"
+            Self::Consent => "most voters have lost their disks, so the copy of the ledger that \
+                is left may be out of date; if this machine was retired, switch it off, and \
+                otherwise run `draftmesh anchors recover`"
                 .into(),
             Self::Choice(rivals) => format!(
                 "the ledger has split: this anchor and {} may each have committed what the other \

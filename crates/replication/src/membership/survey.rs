@@ -104,7 +104,7 @@ impl<'a> Survey<'a> {
     /// replica knows of may all have been retired.
     pub(super) async fn round(&mut self) -> Result<(), Error> {
         let (node, mut asked) = (self.node, self.voters());
-        if asked.keys().eq([&node.settings.id]) || self.witnesses().are_most_voters_empty() {
+        if asked.keys().eq([&node.settings.id]) || self.witnesses().is_quorum_empty() {
             // A learner may show that the log is old.
             asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
         }

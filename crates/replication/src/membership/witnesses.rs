@@ -1,11 +1,12 @@
 //! Whether voters that have mostly lost their disks may take up a log. No I/O.
 //!
-//! They may be retired machines that were erased, beside one that died before its retirement and
-//! kept its disk. A cluster leaves its voters behind in only two ways. Either most of them store the
-//! next membership, or an operator recovers a learner. So the log is taken up only if most voters
-//! still know which membership they last served under, and every learner has answered.
+//! They were a quorum, so they may have committed anything that the log lacks, including their own
+//! replacement. Nothing that is left can rule that out, so an operator must force a recovery.
 
-use protocol::cluster::{Awaited, MembershipId};
+use std::collections::BTreeSet;
+
+use protocol::AnchorId;
+use protocol::cluster::Awaited;
 
 use crate::lineage::LogSummary;
 use crate::rpc::messages::Report;
@@ -17,44 +18,44 @@ pub(super) struct Witnesses<'a> {
 }
 
 impl Witnesses<'_> {
-    pub(super) fn are_most_voters_empty(&self) -> bool {
-        self.are_most_voters(is_empty)
+    /// Whether the empty members could have committed an entry by themselves. That entry may be the
+    /// next membership, whose own quorum commits it: one with a member that is about to vote, or
+    /// one without a voter, of which half of an even number is a majority.
+    pub(super) fn is_quorum_empty(&self) -> bool {
+        let empty = self.reports.iter().filter(|report| is_empty(report));
+        let empty = BTreeSet::from_iter(empty.map(|report| report.id));
+        let has_empty_quorum = |ids: BTreeSet<AnchorId>| {
+            let count = ids.intersection(&empty).count();
+            2 * count > ids.len() || (2 * count == ids.len() && count > 1)
+        };
+        let consulted = self.log.members.nodes().filter(|(_, member)| member.consulted);
+        has_empty_quorum(self.log.members.voter_ids().collect())
+            || has_empty_quorum(consulted.map(|(id, _)| *id).collect())
     }
 
-    /// What keeps the voters from taking up the log, although none knows of a later membership.
+    /// What keeps the voters from taking up the log, although none knows of a later membership. A
+    /// member that is silent is named first, since it may have a later log.
     pub(super) fn awaited(&self) -> Option<Awaited> {
-        if !self.are_most_voters_empty() || self.is_just_ordered() {
+        if !self.is_quorum_empty() || self.is_just_ordered() {
             return None;
-        }
-        // A record that is behind another may have been restored from a copy, and proves nothing.
-        let latest = self.reports.iter().filter_map(|report| self.record_of(report)).max();
-        let is_current = |report: &Report| latest.is_some() && self.record_of(report) == latest;
-        if self.are_most_voters(|report| is_empty(report) && !is_current(report)) {
-            return Some(Awaited::Consent);
         }
         let members = self.log.members.nodes().map(|(id, _)| *id);
         let silent =
             Vec::from_iter(members.filter(|id| self.reports.iter().all(|it| it.id != *id)));
-        (!silent.is_empty()).then_some(Awaited::Voters(silent))
+        Some(if silent.is_empty() { Awaited::Consent } else { Awaited::Voters(silent) })
     }
 
-    /// Whether an operator has founded or recovered this ledger, and it has yet to take a command.
-    /// Its voters are then expected to be empty.
+    /// Whether an operator has just founded or recovered this ledger, so that its voters are expected
+    /// to be empty. An old disk can hold such an order too, so none counts once a member has served
+    /// the ledger, and a recovery counts only until the replica that took the order restarts.
     fn is_just_ordered(&self) -> bool {
-        self.log.commands_until.is_zero()
-            || self.log.lineage.as_ref().is_some_and(|lineage| lineage.is_pending())
-    }
-
-    /// The last membership of this cluster that a member has recorded, in a form that can be ordered.
-    fn record_of(&self, report: &Report) -> Option<(u64, u64, u64)> {
-        let MembershipId { ledger, term, index } = report.last_membership?;
-        (ledger.cluster == self.log.ledger()?.cluster).then_some((ledger.generation, term, index))
-    }
-
-    fn are_most_voters(&self, are: impl Fn(&Report) -> bool) -> bool {
-        let voters = || self.log.members.voter_ids();
-        let is_such = |id: &_| self.reports.iter().any(|report| report.id == *id && are(report));
-        2 * voters().filter(is_such).count() > voters().count()
+        let Some(lineage) = &self.log.lineage else { return false };
+        let ledger = lineage.branch().ledger;
+        let has_served = |it: &Report| it.last_membership.is_some_and(|its| its.ledger == ledger);
+        // The low half of a recovery's generation is from the boot id of that replica.
+        let took_order = |it: &Report| it.boot_id as u32 == ledger.generation as u32;
+        let is_recovering = lineage.is_pending() && self.reports.iter().any(took_order);
+        (self.log.commands_until.is_zero() || is_recovering) && !self.reports.iter().any(has_served)
     }
 }
 

@@ -9,6 +9,7 @@ use protocol::cluster::Awaited;
 
 use crate::cluster::{Cluster, ms};
 use crate::membership::replace_founders;
+use crate::recovery::{carry_out, plan};
 
 #[test]
 fn a_cluster_is_founded_only_when_every_voter_has_answered() {
@@ -44,9 +45,8 @@ fn retired_founders_that_boot_on_empty_disks_found_no_second_cluster() {
 }
 
 #[test]
-fn two_empty_disks_wait_for_the_third_and_take_its_log() {
+fn two_empty_disks_wait_for_the_third_and_take_its_log_on_an_operators_order() {
     let mut cluster = Cluster::serving(3, 2);
-    cluster.record_memberships();
     cluster.set_idle(true);
     cluster.run(ms(100));
     cluster.set_idle(false);
@@ -57,6 +57,9 @@ fn two_empty_disks_wait_for_the_third_and_take_its_log() {
     cluster.run(ms(3_000));
     assert_eq!(cluster.acknowledged_since(wiped), []);
     cluster.start(2);
+    cluster.until(|cluster| cluster.awaited(2) == Some(Awaited::Consent));
+    let plan = plan(&mut cluster).unwrap();
+    carry_out(&mut cluster, plan);
     cluster.recovers();
 }
 

@@ -1,6 +1,7 @@
 //! A removal is final until an operator undoes it, and an undoing is final too.
 
-use draftmesh_replication::{Disk, Error, MemoryDisk};
+use draftmesh_replication::operator::recover;
+use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
 use protocol::cluster::{Awaited, MembershipId};
 use protocol::{AnchorId, ClusterId};
 
@@ -124,10 +125,7 @@ fn erased_retired_anchors_do_not_serve_with_records_from_before_the_old_disks_la
     assert_no_second_cluster(cluster);
 }
 
-/// `journal/bug-138-retired-anchors-with-no-record.md` shows that these three cannot be told from
-/// live members of which two have lost their disks.
 #[test]
-#[should_panic(expected = "retired anchors formed a second cluster")]
 fn erased_retired_anchors_do_not_serve_with_records_that_were_restored_to_match_the_old_disk() {
     let cluster = retire_founders(false, false);
     restore_records(&cluster, 0);
@@ -150,7 +148,7 @@ fn two_members_that_lose_their_disks_and_their_records_serve_after_a_forced_reco
 }
 
 #[test]
-fn two_voters_that_lose_their_disks_wait_for_a_learner_and_then_serve_by_themselves() {
+fn two_voters_that_lose_their_disks_wait_for_a_learner_and_then_for_a_forced_recovery() {
     let mut cluster = Cluster::serving(4, 13);
     cluster.record_memberships();
     cluster.set_idle(true);
@@ -161,7 +159,11 @@ fn two_voters_that_lose_their_disks_wait_for_a_learner_and_then_serve_by_themsel
     cluster.run(ms(3_000));
     assert_eq!(cluster.awaited(1), Some(Awaited::Voters(vec![AnchorId(3)])));
     cluster.start(3);
+    cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Consent));
+    let plan = plan(&mut cluster).unwrap();
+    carry_out(&mut cluster, plan);
     cluster.recovers();
+    cluster.take_restarts();
 }
 
 #[test]
@@ -194,7 +196,9 @@ fn voters_that_died_together_follow_the_learner_that_was_recovered_when_they_ret
     }
 }
 
+/// `journal/bug-145-two-lost-disks-need-an-operator.md` shows why this cannot be done safely.
 #[test]
+#[should_panic(expected = "they wait for an operator")]
 fn two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date() {
     let mut cluster = founded(3, 1, 2);
     cluster.record_memberships();
@@ -206,6 +210,8 @@ fn two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to
     cluster.run(ms(500));
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
     cluster.set_idle(false);
+    cluster.run(ms(3_000));
+    assert_ne!(cluster.awaited(1), Some(Awaited::Consent), "they wait for an operator");
     cluster.recovers_on(&[1, 2, 3]);
 }
 
@@ -333,4 +339,122 @@ fn a_lone_anchor_restarts_without_a_newcomer_that_it_never_reached_and_can_remov
     cluster.until(|cluster| cluster.members(0) == [vec![0], vec![]]);
     cluster.restart_after(1, MemoryDisk::wipe);
     cluster.until(|cluster| cluster.members(0)[0] == [0, 1]);
+}
+
+#[test]
+fn two_voters_that_lose_their_disks_do_not_serve_from_the_log_of_a_third_that_was_behind() {
+    let mut cluster = Cluster::serving(3, 14);
+    cluster.record_memberships();
+    cluster.run(ms(100));
+    cluster.isolate(0);
+    cluster.run(ms(2_000));
+    (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.heal();
+    cluster.always(ms(5_000), |cluster| cluster.anchors().all(|it| !cluster.status(it).serving));
+}
+
+/// At some of these moments `behind` dies with a log in which two vote and the third is about to. The
+/// other two then commit that promotion without it.
+#[test]
+fn erased_anchors_do_not_serve_from_a_disk_on_which_one_of_them_was_only_about_to_vote() {
+    for moment in (0..400).step_by(40) {
+        let mut cluster = Cluster::serving(3, 15);
+        let [leader, behind, returning] = cluster.roles();
+        cluster.kill(returning);
+        cluster.run(ms(3_000));
+        cluster.start(returning);
+        cluster.run(ms(moment));
+        cluster.kill(behind);
+        cluster.run(ms(1_000));
+        if cluster.status(returning).serving {
+            cluster.allow_splits();
+            cluster.restart_after(leader, MemoryDisk::wipe);
+            cluster.restart_after(returning, MemoryDisk::wipe);
+            cluster.start(behind);
+            cluster.always(ms(3_000), |it| it.anchors().all(|any| !it.status(any).serving));
+        }
+    }
+}
+
+/// Replaces all three, and gives anchor 0 an `old` disk and the others no record.
+fn retire_and_restore(cluster: Cluster, old: &DiskCopy) -> Cluster {
+    let cluster = retire(cluster, false, false);
+    cluster.disk(0).roll_back(old);
+    (0..3).for_each(|anchor| cluster.configure(anchor, |it| it.last_membership = None));
+    cluster
+}
+
+#[test]
+fn erased_retired_anchors_do_not_carry_out_a_recovery_that_an_old_disk_holds() {
+    let mut cluster = founded(3, 3, 16);
+    cluster.set_idle(true);
+    cluster.run(ms(500));
+    (0..3).for_each(|anchor| cluster.kill(anchor));
+    (1..3).for_each(|anchor| cluster.disk(anchor).wipe());
+    (0..3).for_each(|anchor| cluster.start(anchor));
+    cluster.run(ms(500));
+    let plan = plan(&mut cluster).unwrap();
+    (1..3).for_each(|anchor| cluster.cut(anchor, 0));
+    _ = cluster.operate(async move |links, all| recover(links, all, &plan, ms(0)).await);
+    cluster.run(ms(100));
+    let pending = cluster.disk(0).copy();
+    cluster.heal();
+    cluster.set_idle(false);
+    cluster.recovers_on(&[0, 1, 2]);
+    assert_no_second_cluster(retire_and_restore(cluster, &pending));
+}
+
+/// `journal/bug-138-retired-anchors-with-no-record.md` says what this and the next two cannot be
+/// told from.
+#[test]
+#[should_panic(expected = "retired anchors formed a second cluster")]
+fn erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted() {
+    let mut cluster = founded(3, 3, 17);
+    cluster.kill(2);
+    cluster.run(ms(3_000));
+    let old = cluster.disk(0).copy();
+    cluster.start(2);
+    cluster.recovers_on(&[0, 1, 2]);
+    assert_no_second_cluster(retire_and_restore(cluster, &old));
+}
+
+#[test]
+#[should_panic(expected = "retired anchors formed a second cluster")]
+fn voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down_if_one_is_erased() {
+    let mut cluster = recover_a_learner();
+    cluster.kill(3);
+    cluster.allow_splits();
+    let start = cluster.now();
+    (0..2).for_each(|anchor| cluster.start(anchor));
+    cluster.restart_after(2, MemoryDisk::wipe);
+    cluster.run(ms(5_000));
+    let commits = cluster.acknowledged_since(start);
+    assert!(commits.iter().all(|it| it.by >= 3), "retired anchors formed a second cluster");
+}
+
+#[test]
+#[should_panic(expected = "retired anchors formed a second cluster")]
+fn erased_anchors_with_no_record_do_not_carry_out_a_founding_that_an_old_disk_holds() {
+    assert_no_second_cluster(back_at_the_founding(false));
+}
+
+#[test]
+fn erased_anchors_that_have_served_do_not_carry_out_a_founding_that_an_old_disk_holds() {
+    assert_no_second_cluster(back_at_the_founding(true));
+}
+
+/// Three anchors that have served and are down. Anchor 0 has a disk from before the first command.
+fn back_at_the_founding(has_records: bool) -> Cluster {
+    let mut cluster = Cluster::new(3, 18);
+    cluster.set_idle(true);
+    if has_records {
+        cluster.record_memberships();
+    }
+    cluster.until(|cluster| cluster.status(0).serving);
+    let old = cluster.disk(0).copy();
+    cluster.set_idle(false);
+    cluster.recovers();
+    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
+    cluster.disk(0).roll_back(&old);
+    cluster
 }
