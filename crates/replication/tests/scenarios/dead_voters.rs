@@ -325,3 +325,36 @@ fn two_of_three_serve_if_one_restarts_just_after_the_third_has_lost_power() {
 fn two_of_three_serve_if_the_third_does_not_return_from_a_power_cut() {
     two_return_from_a_power_cut(with_trust(false));
 }
+
+/// See `journal/bug-146-death-while-a-vote-is-returned.md`.
+#[test]
+#[should_panic(expected = "two of three serve nothing")]
+fn two_of_three_serve_if_one_dies_just_after_another_has_restarted() {
+    let mut cluster = with_trust(false);
+    let [_, restarted, dead] = cluster.roles();
+    cluster.kill(restarted);
+    cluster.run(ms(2_000));
+    cluster.disk(restarted).set_delay(ms(100));
+    cluster.start(restarted);
+    cluster.until(|cluster| cluster.status(restarted).leader.is_some());
+    cluster.kill(dead);
+    cluster.disk(restarted).set_delay(ms(2));
+    two_serve(cluster, dead);
+}
+
+#[test]
+fn three_that_are_stopped_one_by_one_serve_in_whatever_order_they_are_started() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut cluster = Cluster::serving(3, 20);
+        cluster.record_memberships();
+        for anchor in cluster.anchors() {
+            cluster.kill(anchor);
+            cluster.run(ms(2_000));
+        }
+        for anchor in order {
+            cluster.start(anchor);
+            cluster.run(ms(1_500));
+        }
+        cluster.recovers();
+    }
+}
