@@ -206,6 +206,8 @@ since changed; [a table below](#old-words) translates them.
 - [140](bug-140-going-back-erases-stored-replies.md): going back to the old model erased the replies that the new one had stored.
 - [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
 - [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
+- [145](bug-145-two-lost-disks-need-an-operator.md) (open): if most voters lose their disks at once, service waits for an operator.
+- [146](bug-146-death-while-a-vote-is-returned.md) (open): service stops if an anchor dies while one that has just restarted is getting its vote back.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
 - [151](bug-151-change-of-model-cuts-a-paused-gateways-reply.md): a change of model cut the replies of a paused gateway.
 - [152](bug-152-text-erased-early-after-a-stall.md): a reply that ended during a stall of the disks was erased seconds early.

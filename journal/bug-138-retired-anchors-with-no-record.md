@@ -1,6 +1,6 @@
 # Bug 138: retired anchors that had no record of their successors formed a second cluster
 
-This is fixed for both cases that showed it. It stays open if the erased anchors' secrets folders are put back to just the time of the old disk.
+This is fixed wherever most voters have been erased, unless the old disk is from before the ledger's first command. It stays open for that, and where at most half of them have been erased.
 
 ## How it showed
 Three voters had been replaced. One still had its disk from before that, the data folders of the other two had been erased, and all three were started again. In two cases they served from the old disk,
@@ -15,27 +15,21 @@ Retired anchors should do that only if most of them are restored from full copie
 The fix of [bug 23](bug-23-retired-anchors-form-a-second-cluster.md) needs a witness of the later membership: that file, or a learner. When there was no witness, the voters concluded that there was no later membership.
 
 ## Fix
-A cluster leaves its voters behind in only two ways: most of them store the next membership, or a learner is recovered. So when most voters are empty, they now take up a log only if both are ruled out (`membership/witnesses.rs`).
+If the empty members could have committed an entry by themselves, they take up no log until an operator forces a recovery (`membership/witnesses.rs`). They could if they are most of the voters, or half of four or more. The count is made both
+with and without a member that is about to vote, since the next membership is committed by its own quorum. They first ask every learner, which may know of a later ledger.
 
-- Most voters must not be both empty and without a current record. A record is current if no other member has started with a later one. Otherwise they wait for `anchors recover`, and say so.
-- Every learner that the log lists must answer, and a later membership in a learner's record now counts as it does in a voter's.
-
-Neither applies to a ledger that an operator has just founded or recovered and that has yet to take a command, since its voters are expected to be empty.
+Voters are expected to be empty just after a founding or a recovery. So the rule does not apply until some member has served that ledger, or the anchor that took the order to recover has restarted.
 
 ## What is left
-Call the voters A, B and C, and take two runs that are alike until A loses power under the membership M.
+In each case the retired anchors have the same files, and get the same messages, as live ones that must serve. Their successors may be out of reach, so any rule serves in both runs or in neither.
 
-1. In the first run, B and C lose their data folders, and all three start again. They must serve, because a member that loses its disk returns by itself (D4), and A has the latest log.
-2. In the second run, the three are replaced. The data folders of B and C are erased, their secrets folders are restored from copies that were made under M, and all three start again.
+| the retired anchors | what that looks like |
+|---|---|
+| One is restored from a copy that was made while only two voted. The other of those two is erased, and has no later record. | An anchor gets a new machine while the third is dead (A10 and D4). |
+| All the voters died together, at most half are erased, and the learner that was recovered is out of reach. `anchors recover` warns of it ([bug 91](bug-91-returning-voters-split-the-ledger.md)). | A restart beside a dead learner (A10). |
+| The old disk is from before the ledger's first command, and no one has a record. The second cluster then begins empty. | A crash during the founding. |
 
-Every file of the three is the same in both runs. None of those files names a successor, and the successors may be out of reach, so the three also receive the same messages. Any rule therefore serves in both runs or in
-neither. A folder that could not be written since M has the same effect as one that is restored. If A was cut off and never restarted, so has an earlier record, since in a live cluster the records lag the log by a moment.
-
-Waiting for `anchors recover` whenever most voters are empty would close this, and would break D4 at every loss of two disks. That needs no mistake by an operator, whereas the second run needs a retired machine to be
-restored in part and started, so the first run is served.
-
-The same argument holds if at most half of the voters are empty, and a learner that was recovered is out of reach: that looks like any restart beside a dead anchor. `anchors recover` warns of it ([bug 91](bug-91-returning-voters-split-the-ledger.md)).
-And an old disk that holds a founding or a recovery which never took a command is taken for an operator's order that has just been given, so erased voters may still carry that order out. No test shows this.
+A recovery looks just ordered for as long as its source runs and hears nothing, so erased voters with no record would carry it out if that source had been cut off ever since. That is the third case again, and has no test of its own.
 
 `draftmesh secrets rotate --revoke-old` makes the other nodes refuse retired anchors.
 
@@ -43,15 +37,28 @@ And an old disk that holds a founding or a recovery which never took a command i
 - `erased_voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down`
 - `erased_retired_anchors_do_not_serve_although_their_record_of_the_membership_is_lost`
 - `erased_retired_anchors_do_not_serve_with_records_from_before_the_old_disks_last_membership`
-- `two_members_that_lose_their_disks_and_their_records_serve_after_a_forced_recovery` and `two_voters_that_lose_their_disks_wait_for_a_learner_and_then_serve_by_themselves` show the ways back for live members.
+- `erased_retired_anchors_do_not_serve_with_records_that_were_restored_to_match_the_old_disk`
+- `erased_anchors_do_not_serve_from_a_disk_on_which_one_of_them_was_only_about_to_vote`
+- `erased_retired_anchors_do_not_carry_out_a_recovery_that_an_old_disk_holds`
+- `erased_anchors_that_have_served_do_not_carry_out_a_founding_that_an_old_disk_holds`
+- `two_voters_that_lose_their_disks_do_not_serve_from_the_log_of_a_third_that_was_behind`
 
-`erased_retired_anchors_do_not_serve_with_records_that_were_restored_to_match_the_old_disk` is expected to fail.
+These are expected to fail, one for each row above:
 
-`two_empty_disks_wait_for_the_third_and_take_its_log` now has its anchors record their membership, as servers do. Its steps and limits are as they were.
+- `erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted`
+- `voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down_if_one_is_erased`
+- `erased_anchors_with_no_record_do_not_carry_out_a_founding_that_an_old_disk_holds`
 
 ## Cost
-If most voters lose their disks at once, service now waits while any learner is down, until that one is started or a recovery is forced. If they lose `membership.json` too, or their secrets folders have always been
-read-only, it waits for `anchors recover`. An anchor's status has one more reason to wait.
+If most voters lose their disks at once, service waits for `anchors recover`. That is [bug 145](bug-145-two-lost-disks-need-an-operator.md), which also lists the tests that changed.
+If the source of a recovery restarts while most survivors are still empty, the command must be repeated. An anchor's status has one more reason to wait.
 
 ## Independent check
-None yet.
+The first fix let empty voters serve if their records were current and every learner answered. It argued that records which were restored to match the old disk cannot be told from those of live members that have lost two disks,
+and that D4 makes those serve. The first half holds. The second does not: the runbook has always said that two lost disks are more than the promises cover, and D3 tells them to wait for the latest log.
+
+The check found that they do not wait. With one anchor cut off for 2 s and the other two emptied, all three served without those 2 s of commits, and told no one. It also got a second history from a disk on which two
+voted and the third was about to, and from one that held an old recovery or founding. So it replaced the first fix with the present rule, which has had no independent check of its own.
+
+The first fix had made `two_empty_disks_wait_for_the_third_and_take_its_log` keep records, which hid that the test's own case now needed an operator. The 100 ms that it added to `retire_founders` only let anchor 0 write its record, and loosen nothing.
+The scripts of bugs 23 to 25 hold. So does that of bug 23 with the secrets folders restored, and real anchors that had lost two disks waited and then served on order.

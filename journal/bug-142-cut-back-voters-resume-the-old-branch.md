@@ -9,7 +9,7 @@ So one branch had two histories. It needs no wrong clock.
 A log counts as one of the old branch until it has an entry beyond the fork ([bug 5](bug-05-interrupted-recovery.md)). Nothing said that it had lost entries of that branch, so the voters' survey took it at its word.
 
 ## Fix
-A log records that it was cut back, until it has caught up again, and a survey counts it as an empty one. If most voters are such, they wait to hear from every member, as after the loss of their disks.
+A log records that it was cut back, until it has caught up again, and a survey counts it as an empty one. If most voters are such, they wait, as after the loss of their disks.
 They then follow the source when it returns, or an operator forces a recovery from the longest log.
 
 ## Test

@@ -25,7 +25,7 @@ other is that all the voters died together, and none of those learners answers a
 ## Test
 `erased_retired_anchors_do_not_serve_from_the_disk_of_one_that_was_removed_while_dead`,
 `erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_recovered`, and
-`two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date` for what must go on working.
+`two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date` for what was to go on working. The fix of bug 138 has since given that up ([bug 145](bug-145-two-lost-disks-need-an-operator.md)).
 
 ## Cost
 The secrets folder has one more file, and a report one more field. If every surviving copy of the ledger is from before the last change of

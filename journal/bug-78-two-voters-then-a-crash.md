@@ -48,3 +48,6 @@ Since the fix for [bug 79](bug-79-restart-after-a-death.md), a firewall that res
 ## Independent check
 The argument holds. It does not help to ask that an anchor has not restarted, since in the second run none has when B and C serve. B could note in its secrets folder that it has gone on
 with C, but a copy of the whole machine or a new disk lacks that note too. The fix's costs are [bug 89](bug-89-crash-beside-a-hung-voter.md) and [bug 90](bug-90-trusted-disk-lost-beside-a-dead-voter.md).
+
+A second check asked whether the signs of an ended process, which the fix of bug 79 uses, would allow a cure. They do not. Even if A's process has really ended, it can return on its own disk beside an emptied B while C is cut off, and nothing
+tells it that the other two went on. Those signs can also be wrong, which is harmless when a vote is taken, but not when one is given without a quorum.

@@ -17,8 +17,8 @@ A dead voter used to keep its vote for 10 s. It now loses it after little more t
 - Its port refused a connection both before and after a second of calls. A proxy that takes a connection and closes it does not count.
 - It made no call during that second.
 
-Taking a vote is safe at any time, and the model checks take it from a voter that is alive throughout. So a wrong judgement risks no token. The vote of a process that has ended is also of no use, since that anchor must
-hear from all the others before it votes again. Nothing changes with `--trust-disk` or with five voters, where one restart beside a dead anchor does not stop the service.
+Taking a vote is safe at any time, and the model checks take it from a voter that is alive throughout. So a wrong judgement risks no token. The vote of a process that has ended is also of no use until that anchor has restarted and
+heard from all the others. Nothing changes with `--trust-disk` or with five voters, where one restart beside a dead anchor does not stop the service.
 
 ## What was tried for the rest
 We looked for a rule under which B, which has restarted, and C could serve without A. Take any such rule, and two runs that are alike until a moment at which all
@@ -42,7 +42,6 @@ So the two runs must be told apart by something that B does not lose with its di
 
 The fourth idea is what taking a dead anchor's vote does, and the fix does it sooner. It cannot do so for a machine that has gone silent, because that looks like a partition. Every vote that is taken from a running anchor opens
 [bug 78](bug-78-two-voters-then-a-crash.md), which every short partition would then meet. A first version of the fix asked only for refused connections, and two scenarios of recovery failed on just that.
-an ordinary restart or a short partition would then meet. So the time stays as it is.
 
 ## Test
 `two_of_three_serve_if_one_restarts_just_after_the_third_has_died`, which was expected to fail, and `two_seconds_after_a_process_has_ended_another_anchor_can_restart_on_any_disk`. Four more check that no vote moves
@@ -60,9 +59,15 @@ expected to fail. `with_trusted_disks_any_two_of_three_serve` runs such steps wi
 With the fix, 1,200 seeds of the simulation passed. So did real processes, in the case that first showed the bug and in rolling restarts with each anchor down for 0.2 to 3 s.
 
 ## Cost
-An anchor that is down for over a second now loses its vote, and must get it back before it serves, which takes two more entries. If another anchor dies in that moment, service waits as in bug 78. With four anchors, the fourth takes the vote and keeps it.
+An anchor that is down for over a second now loses its vote, and must get it back before it serves, which takes two more entries. If another anchor dies in that moment, service waits ([bug 146](bug-146-death-while-a-vote-is-returned.md)). With four anchors, the fourth takes the vote and keeps it.
 A firewall that resets an anchor's open connections and refuses new ones meets bug 78 after a second, where it took 10 s. And since the other two no longer wait for that anchor, they go on by themselves if a recovery is forced on it
 out of their reach ([bug 91](bug-91-returning-voters-split-the-ledger.md)). A report of silence has one more field.
 
 ## Independent check
-The argument holds for a power cut, and for a restart right after a death. The check proposed the shorter wait for a voter whose port refuses every other. The fix as it was built has not been checked yet.
+The argument holds for a power cut, and for a restart right after a death. The check proposed the shorter wait for a voter whose port refuses every other.
+
+A second check ran 1,200 seeded orders of stops, restarts on any disk, cuts and hangs, with and without the fix. No commit was lost in either, and every cluster served once all its anchors ran. That includes a staggered stop and any order of starting,
+which `three_that_are_stopped_one_by_one_serve_in_whatever_order_they_are_started` now tests. It found one regression, bug 146. The scripts of bugs 41 to 45 and 78 hold, as does that for a restart after a death. The one for a power cut still fails.
+
+It agrees that no rule can serve after a power cut, or after a restart at the moment of a death, since B's disk and all that C has received are the same in both runs. The 10 s for a silent machine are a choice and not a necessity:
+any shorter time is as safe, and trades this outage for that of bug 78.

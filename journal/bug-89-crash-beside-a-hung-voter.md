@@ -33,3 +33,6 @@ Beside a hung voter, an anchor takes about 2 s longer to stop. If it is then not
 ## Independent check
 In 40 seeds, an anchor was restarted at random moments of its preparation to stop, while the hung voter went on before or after. Nothing was lost, and service always resumed once it had gone on.
 The code shows that the restart for a change of model gives no notice, so it counts as a crash here.
+
+A second check tried to serve in both rows of the table, by letting A go on with a restarted B if it has seen C hung throughout. That is not safe. A may itself be paused for a moment, in which C goes on and commits with B. If C then hangs again
+and B returns on an old disk, A has seen nothing that differs from a plain crash. So one of the two outages must stay.

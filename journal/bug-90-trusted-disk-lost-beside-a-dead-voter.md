@@ -15,3 +15,7 @@ serve. `draftmesh anchors remove` for the dead anchor, or a replacement, takes i
 
 ## Test
 `with_trusted_disks_two_of_three_serve_if_one_is_emptied_long_after_the_third_has_died` is expected to fail.
+
+## Independent check
+The argument holds. The anchor that keeps its disk cannot vouch for the time since it last heard the emptied one, in which that one and the third may have committed without it. A lease would cover only a restart that is
+quicker than an election. Taking the dead voter's vote would be safe, and would bring back bug 78 for those who trust their disks.

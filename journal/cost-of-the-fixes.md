@@ -29,7 +29,8 @@ Some costs show only under other loads:
 
 ## Availability
 - Two sides that may each have committed since they parted now wait for an operator to choose, where one used to erase its disks.
-- If every surviving log predates the last change of members, the anchors wait for `anchors recover`.
+- If every surviving log predates the last change of members, or [most voters have lost their disks](bug-145-two-lost-disks-need-an-operator.md), the anchors wait for `anchors recover`.
+- An anchor whose process is gone for over a second loses its vote, so [another's death just after its return](bug-146-death-while-a-vote-is-returned.md) stops the service.
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.
 - A gateway that cannot reach a quorum gives 503 for the lists of models and keys, the page's settings, and keys that it has never heard of.
 - The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.

@@ -1,0 +1,27 @@
+# Bug 145: if most voters lose their disks at once, service waits for an operator
+
+This is open. It is the price of the fix for [bug 138](bug-138-retired-anchors-with-no-record.md), and loses no token.
+
+## How it showed
+Two voters of three start on empty disks, beside a third that has every commit. They used to copy its log and serve. They now serve nothing until `draftmesh anchors recover` is run, and say so. That breaks D4 in [the list](../docs/verdicts.md).
+
+## Cause
+The two were a quorum, so they may have committed what the third lacks, and nothing is left that could say.
+
+## What was tried
+Call the third anchor A, and take three runs that are alike until it last hears from the others.
+
+1. The other two lose their disks at that moment. A has every commit.
+2. They go on for a few seconds, confirm an erasure or a revocation, and then lose their disks.
+3. They are replaced and erased, and their secrets folders are put back to that moment.
+
+All three then start with the same files, so any rule serves in every run or in none. The first fix of bug 138 served. In the second run that silently undoes what was confirmed, and in the third it makes a second cluster.
+Both are worse than an outage that one command ends, so the anchors wait. The command says what may be lost, and in the first run it loses nothing.
+
+If one of the two disks is an old copy and not empty, no anchor can tell that more than one was lost, and they still serve from the longest log.
+
+## Test
+`two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date` used to pass. It has the same steps, and is now expected to fail.
+
+Two other tests asked for the same, and now force a recovery before they check that nothing was lost: `two_empty_disks_wait_for_the_third_and_take_its_log_on_an_operators_order` and
+`two_voters_that_lose_their_disks_wait_for_a_learner_and_then_for_a_forced_recovery`. That change has had no independent check.
