@@ -199,6 +199,8 @@ impl Anchor {
         let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
         let tls = settings.identity.acceptor();
         let server_certificate = settings.identity.server_certificate();
+        let challenge_key = blake3::derive_key("draftmesh challenges", &settings.ledger.secret);
+        let founders = settings.ledger.anchors.values().cloned().collect();
         let links = Links::new(network.clone(), settings.identity);
         let incoming = links.incoming(link_listener);
         // The ledger must count room in the same blocks as the KV cache. Otherwise it would admit
@@ -243,6 +245,7 @@ impl Anchor {
             vocabulary: model.tokenizer().fingerprint(),
             secrets: settings.secrets.clone(),
             server_certificate,
+            challenge_key,
             model_changes: settings.model_changes,
             draft_model: draft_model.clone(),
         });
@@ -271,9 +274,8 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
-            parts.spawn(
-                pins::record(folder.clone(), ledger.clone(), network).map(|()| Error::Broken),
-            );
+            let pinning = pins::record(folder.clone(), founders, ledger.clone(), network);
+            parts.spawn(pinning.map(|()| Error::Broken));
             parts.spawn(addresses::record(folder, ledger.clone()).map(|()| Error::Broken));
         }
         if let Some(folder) = model_folder {

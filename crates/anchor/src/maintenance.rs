@@ -42,6 +42,7 @@ pub(crate) struct Maintenance {
     pub vocabulary: Fingerprint,
     pub secrets: Option<Folder>,
     pub server_certificate: Option<Vec<u8>>,
+    pub challenge_key: [u8; 32],
     pub draft_model: Option<Arc<DraftModelFile>>,
     pub model_changes: Option<ModelChanges>,
 }
@@ -76,6 +77,10 @@ impl Maintenance {
         let this = self.clone();
         match request {
             Request::Inspect => Ok(Some(self.inspect().await)),
+            Request::Challenge(challenge) => {
+                let response = Some(blake3::keyed_hash(&self.challenge_key, &challenge).into());
+                Ok(Some(Inspection { response, ..self.inspect().await }))
+            }
             Request::ChangeModel(change, tried_by) => {
                 match self.ledger.change_model(change, tried_by).await? {
                     true => Ok(None),
@@ -121,17 +126,19 @@ impl Maintenance {
         let read = move |folder: Folder| {
             // A revocation may follow at once, and it clears only what was recorded before it.
             folder.note_survivors(in_ledger).ok();
-            (folder.generation().ok(), folder.survivors())
+            (folder.generation().ok(), folder.survivors(), folder.pins().unwrap_or_default())
         };
-        let (generation, survivors_in_folder) = match self.secrets.clone() {
+        let (generation, survivors_in_folder, pins) = match self.secrets.clone() {
             Some(folder) => spawn_blocking(move || read(folder)).await.unwrap_or_default(),
-            None => (None, None),
+            None => Default::default(),
         };
         let Generation { number, oldest_valid } = generation.unwrap_or_default();
         Inspection {
             generation: number,
             oldest_valid_generation: oldest_valid,
             server_certificate: self.server_certificate.clone(),
+            response: None,
+            changed_servers: pins.changed.into_iter().collect(),
             id: self.id,
             clock_ms: clock.as_millis() as u64,
             serving: *self.ledger.serving().borrow(),
@@ -182,6 +189,7 @@ impl Maintenance {
                 file.persist(staged.path().join(Path::new(&name).file_name().ok_or("no name")?))?;
             }
             Request::Inspect
+            | Request::Challenge(_)
             | Request::Discard(_)
             | Request::Invite { .. }
             | Request::ForgetSurvivors(_)

@@ -13,6 +13,8 @@ use crate::{Address, AnchorId, ClusterId};
 pub enum Request {
     /// Asks for an [`Inspection`].
     Inspect,
+    /// Answered by an inspection that has a `response` to this.
+    Challenge([u8; 32]),
     /// Ignore this text. It is sent to measure the link.
     Discard(String),
     /// Write the cluster's id in the secrets folder.
@@ -107,6 +109,11 @@ pub struct Inspection {
     pub oldest_valid_generation: u32,
     /// Its server's own certificate, in DER. Showing this proves nothing, since it is public.
     pub server_certificate: Option<Vec<u8>>,
+    /// A digest of a [`Request::Challenge`], with a key that only this process has. So two links
+    /// that get the same response end at the same anchor.
+    pub response: Option<[u8; 32]>,
+    /// The addresses at which it has met more than one server since the last revocation.
+    pub changed_servers: Vec<Address>,
     /// What it offers to peers.
     pub draft_model: Option<Offer>,
 }

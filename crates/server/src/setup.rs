@@ -298,6 +298,7 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     // Adding an IP address would lock out the browsers that use the others, so that is not done unasked.
     let is_address = server.parse::<IpAddr>().is_ok();
     let lacks_name = needs_name && (is_address || rotate::run(rotation).await.is_err());
+    here.secrets().expect_server(address.clone())?;
     invitation::hand_out(&here, inviting.listen, &name, vec![Invitation { server, settings }])
         .await?;
     println!(

@@ -7,6 +7,7 @@ mod interrupted;
 mod models;
 mod replacing;
 mod rig;
+mod server_keys;
 mod setup;
 mod stolen;
 

@@ -14,15 +14,15 @@ use tokio::task::JoinSet;
 
 use crate::rig::{Server, cluster, until};
 
-const REVOKE: &str = "secrets rotate DIR --revoke-old";
+pub(crate) const REVOKE: &str = "secrets rotate DIR --revoke-old";
 
-async fn revoke_for(recipients: &[&Server]) -> String {
+pub(crate) async fn revoke_for(recipients: &[&Server]) -> String {
     let recipients = join_all(recipients.iter().map(|server| server.recipient())).await;
     format!("{REVOKE} --recipients {}", recipients.join(","))
 }
 
 /// Starts the stolen server's anchor on an empty disk, asking to join under this number.
-async fn join_as(stolen: &mut Server, id: u32, through: &Server) {
+pub(crate) async fn join_as(stolen: &mut Server, id: u32, through: &Server) {
     if let Some(mut anchor) = stolen.anchor.take() {
         anchor.kill().await.ok();
     }
@@ -221,7 +221,7 @@ async fn a_thief_who_passes_on_a_recipients_own_answers_gets_no_certificates() {
 }
 
 /// Answers every request with another anchor's description of itself.
-async fn pose(link: Link, answer: Reply) {
+pub(crate) async fn pose(link: Link, answer: Reply) {
     let (mut replies, mut requests) = link.split::<Reply, Request>();
     while let Ok(request) = requests.recv().await {
         assert!(!matches!(request, Request::InstallCertificates { .. }), "the thief got a new one");

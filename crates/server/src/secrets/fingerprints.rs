@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use link::{Links, Tcp};
 use protocol::Address;
+use protocol::maintenance::Request;
 use secrets::{Folder, Role, ServerFingerprint};
 use tokio::time::{Instant, sleep};
 
@@ -18,8 +20,12 @@ use crate::maintenance::{Session, links};
 
 /// How long an anchor may need to pin a server that has just joined.
 const TIME_TO_PIN: Duration = Duration::from_secs(3);
-const ADVICE: &str = "run `draftmesh secrets fingerprint` on each server, and name each in \
-                      --recipients as HOST:PORT=FINGERPRINT";
+const ADVICE: &str = "run `draftmesh secrets fingerprint` on each server that you know to be yours, \
+                      and name each in --recipients as HOST:PORT=FINGERPRINT";
+
+/// What to do about a recipient with which no session could be opened.
+pub(super) const NO_SESSION: &str = "nothing was changed; start that anchor, run `draftmesh anchors \
+                                     remove`, or leave it out of --recipients";
 
 /// A server, and where to reach it.
 #[derive(Clone)]
@@ -48,7 +54,7 @@ impl Recipient {
             ensure!(
                 Instant::now() < deadline,
                 "nothing was changed, because this folder does not know which server is at \
-                 {address}; {ADVICE}"
+                 {address}. One that was not invited from here may be a thief's; {ADVICE}"
             );
             sleep(Duration::from_millis(50)).await;
         }
@@ -63,10 +69,36 @@ impl Recipient {
                  thief may be answering in its place. If its data folder was emptied, {ADVICE}"
             )
         };
-        let shown = Session::open(&links(secrets)?, address).await?.found.server_certificate;
+        let mut usual = Session::open(&links(secrets)?, address).await?;
+        let shown = usual.found.server_certificate.take();
         let certificate = shown.filter(|it| ServerFingerprint::of(it) == *fingerprint);
         let identity = Folder::at(secrets).identity(Role::Anchor)?;
         let pinned = identity.pinned(&certificate.with_context(doubt)?)?;
-        Session::open(&Links::new(Arc::new(Tcp), pinned), address).await.with_context(doubt)
+        let links = Links::new(Arc::new(Tcp), pinned);
+        let mut session = Session::open(&links, address).await.with_context(doubt)?;
+        // A server's own key outlasts a revocation, in old images of its disk too. So the holder must
+        // also be the one that has just shown a certificate which is still good.
+        let challenge = Request::Challenge(rand::random());
+        let answers = [usual.ask(&challenge).await?, session.ask(&challenge).await?];
+        let [expected, given] = answers.map(|found| found?.response);
+        ensure!(given == expected, doubt());
+        Ok(session)
     }
+}
+
+/// Fails if this folder or any recipient has met two servers at a recipient's address. The one that
+/// was pinned may then be a disk that was lost. Each is asked on a link that no thief can answer.
+pub(super) async fn ensure_unchanged(secrets: &Path, recipients: &[Recipient]) -> Result<()> {
+    let sessions = join_all(recipients.iter().map(|it| it.open(secrets))).await;
+    let mut changed = Folder::at(secrets).pins()?.changed;
+    changed.extend(sessions.iter().flatten().flat_map(|it| it.found.changed_servers.clone()));
+    for Recipient { address, .. } in recipients {
+        ensure!(
+            !changed.contains(address),
+            "nothing was changed, because more than one server has been at {address} since the last \
+             revocation, or its data folder was emptied; {ADVICE}"
+        );
+    }
+    let opened = sessions.into_iter().try_for_each(|session| session.map(drop));
+    opened.context(NO_SESSION)
 }

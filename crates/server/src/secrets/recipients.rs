@@ -15,7 +15,7 @@ use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId};
 use tokio::time::{sleep, timeout};
 
-use super::fingerprints::Recipient;
+use super::fingerprints::{NO_SESSION, Recipient};
 use crate::maintenance::Session;
 
 /// How long the ledger may take to commit again after a revocation. It covers several elections.
@@ -104,8 +104,5 @@ fn lists_of(witness: &Inspection) -> impl Iterator<Item = &BTreeMap<AnchorId, Ad
 /// Opens a session with each recipient, once it has proved which server it is.
 pub(super) async fn open_each(secrets: &Path, recipients: &[Recipient]) -> Result<Vec<Session>> {
     let sessions = try_join_all(recipients.iter().map(|it| it.open(secrets))).await;
-    sessions.context(
-        "nothing was changed; start that anchor, run `draftmesh anchors remove`, or leave it out of \
-         --recipients",
-    )
+    sessions.context(NO_SESSION)
 }

@@ -10,10 +10,10 @@ use futures::future::try_join_all;
 use link::Generation;
 use protocol::Address;
 use protocol::maintenance::Request;
-use secrets::{Authority, Certificates, Folder, Pins};
+use secrets::{Authority, Certificates, Folder};
 use tokio::time::sleep;
 
-use super::fingerprints::Recipient;
+use super::fingerprints::{Recipient, ensure_unchanged};
 use super::recipients;
 use crate::maintenance::{Session, known_anchors, links};
 
@@ -107,6 +107,7 @@ impl Flags {
             let addresses = recipients::undoubted(&links(&self.dir)?, &known, survivors).await?;
             let pinned = addresses.into_iter().map(|it| Recipient::pinned_in(&self.dir, it));
             self.recipients = try_join_all(pinned).await?;
+            ensure_unchanged(&self.dir, &self.recipients).await?;
         }
         Ok(())
     }
@@ -175,6 +176,6 @@ impl Flags {
     /// A revocation clears the folder's pins, and there may be no anchor here to make them again.
     fn pin_recipients(&self, Generation { oldest_valid, .. }: Generation) -> Result<()> {
         let servers = self.recipients.iter().map(|it| (it.address.clone(), it.fingerprint.clone()));
-        Ok(Folder::at(&self.dir).add_pins(Pins { oldest_valid, servers: servers.collect() })?)
+        Ok(Folder::at(&self.dir).add_pins(oldest_valid, servers)?)
     }
 }

@@ -1,0 +1,158 @@
+//! A revocation, when a thief has a server's own key or has been taken for a server.
+
+use std::fs;
+use std::sync::Arc;
+
+use link::{Links, Purpose, SERVER_NAME, Tcp};
+use protocol::maintenance::{Reply, Request};
+use secrets::Role;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use crate::rig::{Server, cluster, until};
+use crate::stolen::{REVOKE, join_as, pose, revoke_for};
+
+/// A machine that has a copy of a server's secrets folder, and of its own key.
+fn image_of(server: &Server) -> Server {
+    let (image, key) = (server.copy_of_secrets(), "/var/lib/draftmesh/server.pem");
+    fs::create_dir_all(image.path("/var/lib/draftmesh")).unwrap();
+    fs::copy(server.path(key), image.path(key)).unwrap();
+    image
+}
+
+fn links_of(server: &Server) -> Links {
+    let identity = server.secrets().identity(Role::Anchor).unwrap();
+    secrets::load_server_key(&server.path("/var/lib/draftmesh"), &identity).unwrap();
+    Links::new(Arc::new(Tcp), identity)
+}
+
+async fn description_of(server: &Server) -> Reply {
+    let link = links_of(server).dial(&server.address(), Purpose::Maintenance).await.unwrap();
+    let (mut requests, mut replies) = link.split::<Request, Reply>();
+    requests.send(&Request::Inspect).await.unwrap();
+    replies.recv().await.unwrap()
+}
+
+/// Runs `command`, while `thief` gives this `answer` at `address`. Panics if it is sent certificates.
+async fn while_posing<T>(
+    (thief, address, answer): (&Server, &String, Reply),
+    command: impl Future<Output = T>,
+) -> T {
+    let mut incoming = links_of(thief).listen(address).await.unwrap();
+    let (mut sessions, mut command) = (JoinSet::new(), std::pin::pin!(command));
+    loop {
+        tokio::select! {
+            biased;
+            Some(ended) = sessions.join_next() => ended.unwrap(),
+            (purpose, link) = incoming.next() => if purpose == Purpose::Maintenance {
+                sessions.spawn(pose(link, answer.clone()));
+            },
+            outcome = &mut command => return outcome,
+        }
+    }
+}
+
+/// Returns an address that leads to `server`, except for connections that ask for its own key.
+async fn diverting_to(thief: &Server, server: &Server) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (thief, server) = (thief.address(), server.address());
+    tokio::spawn(async move {
+        while let Ok((mut command, _)) = listener.accept().await {
+            let mut hello = [0; 4096];
+            command.peek(&mut hello).await.unwrap();
+            let asks = String::from_utf8_lossy(&hello).contains(SERVER_NAME);
+            let mut other = TcpStream::connect(if asks { &thief } else { &server }).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut command, &mut other).await });
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_whose_certificate_was_revoked_gets_none_at_the_next_revocation() {
+    let [first, second, third] = cluster("--stand-in").await;
+    let (thief, revoke) = (image_of(&second), revoke_for(&[&first, &second, &third]).await);
+    first.run(&revoke).await;
+    until(async || !thief.is_accepted_by(&second).await).await;
+
+    let revoke = revoke.replace(&second.address(), &diverting_to(&thief, &second).await);
+    let posing = (&thief, &thief.address(), description_of(&second).await);
+    let refusal = while_posing(posing, first.refusal(&revoke)).await;
+    assert!(refusal.contains("has not proved"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_disk_of_a_server_that_was_replaced_under_its_name_gets_no_certificates() {
+    let [first, second, mut third] = cluster("--stand-in").await;
+    let address = third.address();
+    until(async || first.secrets().pins().unwrap().servers.len() == 3).await;
+    let (thief, safe) = (image_of(&third), first.copy_of_secrets());
+    let answer = description_of(&third).await;
+    third.stop().await;
+    fs::remove_dir_all(third.path("/var/lib/draftmesh")).unwrap();
+    third.start();
+    until(async || first.secrets().pins().unwrap().changed.contains(&address)).await;
+
+    // The thief takes the address. The copy in the safe has not heard of the replacement.
+    third.stop().await;
+    let revoke = format!("{REVOKE} --authority-key {}", first.secrets().authority_path().display());
+    let doubt = format!("more than one server has been at {address}");
+    let revoking = async {
+        for server in [&first, &safe] {
+            until(async || server.refusal(&revoke).await.contains(&doubt)).await;
+        }
+    };
+    while_posing((&thief, &address, answer), revoking).await;
+
+    third.start();
+    let named = revoke_for(&[&first, &second, &third]).await;
+    until(async || first.try_run(&named).await.status.success()).await;
+    until(async || first.try_run(REVOKE).await.status.success()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thief_who_joined_before_the_removal_gets_no_certificates_though_none_are_named() {
+    let [first, _second, mut stolen] = cluster("--stand-in").await;
+    let certificate = stolen.read("secrets/anchor.pem");
+    let mut thief = stolen.copy_of_secrets();
+    fs::write(thief.path("/etc/draftmesh/draftmesh.toml"), stolen.read("draftmesh.toml")).unwrap();
+    let models = "/var/lib/draftmesh-models";
+    fs::create_dir_all(thief.path("/var/lib")).unwrap();
+    std::os::unix::fs::symlink(stolen.path(models), thief.path(models)).unwrap();
+    thief.start();
+    thief.stop().await;
+    join_as(&mut thief, 7, &first).await;
+    until(async || thief.metric("draftmesh_serving").await == 1.0).await;
+    stolen.stop().await;
+    first.run("anchors remove 2").await;
+
+    let doubt = format!("does not know which server is at {}", thief.address());
+    until(async || {
+        let output = first.try_run(REVOKE).await;
+        output.status.success() || String::from_utf8_lossy(&output.stderr).contains(&doubt)
+    })
+    .await;
+    assert!(thief.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the thief got a new one")]
+async fn a_thief_who_is_met_in_a_servers_place_gets_no_certificates_though_none_are_named() {
+    let [first, second, mut third] = cluster("--stand-in").await;
+    let (thief, mut answer) = (second.copy_of_secrets(), description_of(&third).await);
+    let identity = thief.secrets().identity(Role::Anchor).unwrap();
+    secrets::load_server_key(&thief.path("/var/lib/draftmesh"), &identity).unwrap();
+    answer.as_mut().unwrap().as_mut().unwrap().server_certificate = identity.server_certificate();
+    third.stop().await;
+
+    let revoking = until(async || {
+        // The folders of an earlier release have no record of the servers.
+        for server in [&first, &second] {
+            fs::remove_file(server.path("/etc/draftmesh/secrets/servers.json")).ok();
+        }
+        first.try_run(REVOKE).await.status.success()
+    });
+    while_posing((&thief, &third.address(), answer), revoking).await;
+}
