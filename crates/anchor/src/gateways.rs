@@ -145,7 +145,8 @@ impl Connection {
         let (mut awaited, mut is_serving) = (self.service.ledger.awaited(), false);
         let mut full = self.service.ledger.full();
         loop {
-            let is_open = self.window.is_open();
+            let (is_open, next_probe) = (self.window.is_open(), self.window.next_probe());
+            let deadline = next_probe.unwrap_or(self.window.last_change() + SEND_TIMEOUT);
             tokio::select! {
                 biased;
                 Ok(()) = grants.changed() => self.send_grants(&mut grants).await?,
@@ -208,8 +209,8 @@ impl Connection {
                     }
                 }
                 updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
-                () = sleep_until(self.window.last_change() + SEND_TIMEOUT), if !is_open => {
-                    return Err(CloseReason::NotReading);
+                () = sleep_until(deadline), if !is_open => {
+                    next_probe.ok_or(CloseReason::NotReading)?;
                 }
             }
         }

@@ -17,6 +17,11 @@ const MAX_WORK: Duration = Duration::from_millis(50);
 const MAX_WEIGHT: usize = 65_536;
 /// With two, even the slowest gateway has a message waiting when it finishes another.
 const MIN_MESSAGES: usize = 2;
+/// Acknowledgements may be held up behind large requests, while the gateway has nothing to do. So a
+/// closed window still lets a message through now and then, as TCP's persist timer does. That is at
+/// half of the gateway's speed, within these bounds.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The messages of tokens that a gateway has been sent, and has not acknowledged.
 pub(super) struct Window {
@@ -25,13 +30,14 @@ pub(super) struct Window {
     acknowledged: u64,
     /// How long the gateway needed for the last message, once it has said.
     took: Option<Duration>,
+    last_sent: Instant,
     last_change: Instant,
 }
 
 impl Window {
     pub(super) fn new() -> Self {
-        let last_change = Instant::now();
-        Self { unacknowledged: VecDeque::new(), acknowledged: 0, took: None, last_change }
+        let (unacknowledged, now) = (VecDeque::new(), Instant::now());
+        Self { unacknowledged, acknowledged: 0, took: None, last_sent: now, last_change: now }
     }
 
     /// Whether more tokens may be sent.
@@ -39,8 +45,16 @@ impl Window {
         let messages = self.unacknowledged.len();
         let is_little_work = |took: Duration| took.saturating_mul(messages as u32) < MAX_WORK;
         messages < MIN_MESSAGES
-            || self.took.is_some_and(is_little_work)
-                && self.unacknowledged.iter().sum::<usize>() < MAX_WEIGHT
+            || self
+                .next_probe()
+                .is_some_and(|due| self.took.is_some_and(is_little_work) || due <= Instant::now())
+    }
+
+    /// When it will open without an acknowledgement, unless too much is on its way for that.
+    pub(super) fn next_probe(&self) -> Option<Instant> {
+        let interval = self.took.unwrap_or_default().saturating_mul(2);
+        let due = self.last_sent + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        (self.unacknowledged.iter().sum::<usize>() < MAX_WEIGHT).then_some(due)
     }
 
     /// When a message was last sent or acknowledged.
@@ -50,7 +64,8 @@ impl Window {
 
     pub(super) fn add(&mut self, weight: usize) {
         self.unacknowledged.push_back(weight);
-        self.last_change = Instant::now();
+        self.last_sent = Instant::now();
+        self.last_change = self.last_sent;
     }
 
     /// Notes that the gateway has taken in so many `messages` in all.
@@ -74,13 +89,13 @@ mod tests {
         std::iter::from_fn(|| window.is_open().then(|| window.add(weight))).count()
     }
 
-    #[test]
-    fn a_quick_gateway_may_have_seconds_of_ordinary_passes_on_their_way() {
+    #[tokio::test(start_paused = true)]
+    async fn a_quick_gateway_may_have_seconds_of_ordinary_passes_on_their_way() {
         assert_eq!(room(400, Duration::from_micros(200)), 164);
     }
 
-    #[test]
-    fn little_is_sent_ahead_if_the_messages_are_large_or_the_gateway_is_slow() {
+    #[tokio::test(start_paused = true)]
+    async fn little_is_sent_ahead_if_the_messages_are_large_or_the_gateway_is_slow() {
         assert_eq!(room(4096, Duration::ZERO), 16);
         assert_eq!(room(1, Duration::from_millis(200)), MIN_MESSAGES);
     }

@@ -216,6 +216,8 @@ pub(crate) struct Gateway {
     pub replies: BTreeMap<u128, Reply>,
     /// How long it takes over each message of tokens.
     pub reading_time: Duration,
+    /// Whether its acknowledgements are held up, as they would be behind large requests.
+    pub is_congested: bool,
     acknowledged: u64,
     /// The abandoned streams that it was last asked about.
     pub abandoned: Vec<(StreamId, Epoch)>,
@@ -246,6 +248,7 @@ impl Gateway {
             grants: Grants::default(),
             replies: BTreeMap::new(),
             reading_time: Duration::ZERO,
+            is_congested: false,
             acknowledged: 0,
             abandoned: Vec::new(),
             answer: None,
@@ -327,7 +330,9 @@ impl Gateway {
                 }
                 self.acknowledged += 1;
                 let (messages, took) = (self.acknowledged, self.reading_time);
-                self.sender.send(&FromGateway::Acknowledge { messages, took }).await.ok();
+                if !self.is_congested {
+                    self.sender.send(&FromGateway::Acknowledge { messages, took }).await.ok();
+                }
             }
         }
     }

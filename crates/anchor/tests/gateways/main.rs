@@ -407,3 +407,19 @@ fn one_accounts_backlog_of_tokens_does_not_hold_up_anothers_first() {
     });
     assert!(wait < Duration::from_secs(1), "another account's first token took {wait:?}");
 }
+
+#[test]
+fn a_reply_goes_on_while_its_gateways_acknowledgements_are_held_up() {
+    Cluster::start().with_gateway(0, async |gateway| {
+        gateway.reading_time = Duration::from_millis(10);
+        gateway.open(opening(0)).await.unwrap();
+        gateway.follow(0).await;
+        while gateway.replies[&0].end.is_none() {
+            let before = gateway.replies[&0].deliveries;
+            gateway.is_congested = before > 0;
+            let next = gateway.until(|gateway| gateway.replies[&0].deliveries > before);
+            tokio::time::timeout(Duration::from_millis(300), next).await.expect("the reply paused");
+        }
+        assert_eq!(gateway.replies[&0].tokens, truth(0));
+    });
+}
