@@ -213,6 +213,9 @@ since changed; [a table below](#old-words) translates them.
 - [152](bug-152-text-erased-early-after-a-stall.md): a reply that ended during a stall of the disks was erased seconds early.
 - [153](bug-153-supervisor-cancels-the-old-models-replies.md): a supervisor's restarts cancelled the replies that were kept for the old model.
 - [154](bug-154-a-replay-runs-out-of-fuel.md): replaying a reply could end it with `schema_too_costly`.
+- [157](bug-157-thief-joins-before-the-removal.md): a thief who joined before the removal was sent the new certificates.
+- [158](bug-158-thief-at-the-first-meeting.md) (open): a thief who is the first to be met at a server's address gets the new certificates.
+- [159](bug-159-old-disk-proves-a-server.md): an old disk of a server could still prove that it was that server.
 - [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
 - [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.
 - [165](bug-165-full-records-lose-tombstones.md): when the tombstones were full, an erased request could start again.
@@ -220,6 +223,7 @@ since changed; [a table below](#old-words) translates them.
 - [167](bug-167-gateway-misses-every-replacement.md) (open): a gateway that is away while all its anchors are replaced never finds the cluster.
 - [168](bug-168-returning-anchor-gets-no-share.md) (open): with very few peers, an anchor that returns gets no new streams.
 - [169](bug-169-accepted-replies-give-way.md) (open): an accepted reply can be given up for lack of room.
+- [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -40,7 +40,10 @@ The anchors' tests have a scripted gateway, which now acknowledges tokens. The g
 
 ## Cost
 The link has a new message, `Acknowledge`, which follows most messages of tokens. Its cost in CPU time was not measured. A new link carries only two messages of tokens in
-its first round trip. An anchor closes a link whose window has been full for 2 s with no acknowledgement.
+its first round trip. An anchor closes a link that has had the most tokens on their way for 2 s with no acknowledgement.
 
 ## Independent check
-None yet.
+An independent check ran real processes over links of 0.6 to 100 Mbit/s, with round trips of up to 200 ms, beside floods of large prompts, of the tokenizer's answers
+and of log probabilities. Every reply came whole, and no link was closed. Large prompts held up the acknowledgements, and so paused other callers' replies
+([bug 173](bug-173-late-acknowledgements-pause-replies.md), now fixed). Beside log probabilities, others' replies paused for up to 0.7 s at 2 Mbit/s, and 2.6 s at
+0.6 Mbit/s. The cases of bugs 8, 46 to 52, 76 and 77 held.

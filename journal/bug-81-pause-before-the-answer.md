@@ -22,4 +22,5 @@ stream that had been started is abandoned, as for any client that has left.
 ## Independent check
 Streamed chats, three choices, and stored and unstored responses were opened around a pause of 9 s with `--grace 2s`, also with a second pause
 and with an anchor's restart, and all came whole. Pauses of 3.5 and 4.5 s still lost replies, since only a wait that overran its limit by a second was
-taken for a pause (`a_request_also_survives_a_short_pause_before_the_answer_if_the_grace_is_shorter_still`). They no longer do.
+taken for a pause (`a_request_also_survives_a_short_pause_before_the_answer_if_the_grace_is_shorter_still`). They no longer do. With real processes, 144 requests that were
+sent just before pauses of 4 and 9 s all came whole.

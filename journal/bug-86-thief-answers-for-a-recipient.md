@@ -19,8 +19,7 @@ The command learns the fingerprints in one of two ways:
 - Otherwise it takes them from its secrets folder. An anchor records there the first fingerprint that it sees at each listed address (`anchor/src/pins.rs`),
   and only a revocation clears that record. `--recipients` never uses the record, since a replacement may have the stolen server's address.
 
-The second way trusts the first meeting. It fails only against a thief who already had a good `anchor.pem` and intercepted that meeting, which takes
-place when a server joins, when the cluster is upgraded, and just after a revocation.
+The second way trusts the first meeting, which is [bug 158](bug-158-thief-at-the-first-meeting.md).
 
 ## Test
 - `a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates` was expected to fail, and now passes.
@@ -36,4 +35,7 @@ An anchor's answer to an operator's command has one more field, and the data and
 `--revoke-old` needs `--recipients` if its folder has met no server, or if a server's data folder has been emptied since the last revocation.
 
 ## Independent check
-None yet.
+An independent check got new certificates by joining before the removal ([bug 157](bug-157-thief-joins-before-the-removal.md)), with an old disk of a server
+([bug 159](bug-159-old-disk-proves-a-server.md)), and by being met first at a server's address (bug 158, which is open). It also started afresh from secrets
+folders that efa2275 had made, and followed that release's runbook. The thief was shut out, or the command changed nothing and asked for `--recipients`.
+The cases of bugs 34 to 36 held. The tests that now give fingerprints assert all that they did before.
