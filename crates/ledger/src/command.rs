@@ -56,6 +56,31 @@ pub(crate) enum Command {
     ChangePage(PageChange),
 }
 
+impl Command {
+    /// See [`replication::Machine::is_from_client`]. Changes of keys do not count, because an anchor
+    /// keeps them in its secrets folder and commits them again to whichever ledger it follows.
+    pub(crate) fn is_from_client(&self) -> bool {
+        match self {
+            Self::Submit(_)
+            | Self::Resume(..)
+            | Self::Act(..)
+            | Self::ChangeModel(..)
+            | Self::ChangePage(_) => true,
+            Self::Join(_)
+            | Self::Heartbeat(_)
+            | Self::Decide(_)
+            | Self::ChangeAnchor(..)
+            | Self::RecordGrants(_)
+            | Self::ChangeKeys(_)
+            | Self::ClaimTerminals(..)
+            | Self::Invite(..)
+            | Self::NoteRemoval(..)
+            | Self::ForgetSurvivors(_)
+            | Self::CheckModel(_) => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Recorded,

@@ -45,7 +45,7 @@ pub(crate) async fn start(
         return Err(Error::OtherCluster);
     }
     let has_aside = storage::has_aside(&disk).await?;
-    let machine_version = machine.version();
+    let (machine_version, is_from_client) = (machine.version(), machine.client_test());
     let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
     let connections = Connections {
@@ -65,6 +65,7 @@ pub(crate) async fn start(
         log,
         connections,
         machine_version,
+        is_from_client,
         callers: Default::default(),
         hearing: Default::default(),
         bootstrap: Default::default(),
@@ -121,6 +122,7 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
 async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
     let began_empty = node.log.last().is_none();
     rejoin::prepare(node).await?;
+    branches::listen_if_lone(node).await?;
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
     // disk from another cluster, nor that of a log which has been cleared.

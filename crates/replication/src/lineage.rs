@@ -10,8 +10,9 @@
 //!   cancels it.
 //! - A *completed* fork gives up the entries of the old branch that it did not keep, but only in a
 //!   log that has had no command since the operator gave the order.
-//! - A replica that was the whole cluster yields to the cluster that grew out of it. If that never
-//!   had a second voter before a recovery, the rule for forks holds instead.
+//! - A replica that was the whole cluster yields to the cluster that grew out of it, unless it has
+//!   served a client in a run that the cluster did not grow from. If the cluster never had a second
+//!   voter before a recovery, the rule for forks holds instead.
 //!
 //! Two logs of which neither yields are *rivals*. Both are kept until an operator chooses.
 
@@ -21,6 +22,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{WallTime, is_plausible};
 use crate::raft::{Ballot, LogId, Members};
+
+/// How many runs a lineage remembers in [`Lineage::used_in`]. An image that is older than all of
+/// them is taken for a rival.
+const RUNS_REMEMBERED: usize = 64;
 
 /// Identifies one branch of a cluster's history. Only replicas on one branch exchange entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +62,9 @@ pub(crate) struct Lineage {
     pub(crate) cluster: ClusterId,
     /// The founding, or the last run of the first replica before the cluster grew.
     pub(crate) origin: Origin,
+    /// The latest origins on the way under which a client's command was logged, oldest first. The
+    /// present one may be missing, since only a leader adds to the list.
+    pub(crate) used_in: Vec<Origin>,
     /// Every forced recovery on the way, oldest first.
     pub(crate) forks: Vec<Fork>,
     /// How many of the forks are known to be completed.
@@ -84,7 +92,24 @@ impl Lineage {
     pub(crate) fn up_to(&self, last: LogId) -> Self {
         let count = self.forks_before(last);
         let (forks, completed) = (self.forks[..count].to_vec(), self.completed.min(count));
-        Self { forks, completed, ..*self }
+        Self { forks, completed, used_in: self.used_in.clone(), ..*self }
+    }
+
+    /// Whether a client's command is known to have been logged under the present origin.
+    pub(crate) fn is_used(&self) -> bool {
+        self.used_in.last() == Some(&self.origin)
+    }
+
+    pub(crate) fn set_used(&mut self) {
+        if !self.is_used() {
+            self.used_in.drain(..self.used_in.len().saturating_sub(RUNS_REMEMBERED - 1));
+            self.used_in.push(self.origin);
+        }
+    }
+
+    /// Whether a client's command was logged in a run that `other` does not descend from.
+    fn was_used_apart_from(&self, other: &Self) -> bool {
+        self.used_in.last().is_some_and(|run| *run != other.origin && !other.used_in.contains(run))
     }
 
     /// How many forks both went through. `None` if they have no entry in common.
@@ -150,15 +175,7 @@ impl LogSummary {
             return self.last < other.last;
         }
         let Some(shared) = own.shared_forks(its) else {
-            let is_later = match its.forks.get(own.forks.len()) {
-                Some(&fork) if fork.was_lone => {
-                    its.completed > own.forks.len() && self.has_no_command_since(fork, other)
-                }
-                _ => other.has_grown() || its.origin.number > own.origin.number,
-            };
-            // After a recovery, removals can leave one member of a cluster that had grown.
-            let has_grown = self.has_grown() || own.forks.iter().any(|fork| !fork.was_lone);
-            return is_later && !has_grown && its.forks.starts_with(&own.forks);
+            return self.is_outgrown_by(other) && !own.was_used_apart_from(its);
         };
         let (own_end, its_end) = (self.end_after(shared), other.end_after(shared));
         if own.completed > shared {
@@ -169,6 +186,24 @@ impl LogSummary {
         }
         let generation = |lineage: &Lineage| lineage.branch().ledger.generation;
         (own_end, generation(own), self.last) < (its_end, generation(its), other.last)
+    }
+
+    /// Whether this log never had a second voter, and `other` has gone further from another origin.
+    /// Its replica must not serve from it again, even if it must keep it.
+    pub(crate) fn is_outgrown_by(&self, other: &Self) -> bool {
+        let (Some(own), Some(its)) = (&self.lineage, &other.lineage) else { return false };
+        if own.cluster != its.cluster || own.origin == its.origin {
+            return false;
+        }
+        let is_later = match its.forks.get(own.forks.len()) {
+            Some(&fork) if fork.was_lone => {
+                its.completed > own.forks.len() && self.has_no_command_since(fork, other)
+            }
+            _ => other.has_grown() || its.origin.number > own.origin.number,
+        };
+        // After a recovery, removals can leave one member of a cluster that had grown.
+        let has_grown = self.has_grown() || own.forks.iter().any(|fork| !fork.was_lone);
+        is_later && !has_grown && its.forks.starts_with(&own.forks)
     }
 
     /// Whether these logs are of one cluster, and each may hold commits that the other lacks.
@@ -209,6 +244,7 @@ mod tests {
         let lineage = Lineage {
             cluster: ClusterId(1),
             origin: Origin::default(),
+            used_in: vec![],
             forks: vec![],
             completed: 0,
             version: 0,

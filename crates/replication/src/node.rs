@@ -38,6 +38,8 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
     pub(crate) machine_version: u32,
+    /// See [`Machine::is_from_client`](crate::Machine::is_from_client).
+    pub(crate) is_from_client: fn(&[u8]) -> bool,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
     pub(crate) connections: Connections,

@@ -86,7 +86,8 @@ fn begin(
         None => {
             let version = node.machine_version;
             let origin = Origin { number: 0, boot_id: seed };
-            Lineage { cluster: new, origin, forks: Vec::new(), completed: 0, version }
+            let (used_in, forks) = (Vec::new(), Vec::new());
+            Lineage { cluster: new, origin, used_in, forks, completed: 0, version }
         }
         Some((mut lineage, kept)) => {
             // Gateways follow the highest generation that serves, so its high half is the time of

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use protocol::cluster::Awaited;
 use protocol::{Address, AnchorId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::lineage::LogSummary;
 use crate::node::Node;
@@ -22,6 +22,8 @@ use crate::{Disk, Error, storage};
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 /// A replica on another branch is looked at for this long after its last call.
 const CALL_COUNTS_FOR: Duration = Duration::from_secs(2);
+/// How long a lone replica listens before it serves. A leader calls its members far more often.
+const LISTEN_FOR: Duration = Duration::from_millis(900);
 /// A replica that has set its log aside takes it back after this long with no leader to copy from.
 const TAKE_BACK_AFTER: Duration = Duration::from_secs(5);
 /// How often the age of a log that was given up is recorded, in all the time that it is kept.
@@ -150,8 +152,18 @@ pub(crate) async fn watch_given_up(node: &Node) -> Result<Infallible, Error> {
     }
 }
 
-/// Looks at the replicas that call from other branches. Resolves if this one must restart to follow
-/// one of them, and warns the operator of those that are rivals.
+/// Gives a cluster that may have grown out of this replica the time to call it, before it serves
+/// from what may be an old copy. Only one that has been told its cluster can have grown.
+pub(crate) async fn listen_if_lone(node: &Node) -> Result<(), Error> {
+    let may_have_grown = node.settings.cluster.is_some() && node.log.pending_fork().is_none();
+    if may_have_grown && node.log.summary().is_of_lone(node.settings.id) {
+        return timeout(LISTEN_FOR, watch_callers(node)).await.map_or(Ok(()), Err);
+    }
+    Ok(())
+}
+
+/// Looks at the replicas that call from other branches. Resolves if this one must restart, to follow
+/// one of them or because it has been outgrown, and warns the operator of those that are rivals.
 pub(crate) async fn watch_callers(node: &Node) -> Error {
     let (mut rivals, mut warned) = (Vec::<(AnchorId, Address)>::new(), None::<Instant>);
     loop {
@@ -168,14 +180,15 @@ pub(crate) async fn watch_callers(node: &Node) -> Error {
             if other.branch() == node.log.branch() || cluster(other) != cluster(&own) {
                 continue;
             }
-            if own.is_rival_of(other) {
-                rivals.push((report.id, address));
-            } else if own.yields_to(other) && may_interrupt(node, &report) {
+            let is_outgrown = own.is_of_lone(node.settings.id) && own.is_outgrown_by(other);
+            if (is_outgrown || own.yields_to(other)) && may_interrupt(node, &report) {
                 // Without the lead, the next run might ask only replicas that know no more than
                 // this one, and be stopped again in the same way.
                 node.log.set_lead(Some(address));
                 node.log.flush().await;
                 return Error::Recovering;
+            } else if own.is_rival_of(other) {
+                rivals.push((report.id, address));
             }
         }
         let ids = Vec::from_iter(rivals.iter().map(|(id, _)| *id));

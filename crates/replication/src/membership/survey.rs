@@ -174,11 +174,25 @@ impl<'a> Survey<'a> {
             self.best = latest.clone();
         }
         let rivals = answers.iter().filter(|report| latest.is_rival_of(&report.summary));
+        let grown = rivals.clone().find(|report| latest.is_outgrown_by(&report.summary));
+        if let Some(grown) = grown.filter(|_| self.is_alone() && node.log.lead().is_none()) {
+            node.log.set_lead(grown.anchors.get(&grown.id).cloned());
+        }
         self.rivals = rivals.map(|report| report.id).collect();
         if node.raft.get().is_none() {
             self.successors.observe(latest, answers);
             self.rivals.extend(self.successors.ids());
         }
+    }
+
+    /// Whether the newest log is this replica's own, from before it had any other to ask.
+    fn is_alone(&self) -> bool {
+        self.node.log.summary().last.is_some() && self.best.is_of_lone(self.node.settings.id)
+    }
+
+    /// Whether this replica's log is a lone one, though it has met the cluster that grew out of it.
+    fn has_met_the_others(&self) -> bool {
+        self.is_alone() && self.node.log.lead().is_some()
     }
 
     /// Whether this replica is on the branch that it should follow, most of the voters are not on a
@@ -187,6 +201,7 @@ impl<'a> Survey<'a> {
         let voters = self.voters();
         let rivals = voters.keys().filter(|id| self.rivals.contains(id)).count();
         self.is_following
+            && !self.has_met_the_others()
             && (rivals == 0 || 2 * rivals < voters.len())
             && self.successors.ids().next().is_none()
     }
@@ -302,9 +317,7 @@ impl<'a> Survey<'a> {
         // its disk is an old copy, from before they joined.
         let ids = self.best.members.nodes().map(|(id, _)| *id);
         let is_outgrown = (ids.eq([self.node.settings.id]) && !self.node.settings.join.is_empty())
-            || (own.last.is_some()
-                && self.best.is_of_lone(self.node.settings.id)
-                && self.node.log.lead().is_some());
+            || self.has_met_the_others();
         match () {
             () if is_outgrown => Some(Awaited::CatchUp),
             () if was_founded && self.is_voter() && !missing.is_empty() => {

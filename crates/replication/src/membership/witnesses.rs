@@ -22,7 +22,7 @@ impl Witnesses<'_> {
     /// next membership, whose own quorum commits it: one with a member that is about to vote, or
     /// one without a voter, of which half of an even number is a majority.
     pub(super) fn is_quorum_empty(&self) -> bool {
-        let empty = self.reports.iter().filter(|report| is_empty(report));
+        let empty = self.reports.iter().filter(|report| self.is_empty(report));
         let empty = BTreeSet::from_iter(empty.map(|report| report.id));
         let has_empty_quorum = |ids: BTreeSet<AnchorId>| {
             let count = ids.intersection(&empty).count();
@@ -57,9 +57,10 @@ impl Witnesses<'_> {
         let is_recovering = lineage.is_pending() && self.reports.iter().any(took_order);
         (self.log.commands_until.is_zero() || is_recovering) && !self.reports.iter().any(has_served)
     }
-}
 
-/// A log that was cut back for a recovery vouches for its old branch no more than an empty one does.
-fn is_empty(report: &Report) -> bool {
-    report.summary.last.is_none() || report.summary.is_cut_back
+    /// A log that was cut back for a recovery vouches for this branch no more than an empty one
+    /// does, and nor does one from before the cluster grew.
+    fn is_empty(&self, Report { summary, .. }: &Report) -> bool {
+        summary.last.is_none() || summary.is_cut_back || summary.is_outgrown_by(self.log)
+    }
 }

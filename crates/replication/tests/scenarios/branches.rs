@@ -18,6 +18,12 @@ pub(crate) fn keep(cluster: &mut Cluster, through: usize, text: &str) {
     cluster.until(|cluster| cluster.state(through).kept.iter().any(|kept| kept == text));
 }
 
+/// Like [`keep`], with a command that no client is told of.
+pub(crate) fn keep_unasked(cluster: &mut Cluster, through: usize, text: &str) {
+    cluster.tell(through, Action::Propose(Command::KeepUnasked(text.into())));
+    cluster.until(|cluster| cluster.state(through).kept.iter().any(|kept| kept == text));
+}
+
 pub(crate) fn force_recovery(cluster: &mut Cluster) {
     cluster.run(ms(1_500));
     let plan = plan(cluster).unwrap();

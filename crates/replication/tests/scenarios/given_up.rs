@@ -5,7 +5,7 @@ use std::time::Duration;
 use draftmesh_replication::{Disk, Error, Machine, MemoryDisk};
 use protocol::cluster::Awaited;
 
-use crate::branches::{force_recovery, keep};
+use crate::branches::{force_recovery, keep, keep_unasked};
 use crate::clocks::part;
 use crate::cluster::{COMPACT_EVERY, Cluster, ms};
 use crate::lone_anchors::about_to_grow;
@@ -62,7 +62,8 @@ fn bring_back(cluster: &mut Cluster) {
     }
 }
 
-/// Anchor 0 is restored from an image of its time alone, and commits a text while it is cut off.
+/// Anchor 0 is restored from an image of its time alone, and commits a text while it is cut off. No
+/// client is told of that, so it will give the text up.
 fn restored_first_anchor(alone_for: Duration) -> Cluster {
     let mut cluster = about_to_grow(3);
     cluster.record_memberships();
@@ -75,7 +76,7 @@ fn restored_first_anchor(alone_for: Duration) -> Cluster {
     cluster.kill(0);
     cluster.configure(0, |settings| settings.last_membership = None);
     cluster.restart_after(0, |disk| disk.roll_back(&image));
-    keep(&mut cluster, 0, "confirmed");
+    keep_unasked(&mut cluster, 0, "while alone");
     cluster.run(alone_for);
     cluster
 }
@@ -117,7 +118,7 @@ fn an_operator_can_bring_back_what_a_restored_first_anchor_committed_before_it_y
         cluster.run(COMPACT_EVERY);
         bring_back(&mut cluster);
         cluster.commits_through(&[0, 1]);
-        assert_eq!([0, 1].map(|anchor| cluster.state(anchor).kept), [["confirmed"]; 2]);
+        assert_eq!([0, 1].map(|anchor| cluster.state(anchor).kept), [["while alone"]; 2]);
         cluster.take_restarts();
     }
 }
@@ -145,10 +146,10 @@ fn a_disk_that_fails_at_any_step_of_giving_way_keeps_the_commits() {
         cluster.run(ms(300));
         cluster.kill(0);
         cluster.disk(0).repair();
-        assert!(is_kept(&cluster, "confirmed"), "after {changes} changes");
+        assert!(is_kept(&cluster, "while alone"), "after {changes} changes");
         cluster.start(0);
         cluster.until(|it| it.status(0).serving && it.state(0).kept == ["since it grew"]);
-        assert!(is_kept(&cluster, "confirmed"), "after {changes} changes and a restart");
+        assert!(is_kept(&cluster, "while alone"), "after {changes} changes and a restart");
         cluster.take_restarts();
     }
 }
@@ -159,7 +160,7 @@ fn a_copy_is_not_deleted_while_its_anchor_does_not_serve() {
     meet_the_grown_cluster(&mut cluster);
     cluster.kill(1);
     cluster.run(3 * COMPACT_EVERY);
-    assert!(is_kept(&cluster, "confirmed"));
+    assert!(is_kept(&cluster, "while alone"));
 }
 
 #[test]
@@ -174,7 +175,7 @@ fn a_copy_leaves_the_disk_in_time_through_restarts_and_a_clock_that_is_set_back(
     }
     cluster.run(ms(100));
     assert!(cluster.disk(0).list().unwrap().iter().all(|name| !name.contains("given-up")));
-    assert!(!cluster.disk(0).contains(b"confirmed"));
+    assert!(!cluster.disk(0).contains(b"while alone"));
 }
 
 #[test]
@@ -234,16 +235,6 @@ fn voters_that_were_cut_back_for_a_recovery_do_not_resume_the_old_branch_without
         assert!((1..5).all(|anchor| has_text(anchor) != source_returns));
         cluster.take_restarts();
     }
-}
-
-/// Bug 137.
-#[test]
-#[should_panic(expected = "a confirmed commit was given up")]
-fn what_a_restored_first_anchor_commits_is_kept_although_no_operator_acts() {
-    let mut cluster = restored_first_anchor(Duration::ZERO);
-    meet_the_grown_cluster(&mut cluster);
-    cluster.run(2 * COMPACT_EVERY);
-    assert!(is_kept(&cluster, "confirmed"), "a confirmed commit was given up");
 }
 
 /// Bug 93.

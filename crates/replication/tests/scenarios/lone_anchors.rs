@@ -2,7 +2,7 @@
 
 use protocol::ClusterId;
 
-use crate::branches::{force_recovery, keep};
+use crate::branches::{force_recovery, keep, keep_unasked};
 use crate::cluster::{COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
 
@@ -52,9 +52,9 @@ fn the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk() {
     cluster.allow_splits();
     cluster.isolate(0);
     cluster.restart_after(0, |disk| disk.roll_back(&image));
-    keep(&mut cluster, 0, "given up");
+    keep_unasked(&mut cluster, 0, "given up");
     cluster.run(COMPACT_EVERY);
-    keep(&mut cluster, 0, "given up as well");
+    keep_unasked(&mut cluster, 0, "given up as well");
     cluster.set_idle(true);
     cluster.heal();
     cluster.run(2 * COMPACT_EVERY);

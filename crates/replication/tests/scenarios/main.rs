@@ -18,4 +18,5 @@ mod random_faults;
 mod random_recoveries;
 mod recovery;
 mod removals;
+mod restored_pilots;
 mod sockets;

@@ -13,6 +13,8 @@ pub(crate) enum Command {
     /// Takes the next place.
     Note(u64),
     Keep(String),
+    /// Keeps a text that no client has asked for, as a reply that goes on by itself does.
+    KeepUnasked(String),
     EraseKept,
     Ignore(Vec<u8>),
 }
@@ -65,11 +67,16 @@ impl Machine for Notes {
                 self.agreed.check(place, note);
                 state.notes.push(note);
             }
-            Command::Keep(text) => state.kept.push(text),
+            Command::Keep(text) | Command::KeepUnasked(text) => state.kept.push(text),
             Command::EraseKept => state.kept.clear(),
             Command::Ignore(_) => {}
         }
         place
+    }
+
+    /// Notes stand for the heartbeats that every anchor commits all the time.
+    fn is_from_client(command: &Command) -> bool {
+        matches!(command, Command::Keep(_) | Command::EraseKept)
     }
 
     fn snapshot(&self) -> State {

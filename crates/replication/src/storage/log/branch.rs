@@ -96,6 +96,19 @@ impl Log {
         self.change(|memory| memory.set_lineage(lineage));
     }
 
+    /// Records that this run has been used, if the next command `is_from_client`. The record is
+    /// durable no later than the command.
+    pub(crate) fn note_use(&self, is_from_client: impl FnOnce() -> bool) {
+        let is_unused =
+            lock(&self.0.memory).header.lineage.as_ref().is_some_and(|it| !it.is_used());
+        if is_unused && is_from_client() {
+            self.change(|memory| {
+                memory.header.lineage.iter_mut().for_each(Lineage::set_used);
+                memory.unwritten.header = true;
+            });
+        }
+    }
+
     /// Whether an entry that is newer than `kept` is a command, or may have been one.
     pub(in crate::storage) fn has_command_after(&self, kept: Option<LogId>) -> bool {
         let memory = lock(&self.0.memory);

@@ -1,0 +1,192 @@
+//! The first anchor of a cluster that has grown, restored from an image of its time alone.
+
+use draftmesh_replication::operator::Refusal;
+use draftmesh_replication::{DiskCopy, Error, MemoryDisk};
+use protocol::ClusterId;
+use protocol::cluster::Awaited;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::branches::{force_recovery, keep};
+use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::membership::founded;
+use crate::random_faults::for_seeds;
+use crate::recovery::plan;
+
+/// A cluster of `size` that has grown from anchor 0, and an image from several of its runs before.
+fn grown(size: usize, seed: u64) -> (Cluster, DiskCopy) {
+    let mut cluster = founded(1, size - 1, seed);
+    cluster.record_memberships();
+    cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
+    keep(&mut cluster, 0, "in the image");
+    let image = cluster.disk(0).copy();
+    for text in ["in a later run", "in the last run"] {
+        cluster.restart_after(0, |_| {});
+        keep(&mut cluster, 0, text);
+    }
+    (1..size).for_each(|anchor| cluster.start(anchor));
+    cluster.until(|cluster| cluster.members(0)[0].len() == size);
+    keep(&mut cluster, 1, "since it grew");
+    cluster.allow_splits();
+    (cluster, image)
+}
+
+/// The image covers the whole server, so it also undoes the record of the last membership.
+fn restore(cluster: &mut Cluster, image: &DiskCopy) {
+    cluster.kill(0);
+    cluster.configure(0, |settings| settings.last_membership = None);
+    cluster.restart_after(0, |disk| disk.roll_back(image));
+}
+
+fn confirm_while_cut_off(cluster: &mut Cluster, image: &DiskCopy) {
+    cluster.isolate(0);
+    restore(cluster, image);
+    keep(cluster, 0, "confirmed");
+}
+
+fn has_stored(cluster: &Cluster, anchor: usize, text: &str) -> bool {
+    cluster.stored(anchor).kept.contains(&text.into())
+}
+
+fn awaits_a_choice(cluster: &Cluster) -> bool {
+    matches!(cluster.awaited(0), Some(Awaited::Choice(_)))
+}
+
+fn all_follow_the_grown_cluster(cluster: &mut Cluster) {
+    cluster.commits_through(&Vec::from_iter(cluster.anchors()));
+    assert!(cluster.anchors().all(|anchor| has_stored(cluster, anchor, "since it grew")));
+}
+
+#[test]
+fn what_a_restored_first_anchor_commits_is_kept_although_no_operator_acts() {
+    for (size, is_empty, restarts, trust_disk) in
+        [(2, false, 0, false), (3, false, 0, true), (3, false, 5, false), (3, true, 1, false)]
+    {
+        let (mut cluster, image) = grown(size, 1);
+        cluster.configure(0, |settings| settings.trust_disk = trust_disk);
+        confirm_while_cut_off(&mut cluster, &if is_empty { DiskCopy::default() } else { image });
+        for _ in 0..restarts {
+            cluster.restart_after(0, |_| {});
+            cluster.commits_through(&[0]);
+        }
+        cluster.heal();
+        cluster.run(3 * COMPACT_EVERY);
+        assert!(has_stored(&cluster, 0, "confirmed"), "a confirmed commit was given up");
+        assert!(awaits_a_choice(&cluster));
+        assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
+
+        cluster.isolate(0);
+        cluster.restart_after(0, |_| {});
+        cluster.always(ms(4_000), |cluster| !cluster.status(0).serving);
+    }
+}
+
+#[test]
+fn the_others_serve_and_restart_while_a_restored_first_anchor_awaits_the_operator() {
+    let (mut cluster, image) = grown(3, 2);
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    confirm_while_cut_off(&mut cluster, &image);
+    cluster.heal();
+    for _ in 0..2 {
+        (1..3).for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+        cluster.commits_through(&[1, 2]);
+        cluster.until(awaits_a_choice);
+        cluster.always(ms(12_000), |it| !it.status(0).serving && it.status(1).serving);
+    }
+    assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
+}
+
+#[test]
+fn the_operator_can_choose_a_restored_first_anchor_or_the_others() {
+    for (size, keeps_the_first) in [(2, false), (2, true), (3, false), (3, true)] {
+        let (mut cluster, image) = grown(size, 3);
+        confirm_while_cut_off(&mut cluster, &image);
+        cluster.heal();
+        cluster.until(awaits_a_choice);
+        assert!(matches!(plan(&mut cluster), Err(Refusal::Split(..) | Refusal::Serving(_))));
+        if keeps_the_first {
+            (1..size).for_each(|anchor| cluster.kill(anchor));
+            (1..size).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+            force_recovery(&mut cluster);
+            cluster.commits_through(&Vec::from_iter(cluster.anchors()));
+            assert!(cluster.anchors().all(|anchor| has_stored(&cluster, anchor, "confirmed")));
+        } else {
+            cluster.restart_after(0, MemoryDisk::wipe);
+            all_follow_the_grown_cluster(&mut cluster);
+        }
+        cluster.take_restarts();
+    }
+}
+
+#[test]
+fn a_restored_first_anchor_that_served_clients_only_before_its_image_rejoins_by_itself() {
+    let (mut cluster, image) = grown(3, 4);
+    cluster.isolate(0);
+    restore(&mut cluster, &image);
+    cluster.commits_through(&[0]);
+    cluster.heal();
+    cluster.until(|cluster| cluster.state(0).kept.contains(&"since it grew".into()));
+    all_follow_the_grown_cluster(&mut cluster);
+    assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
+}
+
+#[test]
+fn a_restored_first_anchor_that_the_others_can_reach_never_serves_from_its_image() {
+    for (is_empty, away) in [(false, 0), (true, 0), (false, 13_000)] {
+        let (mut cluster, image) = grown(3, 5);
+        cluster.kill(0);
+        cluster.run(ms(away));
+        restore(&mut cluster, &if is_empty { DiskCopy::default() } else { image });
+        cluster.always(ms(3_000), |it| {
+            !it.status(0).serving || it.state(0).kept.contains(&"since it grew".into())
+        });
+        all_follow_the_grown_cluster(&mut cluster);
+        cluster.take_restarts();
+    }
+}
+
+#[test]
+fn a_restored_first_anchor_and_an_emptied_one_do_not_vouch_for_the_third() {
+    let (mut cluster, image) = grown(3, 6);
+    let old = cluster.disk(2).copy();
+    keep(&mut cluster, 1, "only on the lost disks");
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    confirm_while_cut_off(&mut cluster, &image);
+    cluster.heal();
+    cluster.configure(1, |settings| settings.last_membership = None);
+    cluster.restart_after(1, MemoryDisk::wipe);
+    cluster.restart_after(2, |disk| disk.roll_back(&old));
+    cluster.always(ms(6_000), |cluster| (1..3).all(|anchor| !cluster.status(anchor).serving));
+    cluster.take_restarts();
+}
+
+fn amid_faults(seed: u64) {
+    let (mut cluster, image) = grown(3, seed);
+    let mut random = SmallRng::seed_from_u64(seed);
+    confirm_while_cut_off(&mut cluster, &image);
+    for _ in 0..16 {
+        let anchor = random.random_range(cluster.anchors());
+        match random.random_range(0..6) {
+            0 | 1 => cluster.restart_after(anchor, |_| {}),
+            2 => cluster.kill(anchor),
+            3 => cluster.isolate(anchor),
+            _ => cluster.heal(),
+        }
+        let most = 2 << random.random_range(1..12);
+        cluster.run(ms(random.random_range(1..most)));
+    }
+    cluster.heal();
+    cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    cluster.commits_through(&[1, 2]);
+    cluster.until(awaits_a_choice);
+    assert!(cluster.take_restarts().iter().all(|(anchor, _)| *anchor == 0));
+    assert!(has_stored(&cluster, 0, "confirmed"));
+    cluster.restart_after(0, MemoryDisk::wipe);
+    all_follow_the_grown_cluster(&mut cluster);
+    cluster.take_restarts();
+}
+
+#[test]
+fn after_any_faults_a_restored_first_anchor_and_the_others_each_keep_their_commits() {
+    for_seeds("0..12", amid_faults);
+}
