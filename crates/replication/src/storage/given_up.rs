@@ -15,6 +15,7 @@ use super::log_file::{self, Contents, LogFile};
 use crate::raft::LogId;
 
 const MAX_COPIES: usize = 3;
+const PREFIX: &str = "given-up-";
 const AGE: &str = "age-of-";
 
 /// One copy, or what a crash has left of one.
@@ -68,7 +69,7 @@ impl GivenUp {
 
 /// Makes a durable copy of the log that ends with `last`, unless there is one.
 pub(super) fn keep(disk: &dyn Disk, contents: Contents, last: LogId) -> io::Result<()> {
-    let prefix = format!("given-up-{}-{}-", last.leader_id.term, last.index);
+    let prefix = format!("{PREFIX}{}-{}-", last.leader_id.term, last.index);
     let (same, others): (Vec<_>, _) =
         GivenUp::all(disk)?.into_iter().partition(|it| it.prefix == prefix);
     for earlier in same {
@@ -83,9 +84,25 @@ pub(super) fn keep(disk: &dyn Disk, contents: Contents, last: LogId) -> io::Resu
     copy.write(disk, contents).inspect_err(|_| _ = copy.delete(disk))
 }
 
+/// Starts to count the age of each copy that has none, as when an operator has brought it back from
+/// another folder.
+fn adopt(disk: &dyn Disk) -> io::Result<()> {
+    let known = GivenUp::all(disk)?;
+    for name in disk.list()? {
+        let prefix = name.strip_suffix(log_file::NAME).filter(|it| it.starts_with(PREFIX));
+        let is_new =
+            |prefix: &&str| prefix.ends_with('-') && known.iter().all(|it| it.prefix != *prefix);
+        if let Some(prefix) = prefix.filter(is_new) {
+            disk.open(&GivenUp { prefix: prefix.into(), age: Duration::ZERO }.age_file())?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes each copy older by `time`, and deletes those that are then older than `limit`. Returns what
 /// the names of the others' files begin with.
 pub(crate) fn age_by(disk: &dyn Disk, time: Duration, limit: Duration) -> io::Result<Vec<String>> {
+    adopt(disk)?;
     let mut kept = Vec::new();
     for copy in GivenUp::all(disk)? {
         let older = GivenUp { prefix: copy.prefix.clone(), age: copy.age + time };

@@ -178,6 +178,20 @@ fn a_copy_leaves_the_disk_in_time_through_restarts_and_a_clock_that_is_set_back(
     assert!(!cluster.disk(0).contains(b"while alone"));
 }
 
+/// The runbook has the operator save the `given-up-*` files, and the age is not among them.
+#[test]
+fn a_copy_that_is_brought_back_from_another_folder_leaves_the_disk_in_time() {
+    let mut cluster = restored_first_anchor(COMPACT_EVERY);
+    meet_the_grown_cluster(&mut cluster);
+    cluster.restart_after(0, |disk| {
+        let ages = disk.list().unwrap().into_iter().filter(|name| name.starts_with("age-of-"));
+        ages.for_each(|name| disk.remove(&name).unwrap());
+    });
+    assert!(is_kept(&cluster, "while alone"));
+    cluster.run(3 * COMPACT_EVERY);
+    assert!(!cluster.disk(0).contains(b"while alone"));
+}
+
 #[test]
 fn an_anchor_that_gives_up_no_command_makes_no_copy() {
     let mut cluster = Cluster::serving(3, 2);
