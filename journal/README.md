@@ -200,12 +200,14 @@ since changed; [a table below](#old-words) translates them.
 - [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
 - [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
 - [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md): returning voters served beside a recovered learner whose clock was slow.
-- [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gives up what it confirmed before it met the other servers.
+- [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gave up what it had confirmed, and still answers from its old image while it is cut off.
 - [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that had no record of their successors formed a second cluster.
 - [139](bug-139-restart-with-another-file-cuts-replies.md): restarting every anchor with another model's file cut the running replies.
 - [140](bug-140-going-back-erases-stored-replies.md): going back to the old model erased the replies that the new one had stored.
 - [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
 - [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
+- [143](bug-143-copy-brought-back-stays.md): a copy of a ledger that the operator brought back was never deleted.
+- [144](bug-144-restored-pilot-serves-within-reach.md): a restored pilot served from its old image although the others could reach it.
 - [145](bug-145-two-lost-disks-need-an-operator.md) (open): if most voters lose their disks at once, service waits for an operator.
 - [146](bug-146-death-while-a-vote-is-returned.md) (open): service stops if an anchor dies while one that has just restarted is getting its vote back.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.

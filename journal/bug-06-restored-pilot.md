@@ -13,8 +13,8 @@ An anchor that starts with no other to ask draws a new random *origin*, which is
 cannot be compared or mixed with the entries of a cluster that grew from an earlier run, and it answers none of their Raft messages.
 
 Between two origins, a log in which only one anchor has ever voted yields to a log in which more have. The first call from the others makes the restored
-anchor record that they exist, restart, clear its log and copy theirs. It does not serve alone again from that disk. What it committed
-alone meanwhile is set aside for a time, since it could not know that it was old: see [bug 137](bug-137-restored-pilot-gives-up-its-commits.md). If it has grown again meanwhile, or an operator has forced a recovery on it,
+anchor record that they exist, restart, clear its log and copy theirs. It does not serve alone again from that disk. If it has
+[served a client](bug-137-restored-pilot-gives-up-its-commits.md) or grown again meanwhile, or an operator has forced a recovery on it,
 [both sides are kept](bug-03-returning-anchor.md).
 
 ## Test

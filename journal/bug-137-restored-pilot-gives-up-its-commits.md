@@ -1,41 +1,54 @@
 # Bug 137: a restored pilot gives up what it confirmed before it met the other servers
 
-This is partly fixed.
+Nothing is discarded any more. The server still answers from its old image while it is cut off, and that part cannot be fixed.
 
 ## How it showed
 A pilot grows to several servers. Its first server is then restored from an image of its time alone, and started while it cannot hear the others. It serves from that image,
-and confirms replies, erasures and changes of keys. When the others call, it cleared its log and copied theirs, so all that it had confirmed meanwhile was gone, with no operator's choice.
-
-That breaks the promises that a node with an old disk catches up before it answers, and that nothing confirmed is lost (O2, O3, B3 and D7 in [the list](../docs/verdicts.md)).
+and confirms replies, erasures and changes of keys. When the others called, it cleared its log and copied theirs, so all that it had confirmed meanwhile was gone, with no operator's choice.
 
 ## Cause
-The image says that there is no other anchor to ask, so the server cannot know that it is old. The fix of [bug 6](bug-06-restored-pilot.md) has it yield to the others, whatever it has logged.
+The image says that there is no other anchor to ask, so the server cannot know that it is old. The fix of [bug 6](bug-06-restored-pilot.md) had it yield to the others, whatever it had logged.
 
 ## Fix
-An anchor that is about to drop any command for another branch's sake first makes a durable copy of its log and snapshot, in `given-up-*` files that only its user can read. It then yields as before.
+A log records the runs in which it took a client's command: a new or resumed stream, a cancellation, an erasure, or a change of the page or the model. When the server meets the others, it stops serving for good.
+If its last such run is not one that their ledger descends from, it keeps its disk and says that [the ledger has split](../docs/runbooks.md#the-ledger-has-split). The others go on if they have a quorum, and the operator chooses.
+
+Otherwise it clears its log and rejoins by itself, as before. Changes of keys do not make it wait, because its secrets folder carries them to the others' ledger.
+
+Any anchor that is about to drop commands for another branch's sake first makes a durable copy of its log and snapshot, in `given-up-*` files that only its user can read.
 A warning and the alert `DraftmeshLedgerGivenUp` tell the operator, who can [put the copy back](../docs/runbooks.md#draftmeshledgergivenup). An anchor keeps at most three copies.
 
 Erased text must leave a running anchor's files within 15 minutes, or the retention if that is less. A log may already hold text that was erased almost half of that time ago, so a copy stays for the other half.
 Only time in which the anchor serves counts. It is recorded in a file's name, so neither a restart nor a clock can prolong it.
 
-With real processes, a key that was added and one that was revoked while the server was alone both held on all three servers afterwards, with no operator. A response that it had stored
-got 404, and got 200 on all three after the runbook's steps.
+## What is still open, and why no fix is possible
+The letters below name promises in [the list](../docs/verdicts.md).
 
-## What is still open
-The server answers from its old image until it meets the others. Its disk and its network are then exactly those of a pilot that has only restarted, which must serve.
-
-What it confirmed is unreadable once it has yielded, and is lost if no operator saves the copy. Two ledgers cannot be merged, so one side's clients lose whichever is kept. A longer stay would break the promise on erased text.
-The server could instead stay out with its disk until an operator chose. But an anchor with an old disk must come back by itself within a minute (D4), and a server that had been alone for
-a tenth of a second would leave the cluster with two voters.
+- **The server answers from its old image until it meets the others,** against O2 and D7. Its disk and its network are then exactly those of a pilot that has only restarted, so the two must act alike.
+  A pilot that never served after a restart would keep O2, but then no pilot could survive a crash.
+- **Clients of one side do not see what the other confirmed,** against O3 and B3. Both sides can accept one `Idempotency-Key` with different seeds, or replace one revision of the page, so no single ledger can
+  show both. Nothing is discarded until the operator chooses which to keep.
+- **The server that waits does not come back by itself,** against D4, and [keeps its text meanwhile](bug-166-stopped-anchor-keeps-text.md), against P6. To keep those two it would have to destroy the only
+  record of what it confirmed, which is worse.
 
 ## Test
-`replication/tests/scenarios/given_up.rs` brings a copy back, fails the disk while it is made, and checks when it is deleted.
+`what_a_restored_first_anchor_commits_is_kept_although_no_operator_acts` used to be expected to fail. It and the other tests in `replication/tests/scenarios/restored_pilots.rs` cover clusters of two and three, an
+empty image, trusted disks, both choices of the operator, and a seeded search. `given_up.rs` brings a copy back, fails the disk while it is made, and checks when it is deleted.
 
-The open part is `what_a_restored_first_anchor_commits_is_kept_although_no_operator_acts`, which is expected to fail. It replaces a test of the same case that looked only in the logs.
+The tests in which a restored pilot gives up a text now commit that text with a command that is not a client's, since a client's is no longer given up. Their checks are unchanged.
+
+The open part is `a_restored_first_anchor_that_is_cut_off_does_not_answer_from_its_image`, which is expected to fail.
 
 ## Cost
-An anchor that gives up commands needs room for a second copy of its ledger, and rejoins only when it has written that. If the disk is too full, it stops and keeps its log.
-It cannot tell which commands were committed, so the alert may fire after a recovery that lost nothing. No format has changed.
+- A restored pilot that has taken even one request needs an operator. Until then its own gateway gives 503, a cluster of three has two voters, and a cluster of two serves nothing.
+- A log remembers 64 runs in which it was used. An older image also waits for the operator, though nothing is at stake.
+- The log's header and a replica's report each have one more field.
+- An anchor that gives up commands needs room for a second copy of its ledger, and rejoins only when it has written that. If the disk is too full, it stops and keeps its log.
+  It cannot tell which commands were committed, so the alert may fire after a recovery that lost nothing.
 
 ## Independent check
-There has been none of this fix yet.
+The first fix made only the copy, which was deleted after minutes, and argued that the server could not wait because every run logs something. The check showed that a client's commands can be told from
+the rest, and wrote the present rule. It also found [bug 143](bug-143-copy-brought-back-stays.md) and [bug 144](bug-144-restored-pilot-serves-within-reach.md). With real processes, the copy's files had the mode 600 and its runbook worked.
+
+The present rule has had no check by anyone but its author. With real processes, a response that the server had stored while alone got 200 on all three once the operator chose that side, and the others' response
+did once the operator chose theirs. A key that it had revoked got 401 on all three even before the choice. The scripts of bugs 3 to 6 hold.

@@ -2,7 +2,7 @@
 
 ## How it showed
 Text was erased while one anchor was switched off, and was still on that anchor's disk long afterwards. It goes when the anchor runs again. An outage
-likewise delays every expiry by its own length.
+likewise delays every expiry by its own length. An anchor that waits for the operator's choice in a split keeps its text too, although its process runs.
 
 ## Cause
 Only a running anchor can change its files, and only a quorum can decide that a stream has expired.
@@ -18,4 +18,4 @@ Nothing was built. Three cures were considered:
 Until there is a cure, wipe the disk of an anchor that will not run again soon.
 
 ## Test
-`erased_text_cannot_be_read_from_the_disk_of_a_stopped_anchor` is expected to fail.
+`erased_text_cannot_be_read_from_the_disk_of_a_stopped_anchor` and `erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator` are expected to fail.

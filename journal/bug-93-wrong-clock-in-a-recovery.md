@@ -20,9 +20,24 @@ A clock can go wrong after the anchors last compared theirs, and be right again 
 that the missing anchors made within that much time after the order are still given up, provided that they made none later. So are those of a missing anchor that started with a
 slow clock, heard no better one, and was put right while it was stopped. Both need a quorum of the missing anchors to serve after the order, which the command tells the operator to rule out.
 
-They are then in the copy alone, and are lost if no operator saves it within 7.5 minutes of serving. No fix remains for that. Every disk and clock reads as if the commits had come before the
-order, so an anchor must treat the two cases alike. If they did come before, it has promised to rejoin by itself, and a running anchor has promised that erased text leaves its files.
-Waiting for the operator in both cases would turn every recovery that loses something into a split.
+They are then in the copy alone, and are lost if no operator saves it within 7.5 minutes of serving.
+
+## Why no fix keeps every promise
+Take two histories. In the first, every clock is right, and the missing anchors confirm a reply and die before the order. In the second, they confirm it after the order, and the source's clock is fast
+until it is put right while that anchor is stopped. When the sides meet, every disk and every clock reads the same in both. So a returning anchor does the same in both, and it has three choices.
+
+| it | which breaks | in |
+|---|---|---|
+| rejoins, and deletes its old ledger in time | nothing confirmed is lost (O3 in [the list](../docs/verdicts.md)) | the second history |
+| rejoins, and keeps its old ledger until the operator deletes it | erased text leaves a running anchor's files (P6) | both |
+| keeps its disk, and waits for the operator | P6, and that [it rejoins by itself](../docs/anchors.md#when-a-voter-is-awaited-and-will-not-come) | both |
+
+The last two would not keep O3 either, since clients read from one side only. They would give the operator more time to choose which side's clients lose.
+
+The third was built, as narrowly as it can be: an anchor waited only if it had a client's command beyond the fork, and the missing anchors had a quorum. The commits of this bug then stayed on their disks.
+But two scenarios with right clocks failed, `anchors_that_must_copy_the_ledger_afresh_keep_their_own_until_they_have` and the test of [bug 142](bug-142-cut-back-voters-resume-the-old-branch.md). In the first, the recovered
+anchor was left to serve with no standby, beside two that would not rejoin. That would follow any recovery on a minority that loses a request, although the operator had agreed to that loss and had done nothing wrong.
+So the change was taken out. [A restored pilot](bug-137-restored-pilot-gives-up-its-commits.md) does wait, because it can tell that it served clients apart from the others.
 
 ## Test
 `replication/tests/scenarios/clocks.rs`, `an_operator_can_bring_back_the_commits_that_a_wrong_clock_dated_before_the_order`, and the seeded search
@@ -38,4 +53,5 @@ After a clock has been fast, that holds across restarts, until the time that it 
 ## Independent check
 A commit that had been dated rightly was still given up if its anchors then ran once with slow clocks, because the next command overwrote its date. That is mended, and is tested by
 `a_later_run_with_a_slow_clock_loses_no_commit_that_was_dated_rightly`. Before that change, 100 seeds of random recoveries among clocks that differed by 3 s or an hour lost nothing.
-The copy has had no independent check yet.
+A second check went through the argument that no fix remains, made the attempt above, and found the argument sound for the promises as they stand. Without the copy, five tests fail.
+That check also found [bug 143](bug-143-copy-brought-back-stays.md).

@@ -8,8 +8,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::branches::{force_recovery, keep};
-use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
+use crate::notes::Command;
 use crate::random_faults::for_seeds;
 use crate::recovery::plan;
 
@@ -148,6 +149,7 @@ fn a_restored_first_anchor_that_the_others_can_reach_never_serves_from_its_image
 #[test]
 fn a_restored_first_anchor_and_an_emptied_one_do_not_vouch_for_the_third() {
     let (mut cluster, image) = grown(3, 6);
+    cluster.run(ms(2_000));
     let old = cluster.disk(2).copy();
     keep(&mut cluster, 1, "only on the lost disks");
     (1..3).for_each(|anchor| cluster.kill(anchor));
@@ -157,6 +159,7 @@ fn a_restored_first_anchor_and_an_emptied_one_do_not_vouch_for_the_third() {
     cluster.restart_after(1, MemoryDisk::wipe);
     cluster.restart_after(2, |disk| disk.roll_back(&old));
     cluster.always(ms(6_000), |cluster| (1..3).all(|anchor| !cluster.status(anchor).serving));
+    assert_eq!(cluster.awaited(2), Some(Awaited::Consent));
     cluster.take_restarts();
 }
 
@@ -189,4 +192,30 @@ fn amid_faults(seed: u64) {
 #[test]
 fn after_any_faults_a_restored_first_anchor_and_the_others_each_keep_their_commits() {
     for_seeds("0..12", amid_faults);
+}
+
+/// Bug 137.
+#[test]
+#[should_panic(expected = "it answered from its old image")]
+fn a_restored_first_anchor_that_is_cut_off_does_not_answer_from_its_image() {
+    let (mut cluster, image) = grown(3, 7);
+    cluster.isolate(0);
+    restore(&mut cluster, &image);
+    cluster.run(ms(5_000));
+    assert!(!cluster.status(0).serving, "it answered from its old image");
+}
+
+/// Bug 166.
+#[test]
+#[should_panic(expected = "erased text is still on the disk")]
+fn erased_text_leaves_the_disk_of_an_anchor_that_awaits_the_operator() {
+    let (mut cluster, image) = grown(3, 8);
+    confirm_while_cut_off(&mut cluster, &image);
+    cluster.heal();
+    cluster.until(awaits_a_choice);
+    cluster.tell(1, Action::Propose(Command::EraseKept));
+    cluster.until(|cluster| cluster.state(1).kept.is_empty());
+    cluster.run(3 * COMPACT_EVERY);
+    cluster.take_restarts();
+    assert!(!cluster.disk(0).contains(b"in the image"), "erased text is still on the disk");
 }
