@@ -7,7 +7,6 @@ use model::Fingerprint;
 use protocol::AnchorId;
 use protocol::keys::Grants;
 use protocol::page::Page;
-use protocol::serving::End;
 use tokio::sync::{Notify, watch};
 
 use crate::Settings;
@@ -132,10 +131,9 @@ impl Local {
             Event::Evicted(anchor) => tracing::warn!(%anchor, "evicted, as dead or silent"),
             Event::Moved(stream) => tracing::debug!(%stream, "migrated"),
             Event::Abandoned(stream) => tracing::debug!(%stream, "abandoned"),
-            Event::Aborted(stream, End::Deadly) => {
+            Event::Aborted(stream) => {
                 tracing::error!(%stream, "ended, since it crashes its owners; please report this");
             }
-            Event::Aborted(stream, _) => tracing::warn!(%stream, "ended, since no anchor has room"),
             Event::Alarm(anchor, stream, alarm) => {
                 tracing::error!(%anchor, %stream, ?alarm, "refused an append that cannot be right");
             }

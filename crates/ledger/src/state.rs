@@ -113,7 +113,7 @@ pub(crate) enum Event {
     Evicted(AnchorId),
     Moved(StreamId),
     Abandoned(StreamId),
-    Aborted(StreamId, End),
+    Aborted(StreamId),
     Alarm(AnchorId, StreamId, Alarm),
 }
 

@@ -456,8 +456,6 @@ pub enum End {
     Finished(Finish, DraftCounts),
     /// It was cancelled, and the reply is not complete.
     Cancelled,
-    /// Its anchor was lost, and no other has a KV cache large enough for it.
-    NoRoom,
     /// Every anchor that ran it crashed, so it is not run again.
     Deadly,
     /// No gateway followed it for the grace period, and the reply is not complete. This is the only

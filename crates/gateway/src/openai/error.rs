@@ -138,7 +138,6 @@ impl From<StreamError> for ApiError {
             StreamError::Cancelled | StreamError::Abandoned => {
                 (StatusCode::GONE, "stream_cancelled")
             }
-            StreamError::NoRoom => (StatusCode::GONE, "stream_cancelled"),
             StreamError::InvalidLogits => (StatusCode::INTERNAL_SERVER_ERROR, "invalid_logits"),
             // Not a 5xx, which OpenAI's SDKs would send again as a new stream.
             StreamError::Deadly => (StatusCode::UNPROCESSABLE_ENTITY, "stream_crashed_servers"),

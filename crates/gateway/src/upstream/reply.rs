@@ -239,7 +239,6 @@ impl Reply {
                     Some(Err(StreamError::Cancelled
                         | StreamError::Abandoned
                         | StreamError::Deadly
-                        | StreamError::NoRoom
                         | StreamError::Contradicted
                         | StreamError::GrammarLimit
                         | StreamError::InvalidLogits))

@@ -13,8 +13,6 @@ pub(crate) enum StreamError {
     Cancelled,
     #[error("this stream was abandoned, and can go on only for a client that is still connected")]
     Abandoned,
-    #[error("this stream's server was lost, and no other has room for so long a text")]
-    NoRoom,
     #[error("every server that ran this request crashed, so it was ended; do not send it again")]
     Deadly,
     #[error("this stream has been erased")]
@@ -97,7 +95,7 @@ impl Transcript {
             // A replica that lags may not know yet that the stream has been revived.
             None | Some(End::Abandoned) => true,
             Some(
-                End::Cancelled | End::NoRoom | End::Deadly | End::Finished(Finish::GrammarLimit, _),
+                End::Cancelled | End::Deadly | End::Finished(Finish::GrammarLimit, _),
             ) => pieces.len() >= known.len(),
             // A finish must arrive together with the last token, because that token's event carries
             // the finish reason.
@@ -115,7 +113,6 @@ impl Transcript {
             End::Cancelled => Err(StreamError::Cancelled),
             End::Abandoned => Err(StreamError::Abandoned),
             End::Deadly => Err(StreamError::Deadly),
-            End::NoRoom => Err(StreamError::NoRoom),
         });
         match (self.end, grows) {
             (Some(_), _) => Merge::Ended,

@@ -13,15 +13,14 @@ use super::Plan;
 use super::crashing_streams::is_deadly;
 use super::migration::is_closing_down;
 use crate::decision::Decision;
-use crate::state::Running;
+use crate::state::{Running, State};
 
 /// When only one anchor is left, the orphans of a dead anchor wait this long for it to return.
 /// Anchors that went down together usually return moments apart, and the first should not get every
 /// stream.
 const RETURN_TIME: Duration = Duration::from_secs(2);
-/// How long a stream that is too large for every working anchor waits for a larger one, before it
-/// is ended.
-const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(30);
+/// How long a stream that is too large for every working anchor keeps its reservation.
+const STRANDED_AFTER: Duration = Duration::from_secs(30);
 
 impl Plan<'_> {
     /// Gives owners to the streams of anchors that have died, left or restarted.
@@ -62,24 +61,23 @@ impl Plan<'_> {
     fn wait_for_room(&mut self, stream: &Running) {
         let room = self.loads.holding(stream).reserved;
         let large_enough = self.loads.available().filter(|(_, anchor)| anchor.cache_tokens >= room);
-        match large_enough.max_by_key(|(_, anchor)| anchor.free_tokens()) {
-            Some((emptiest, _)) => self.loads.anchor(emptiest).holding.reserved += room,
-            None if self.is_too_large(stream, room) => self.abort(stream, End::NoRoom),
-            None => {}
+        if let Some((emptiest, _)) = large_enough.max_by_key(|(_, anchor)| anchor.free_tokens()) {
+            self.loads.anchor(emptiest).holding.reserved += room;
         }
-    }
-
-    /// Whether the stream has waited too long for an anchor that is large enough to hold it. A
-    /// drained anchor counts as large enough, since it may be resumed. Time during an outage does
-    /// not count as waiting.
-    fn is_too_large(&self, stream: &Running, room: u64) -> bool {
-        let (state, now) = (self.state, self.state.now());
-        stream.waited(now).min(now - state.last_outage()) >= LONGEST_WAIT_FOR_ROOM
-            && !state.anchors().iter().any(|it| it.member.alive && it.cache_tokens >= room)
     }
 
     fn abort(&mut self, stream: &Running, end: End) {
         let (stream, epoch) = (stream.request.stream, stream.epoch);
         self.decisions.push(Decision::Abort { stream, epoch, end });
     }
+}
+
+/// Whether an orphan has long waited for an anchor that is large enough to hold it. It waits on, but
+/// its reservation no longer counts, or it would keep out every new stream. A drained anchor counts
+/// as large enough, since it may be resumed. Time during an outage does not count as waiting.
+pub(super) fn is_stranded(stream: &Running, state: &State) -> bool {
+    let (now, room) = (state.now(), stream.request.reservation(state.totals().block_tokens));
+    stream.orphaned
+        && stream.waited(now).min(now - state.last_outage()) >= STRANDED_AFTER
+        && !state.anchors().iter().any(|it| it.member.alive && it.cache_tokens >= room)
 }

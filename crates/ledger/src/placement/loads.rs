@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use protocol::{AccountId, AnchorId, LoadReport, PeerSupply, Privacy};
 
+use super::failover::is_stranded;
 use super::prefix_index::PrefixIndex;
 use crate::StreamRequest;
 use crate::decision::Destination;
@@ -114,7 +115,7 @@ impl Loads {
                 .entry(id)
                 .and_modify(|it| it.demands.entry(account).or_default().arrived = tokens);
         }
-        Self {
+        let mut loads = Self {
             anchors,
             accounts: totals.accounts.clone(),
             capacity: capacity(state),
@@ -123,6 +124,22 @@ impl Loads {
             block_tokens,
             clearance,
             largest: totals.largest_reservation(),
+        };
+        loads.leave_out_stranded(state);
+        loads
+    }
+
+    fn leave_out_stranded(&mut self, state: &State) {
+        let orphans = state.totals().orphans.iter().map(|id| &state.running()[id]);
+        let stranded = Vec::from_iter(orphans.filter(|stream| is_stranded(stream, state)));
+        for stream in &stranded {
+            let Holding { context, reserved, .. } = self.holding(stream);
+            let sum = self.accounts.entry(stream.request.account).or_default();
+            (sum.context, sum.reserved) = (sum.context - context, sum.reserved - reserved);
+        }
+        if !stranded.is_empty() {
+            let others = state.running().values().filter(|stream| !is_stranded(stream, state));
+            self.largest = others.map(|stream| self.holding(stream).reserved).max().unwrap_or(0);
         }
     }
 

@@ -68,7 +68,7 @@ impl State {
             Decision::Abort { stream, epoch, end } => {
                 self.in_epoch(stream, epoch)?;
                 self.end(stream, end);
-                events.push(Event::Aborted(stream, end));
+                events.push(Event::Aborted(stream));
             }
             Decision::CompleteModelChange { to } => self.complete_change(to)?,
             Decision::Expire { records, expired } => match records {

@@ -169,32 +169,39 @@ fn new_streams_do_not_take_the_room_that_an_orphan_waits_for() {
     assert_eq!(orphans(&cluster), 0);
 }
 
-#[test]
-fn a_stream_that_is_too_large_for_every_anchor_that_is_left_ends_with_an_error() {
+/// Stream 0 has been too large for every anchor for 40 s, and stream 1 is small.
+fn with_shrunken_caches(large: StreamRequest) -> Cluster {
     let mut cluster = Cluster::new();
-    cluster.open(&huge(0, 300_000)).unwrap();
+    cluster.submit(large).unwrap();
     cluster.open(&huge(1, 1_000)).unwrap();
     for anchor in 0..3 {
         cluster.apply(Command::Join(Join { cache_tokens: 100_000, ..join(anchor) }));
     }
-    cluster.run(30 * SECOND, &[0, 1, 2]);
-    assert_eq!(cluster.progress(0), Some((0, None)));
-    cluster.run(TICK, &[0, 1, 2]);
-    assert_eq!(cluster.progress(0), Some((0, Some(End::NoRoom))));
-    assert!(!cluster.running(1).orphaned);
+    cluster.run(40 * SECOND, &[0, 1, 2]);
+    cluster
 }
 
-/// Bug 169.
 #[test]
-#[should_panic(expected = "an accepted stream was ended")]
 fn an_accepted_stream_outlasts_a_spell_in_which_every_cache_is_too_small_for_it() {
-    let mut cluster = Cluster::new();
-    cluster.open(&huge(0, 300_000)).unwrap();
-    for anchor in 0..3 {
-        cluster.apply(Command::Join(Join { cache_tokens: 100_000, ..join(anchor) }));
-    }
-    cluster.run(40 * SECOND, &[0, 1, 2]);
+    let mut cluster = with_shrunken_caches(request(&huge(0, 300_000)));
     assert_eq!(cluster.progress(0), Some((0, None)), "an accepted stream was ended");
+    assert!(!cluster.running(1).orphaned);
+    assert_eq!(cluster.open_many(7, 10..110), 100, "it keeps other streams out");
+
+    cluster.join(1);
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert!(!cluster.running(0).orphaned);
+    cluster.finish(0);
+    assert_eq!(cluster.progress(0), Some((1, finished(Finish::Stop))));
+}
+
+#[test]
+fn a_stream_that_fits_nowhere_waits_only_until_its_client_leaves_or_cancels_it() {
+    let left = with_shrunken_caches(request(&OpenStream { background: false, ..huge(0, 300_000) }));
+    assert_eq!(left.progress(0), Some((0, Some(End::Abandoned))));
+    let mut cancelled = with_shrunken_caches(request(&huge(0, 300_000)));
+    cancelled.act(0, StreamAction::Cancel).unwrap();
+    assert_eq!(cancelled.progress(0), Some((0, Some(End::Cancelled))));
 }
 
 #[test]
