@@ -34,13 +34,14 @@ pub struct Committed {
 
 impl Committed {
     /// Reads a stream's tokens until their weight fills `room`. The `end` comes with the last.
-    fn read(
+    /// Returns `None` if they have gone bad in this replica's memory.
+    pub(crate) fn read(
         state: &State,
         stream: StreamId,
         from: Position,
         room: usize,
         end: Option<End>,
-    ) -> Self {
+    ) -> Option<Self> {
         let (reply, _) = state.reply(stream).expect("the ledger holds it");
         let from = from.min(Position::after(reply));
         let all_logprobs = state.logprobs(stream);
@@ -50,14 +51,14 @@ impl Committed {
                 1 + all_logprobs.and_then(|all| all.get(range.end)).map_or(0, |it| it.top.len());
             range.end += 1;
         }
-        Self {
+        state.is_intact(stream, range.clone()).then(|| Self {
             stream,
             from,
             tokens: reply[range.clone()].to_vec(),
             logprobs: range.clone().map_while(|at| all_logprobs?.get(at).cloned()).collect(),
             origins: state.origins(stream).get(range.clone()).unwrap_or_default().to_vec(),
             end: end.filter(|_| range.end == reply.len()),
-        }
+        })
     }
 
     /// The work of passing these on: one for each token, and one for each of its alternatives.
@@ -268,7 +269,9 @@ fn share_batch(
         let mut room = share;
         for Unread { stream, end, .. } in streams {
             let cursor = cursors.get_mut(&stream).expect("it is followed");
-            let committed = Committed::read(state, stream, cursor.next, room, end);
+            let Some(committed) = Committed::read(state, stream, cursor.next, room, end) else {
+                continue;
+            };
             (cursor.next, cursor.last_read) =
                 (committed.from + committed.tokens.len(), Some(batch));
             room = room.saturating_sub(committed.weight());

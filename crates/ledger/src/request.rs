@@ -11,9 +11,10 @@ use protocol::{AccountId, CacheScope, ChatId, GatewayId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::LoadedModel;
+use crate::state::SPAN_TOKENS;
 
 /// The memory that a stream's record and its index entries take, whatever the stream holds.
-pub(crate) const STREAM_BYTES: u64 = 768;
+pub(crate) const STREAM_BYTES: u64 = 832;
 
 /// A digest of a request's body. It shows whether a request with a known `Idempotency-Key` is a
 /// true repeat or a different request.
@@ -159,7 +160,8 @@ impl StreamRequest {
 pub(crate) fn reply_bytes(tokens: usize, top: Option<usize>) -> u64 {
     const ALLOCATOR_HEADER: usize = 16;
     let logprobs = |top| size_of::<Logprobs>() + ALLOCATOR_HEADER + top * size_of::<(Token, f32)>();
-    tokens as u64 * (size_of::<Token>() + top.map_or(0, logprobs)) as u64
+    let checksums = tokens / SPAN_TOKENS * size_of::<u64>();
+    (tokens * (size_of::<Token>() + top.map_or(0, logprobs)) + checksums) as u64
 }
 
 /// The seed for a request that does not give one.

@@ -7,6 +7,7 @@
 mod anchors;
 mod changes;
 mod charges;
+mod checksums;
 mod crashes;
 mod decisions;
 mod expiring;
@@ -36,6 +37,7 @@ pub use self::anchors::Member;
 pub(crate) use self::anchors::{Anchor, AnchorTable};
 use self::changes::ChangeHistory;
 pub(crate) use self::charges::Charges;
+pub(crate) use self::checksums::SPAN_TOKENS;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
 pub(crate) use self::expiring::ENTRY_BYTES;
 use self::expiring::{Entry, Expiring, Rank};
@@ -51,6 +53,7 @@ use self::terminals::TerminalTable;
 use self::unstored::LatestReader;
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
+use crate::request::BodyDigest;
 use crate::{Lookup, StreamRequest};
 
 const TENTH: Duration = Duration::from_millis(100);
@@ -266,10 +269,20 @@ impl State {
     }
 
     pub(crate) fn describe(&self, stream: StreamId) -> Result<Opened, Refusal> {
-        match self.running.get(&stream) {
-            Some(running) => Ok(running.opened()),
-            None => Ok(self.describe_ended(stream, self.ended.get(stream).ok_or(Refusal::Erased)?)),
-        }
+        self.look_up(stream)?.map(|(_, opened)| opened).ok_or(Refusal::Erased)
+    }
+
+    /// The digest of a stream's request, and its description. Fails if they have gone bad here.
+    fn look_up(&self, stream: StreamId) -> Result<Option<(BodyDigest, Opened)>, Refusal> {
+        let (body, opened, checksums) = if let Some(running) = self.running.get(&stream) {
+            (running.request.body, running.opened(), &running.checksums)
+        } else if let Some(ended) = self.ended.get(stream) {
+            (ended.body, self.describe_ended(stream, ended), &ended.checksums)
+        } else {
+            return Ok(None);
+        };
+        let is_intact = checksums.describes(body, &opened) && self.is_intact(stream, 0..0);
+        if is_intact { Ok(Some((body, opened))) } else { Err(Refusal::Unavailable) }
     }
 
     /// Whether any choice of this stream is pending or held, or has left a tombstone.
@@ -288,17 +301,13 @@ impl State {
     /// The stream that `request` repeats. `None` if it asks for a new one.
     pub(crate) fn find(&self, request: Lookup) -> Result<Option<Opened>, Refusal> {
         self.check_key(request.account)?;
-        let stream = request.stream;
-        let (body, opened) = if let Some(running) = self.running.get(&stream) {
-            (running.request.body, running.opened())
-        } else if let Some(ended) = self.ended.get(stream) {
-            (ended.body, self.describe_ended(stream, ended))
-        } else if request.resuming || self.tombstones.get(stream.completion()).is_some() {
-            return Err(Refusal::Erased);
-        } else {
-            return Ok(None);
-        };
-        if body == request.body { Ok(Some(opened)) } else { Err(Refusal::Conflict) }
+        let is_erased = || self.tombstones.get(request.stream.completion()).is_some();
+        match self.look_up(request.stream)? {
+            Some((body, opened)) if body == request.body => Ok(Some(opened)),
+            Some(_) => Err(Refusal::Conflict),
+            None if request.resuming || is_erased() => Err(Refusal::Erased),
+            None => Ok(None),
+        }
     }
 
     pub(crate) fn apply(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {

@@ -3,6 +3,7 @@
 mod admission;
 mod appends;
 mod changes;
+mod checksums;
 mod crashing_streams;
 mod decisions;
 mod drafts;

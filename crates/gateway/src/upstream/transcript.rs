@@ -94,9 +94,9 @@ impl Transcript {
         let ends_in_time = match end {
             // A replica that lags may not know yet that the stream has been revived.
             None | Some(End::Abandoned) => true,
-            Some(
-                End::Cancelled | End::Deadly | End::Finished(Finish::GrammarLimit, _),
-            ) => pieces.len() >= known.len(),
+            Some(End::Cancelled | End::Deadly | End::Finished(Finish::GrammarLimit, _)) => {
+                pieces.len() >= known.len()
+            }
             // A finish must arrive together with the last token, because that token's event carries
             // the finish reason.
             Some(End::Finished(..)) => grows,

@@ -61,6 +61,7 @@ impl State {
             reply: ended.reply.to_vec(),
             logprobs: ended.logprobs.clone(),
             origins: ended.origins.to_vec(),
+            checksums: ended.checksums.clone(),
             ..Running::new(request, to, revision, self.now)
         });
         self.restart_retention(id);
@@ -75,7 +76,8 @@ impl State {
         {
             let ended = Arc::unwrap_or_clone(entry.value);
             let opened = Opened { ended: true, abandoned: false, ..ended.opened };
-            let value = Arc::new(Ended { opened, end: End::Cancelled, abandoned: None, ..ended });
+            let (end, checksums) = (End::Cancelled, ended.checksums.ended(End::Cancelled, &opened));
+            let value = Arc::new(Ended { opened, end, checksums, abandoned: None, ..ended });
             self.ended.insert(id, Entry { bytes: value.bytes(), value, ..entry });
             self.holders.remove(&id);
             self.rank_choices(id);

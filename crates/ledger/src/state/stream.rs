@@ -9,6 +9,7 @@ use protocol::serving::{End, Opened, Origin};
 use protocol::{AnchorId, Append, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
+use super::checksums::{Checksums, Text};
 use super::crashes::Crashes;
 use crate::StreamRequest;
 use crate::decision::Destination;
@@ -44,6 +45,7 @@ pub(crate) struct Running {
     pub logprobs: Vector<Logprobs>,
     /// One entry for each token of the reply, or none if the request did not ask for them.
     pub origins: Vec<Origin>,
+    pub checksums: Checksums,
     /// Set while the stream waits for its first token under the present owner.
     pub wait: Option<Wait>,
     /// When a client was last known to be reading the stream or asking for it.
@@ -72,6 +74,7 @@ pub(crate) struct Ended {
     pub logprobs: Vector<Logprobs>,
     pub origins: Box<[Origin]>,
     pub end: End,
+    pub checksums: Checksums,
     pub abandoned: Option<Box<Abandoned>>,
 }
 
@@ -126,8 +129,10 @@ impl Running {
         revision: u64,
         now: Duration,
     ) -> Self {
+        let checksums = Checksums::new(request.body, &describe(&request, to.placement.owner, &[]));
         Self {
             request,
+            checksums,
             placement: to.placement,
             cached_at: to.cached_at,
             mirrored: false,
@@ -144,20 +149,11 @@ impl Running {
     }
 
     pub(super) fn opened(&self) -> Opened {
-        let generation = &self.request.generation;
-        Opened {
-            owner: self.placement.owner,
-            model: self.request.model_name.clone().unwrap_or_default(),
-            seed: generation.seed,
-            prompt_tokens: Position::after(&generation.prompt).0,
-            created: self.request.created,
-            committed: Position::after(&self.reply),
-            ended: false,
-            abandoned: false,
-            privacy: self.request.privacy,
-            format: generation.format.clone(),
-            label: self.request.label.clone(),
-        }
+        describe(&self.request, self.placement.owner, &self.reply)
+    }
+
+    pub(super) fn text(&self) -> Text<'_> {
+        Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins }
     }
 
     /// The length of its prompt and its reply so far.
@@ -233,11 +229,14 @@ impl Running {
             return Err(Rejection::Stale);
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
+        let lengths = self.text().lengths();
         self.reply.extend_from_slice(fresh);
         let repeated = append.tokens.len() - fresh.len();
         self.logprobs.extend(append.logprobs.iter().skip(repeated).cloned());
         let drafted_by = append.drafted_by.iter().skip(repeated);
         self.origins.extend(drafted_by.map(|&drafted_by| Origin { anchor, drafted_by }));
+        let text = Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins };
+        self.checksums.extend(text, lengths);
         self.wait.take_if(|_| !self.orphaned);
         if !fresh.is_empty() {
             self.crashes.note_token(now);
@@ -275,6 +274,24 @@ impl Running {
         let (logprobs, origins) = (self.logprobs, self.origins.into());
         let (body, epoch, request) = (self.request.body, self.epoch, self.request);
         let abandoned = is_abandoned.then(|| Box::new(Abandoned { request, epoch }));
-        Ended { body, opened, reply, logprobs, origins, end, abandoned }
+        let checksums = self.checksums.ended(end, &opened);
+        Ended { body, opened, reply, logprobs, origins, end, checksums, abandoned }
+    }
+}
+
+fn describe(request: &StreamRequest, owner: AnchorId, reply: &[Token]) -> Opened {
+    let generation = &request.generation;
+    Opened {
+        owner,
+        model: request.model_name.clone().unwrap_or_default(),
+        seed: generation.seed,
+        prompt_tokens: Position::after(&generation.prompt).0,
+        created: request.created,
+        committed: Position::after(reply),
+        ended: false,
+        abandoned: false,
+        privacy: request.privacy,
+        format: generation.format.clone(),
+        label: request.label.clone(),
     }
 }

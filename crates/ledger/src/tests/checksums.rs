@@ -1,0 +1,73 @@
+//! A replica tells clients nothing of a stream that has gone bad in its memory.
+
+use bytes::Bytes;
+use imbl::Vector;
+use model::Logprobs;
+
+use super::*;
+use crate::Committed;
+
+type Harm = fn(&mut [Token], &mut Vector<Logprobs>, &mut Bytes);
+
+const STREAM: StreamId = StreamId(1);
+
+/// What may become of a stream, one step after another. Each leaves it in another form.
+const LIFE: [fn(&mut Cluster); 6] = [
+    |_| {},
+    |cluster| cluster.append(detailed(60..100)),
+    |cluster| cluster.run(GRACE + SECOND, &[0, 1, 2]),
+    |cluster| {
+        cluster.send(2, |heartbeat| heartbeat.to_revive = vec![STREAM]);
+        cluster.run(2 * TICK, &[0, 1, 2]);
+        assert_eq!(cluster.progress(1), Some((100, None)));
+    },
+    |cluster| cluster.run(GRACE + SECOND, &[0, 1, 2]),
+    |cluster| _ = cluster.act(1, StreamAction::Cancel),
+];
+
+fn detailed(positions: Range<u32>) -> Append {
+    let logprobs = |at| Logprobs { logprob: -1.0, top: [(Token(at), -1.0)].into() };
+    Append { logprobs: positions.clone().map(logprobs).collect(), ..append(1, 0, positions) }
+}
+
+/// Harms a stream at each step of its life, in turn. `is_read` must be true before the harm, and false
+/// for ever after it.
+fn assert_is_withheld(harm: Harm, is_read: impl Fn(&State) -> bool) {
+    for harmed_at in 0..LIFE.len() {
+        let mut cluster = Cluster::new();
+        cluster.open(&opening(1)).unwrap();
+        cluster.append(detailed(0..70));
+        for (step, live) in LIFE.iter().enumerate() {
+            live(&mut cluster);
+            if step == harmed_at {
+                assert!(is_read(&cluster.state), "a sound stream was withheld at step {step}");
+                cluster.state.damage(STREAM, harm);
+            }
+            assert_eq!(is_read(&cluster.state), step < harmed_at, "{harmed_at}, then {step}");
+        }
+    }
+}
+
+#[test]
+fn a_token_or_a_log_probability_that_has_gone_bad_is_never_delivered() {
+    let harms: [Harm; 4] = [
+        |reply, _, _| reply[40].0 ^= 1,
+        |reply, _, _| reply.swap(33, 34),
+        |_, logprobs, _| logprobs[0].logprob = -2.0,
+        |_, logprobs, _| logprobs[59].top[0].0 = Token(7),
+    ];
+    for harm in harms {
+        assert_is_withheld(harm, |state| {
+            Committed::read(state, STREAM, Position(0), usize::MAX, None).is_some()
+        });
+    }
+}
+
+#[test]
+fn a_description_that_has_gone_bad_is_given_to_no_lookup_and_no_repeat() {
+    let harm: Harm = |_, _, label| *label = Bytes::from_static(b"altered");
+    assert_is_withheld(harm, |state| state.describe(STREAM) != Err(Refusal::Unavailable));
+    assert_is_withheld(harm, |state| {
+        state.find(request(&opening(1)).lookup()) != Err(Refusal::Unavailable)
+    });
+}
