@@ -56,7 +56,7 @@ pub struct Settings {
     /// leader's setting counts.
     pub storage_bytes: u64,
     /// The room for tombstones, of which one key can fill half. It limits how many streams can be
-    /// begun in half an hour.
+    /// begun in the retention and half an hour.
     pub tombstone_bytes: u64,
     /// How long a stream runs on with no one following it. Only the leader's setting counts.
     pub grace: Duration,
@@ -76,7 +76,7 @@ pub struct Settings {
 
 impl Settings {
     /// The default room for tombstones, in which one key can begin 145 streams a second.
-    pub const TOMBSTONE_BYTES: u64 = 128 << 20;
+    pub const TOMBSTONE_BYTES: u64 = 192 << 20;
 
     /// The usual settings, with no address for peers, the date 1970 and a seed of zero.
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, cache_tokens: u64) -> Self {

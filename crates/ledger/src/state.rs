@@ -97,6 +97,8 @@ pub(crate) struct State {
     unstored: OrdMap<StreamId, LatestReader>,
     /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
+    /// What each account would be charged if its running and ended streams all left tombstones.
+    tombstones_to_come: Charges,
     /// The strictest privacy level that each chat has had. Chats that were never stricter than
     /// their key's own level are left out.
     private_chats: Expiring<ChatId, Privacy>,
@@ -222,6 +224,10 @@ impl State {
 
     pub(crate) fn running_charges(&self) -> &Charges {
         &self.running_charges
+    }
+
+    pub(crate) fn tombstones_to_come(&self) -> &Charges {
+        &self.tombstones_to_come
     }
 
     pub(crate) fn ended(&self) -> &Expiring<StreamId, Arc<Ended>> {
@@ -464,7 +470,10 @@ impl State {
         let mut account = self.tombstones.account(stream.completion()).unwrap_or(asker);
         for choice in stream.choices() {
             self.end(choice, End::Cancelled);
-            account = self.ended.remove(choice).map_or(account, |entry| entry.account);
+            if let Some(entry) = self.ended.remove(choice) {
+                account = entry.account;
+                self.tombstones_to_come.subtract(account.blurred(), ENTRY_BYTES);
+            }
             self.unstored.remove(&choice);
             self.holders.remove(&choice);
         }

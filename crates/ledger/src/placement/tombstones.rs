@@ -3,7 +3,8 @@
 //! A tombstone is never dropped early, since a repeat of its request would then start a second
 //! stream under the same key. Instead, an account that has too many is refused new streams until
 //! some expire. An account may hold as much as is still free, so one alone can fill half of the
-//! room. The same rule divides the patrons' share between their addresses.
+//! room. The same rule divides the patrons' share between their addresses. A stream is charged from
+//! its admission, since nothing can refuse its tombstone later.
 
 use std::time::Duration;
 
@@ -49,16 +50,16 @@ impl<'a> Tombstones<'a> {
 
     /// How much more a key may take, or all patrons together.
     fn group_room(&self, account: AccountId) -> u64 {
-        let free = self.capacity.saturating_sub(self.charges().total());
-        free.saturating_sub(self.charges().of_group(account)) / 2
+        let free = self.capacity.saturating_sub(self.charged(Charges::total));
+        free.saturating_sub(self.charged(|it| it.of_group(account))) / 2
     }
 
     /// How much of the patrons' room one of their accounts may take.
     fn own_room(&self, account: AccountId) -> u64 {
-        self.group_room(account).saturating_sub(self.charges().of(account.blurred())) / 2
+        self.group_room(account).saturating_sub(self.charged(|it| it.of(account.blurred()))) / 2
     }
 
-    fn charges(&self) -> &Charges {
-        self.state.records(Records::Tombstones).1
+    fn charged(&self, part: impl Fn(&Charges) -> u64) -> u64 {
+        part(self.state.records(Records::Tombstones).1) + part(self.state.tombstones_to_come())
     }
 }

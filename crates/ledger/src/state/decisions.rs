@@ -4,7 +4,7 @@
 use protocol::serving::End;
 use protocol::{AccountId, AnchorId, Epoch, StreamId};
 
-use super::{Entry, Event, Running, State, StreamMut};
+use super::{ENTRY_BYTES, Entry, Event, Running, State, StreamMut};
 use crate::command::Outcome;
 use crate::decision::{Decision, Decisions, Destination, Expired, Records};
 
@@ -85,6 +85,7 @@ impl State {
         for (stream, account) in self.ended.expire(expired) {
             self.unstored.remove(&stream);
             self.holders.remove(&stream);
+            self.tombstones_to_come.subtract(account.blurred(), ENTRY_BYTES);
             self.add_tombstone(stream, account);
         }
     }
@@ -109,6 +110,7 @@ impl State {
         }
         let revision = self.anchors.assign(to.placement.owner, id);
         self.running_charges.add(request.account, request.most_bytes);
+        self.tombstones_to_come.add(request.account.blurred(), ENTRY_BYTES);
         let gateway = request.gateway;
         self.running.insert(Running::new(request, to, revision, self.now));
         self.hold(id, gateway);

@@ -82,3 +82,20 @@ fn an_account_with_too_many_tombstones_can_still_erase_what_it_has() {
     assert!(cluster.erase_for(key, 0) && cluster.erase_for(key, 100));
     assert_eq!(cluster.progress(0), None);
 }
+
+#[test]
+fn keys_that_store_many_streams_leave_room_for_another_when_those_turn_into_tombstones() {
+    let mut cluster = small_cluster();
+    for key in [1, 2] {
+        let stored = |stream: &u128| {
+            let is_admitted = cluster.open_for(AccountId(key), *stream).is_ok();
+            is_admitted && cluster.act(*stream, StreamAction::Cancel).is_ok()
+        };
+        let first = u128::from(key) * 1_000;
+        assert!((first..first + 300).filter(stored).count() as u64 >= SHARE / 2);
+    }
+    cluster.run(RETENTION + SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.churn(AccountId(3), 0..10), 10, "other keys have taken all the room");
+    assert!(cluster.state.records(Records::Tombstones).1.total() <= 2 * SHARE * ENTRY_BYTES);
+    assert_eq!(cluster.state.tombstones_to_come().total(), 0);
+}
