@@ -37,6 +37,8 @@ struct Applied {
     /// The state at the latest checkpoint, until it is taken to be digested.
     checkpoint: Option<(u64, Encoder)>,
     changed_since_checkpoint: bool,
+    /// How many entries the leader's state had when it was copied, until it is found to be sound.
+    copied_at: Option<u64>,
 }
 
 impl Applier {
@@ -51,6 +53,7 @@ impl Applier {
             meta: SnapshotMeta::default(),
             checkpoint: None,
             changed_since_checkpoint: false,
+            copied_at: None,
         }));
         Self {
             applied,
@@ -89,6 +92,16 @@ impl Applier {
 
     pub(crate) fn has_changed_since_checkpoint(&self) -> bool {
         lock(&self.applied).changed_since_checkpoint
+    }
+
+    /// Whether the state is a copy of a leader's, and may share a fault that no one has noticed yet.
+    pub(crate) fn is_copy(&self) -> bool {
+        lock(&self.applied).copied_at.is_some()
+    }
+
+    /// Notes that the state was sound at the checkpoint with this index.
+    pub(crate) fn confirm(&self, index: u64) {
+        lock(&self.applied).copied_at.take_if(|count| *count <= index);
     }
 
     /// The index of the latest checkpoint that has not been taken, and the state there.
@@ -193,6 +206,7 @@ impl RaftStateMachine<Types> for Applier {
         let SnapshotData::Received(snapshot) = snapshot else {
             unreachable!("a replica's own snapshot is never ahead of its machine");
         };
+        lock(&self.applied).copied_at = Some(meta.last_log_id.next_index());
         self.restore(meta.clone(), snapshot.clone())
             .await
             .map_err(|error| self.fatal.raise(error))?;

@@ -10,8 +10,10 @@
 //! discards anything. Each stops with [`Error::Disputed`] and replays its own disk, which cures a
 //! fault in memory. If they still differ after that, no replica serves until they agree, since
 //! either state may give wrong answers.
+//!
+//! A replica that has just copied the leader's state has copied any fault in it too. So it does not
+//! count towards a majority against another until its state has been found to be sound.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -41,17 +43,14 @@ pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
         let took = node.checkpoint.borrow().map_or(Duration::ZERO, |latest| latest.took);
         sleep(MIN_INTERVAL.max(took * INTERVAL_PER_DIGEST)).await;
         let leads = node.status.borrow().leader == Some(node.settings.id);
-        if leads && (node.applier.has_changed_since_checkpoint() || node.is_disputed()) {
+        if leads && (node.applier.has_changed_since_checkpoint() || !node.is_in_agreement()) {
             _ = raft.write_blank().await;
         }
     }
 }
 
 /// Digests and compares each checkpoint, until this replica is found to differ.
-pub(crate) async fn compare(node: &Node, raft: &Raft, began_empty: bool) -> Error {
-    // Replaying the disk is worth trying only if this replica has agreed with the others since it
-    // last did so. Otherwise it would interrupt service and change nothing.
-    let mut may_replay = began_empty;
+pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
     loop {
         let (index, encode) = node.applier.next_checkpoint().await;
         let (started, mut hasher) = (Instant::now(), blake3::Hasher::new());
@@ -62,29 +61,37 @@ pub(crate) async fn compare(node: &Node, raft: &Raft, began_empty: bool) -> Erro
         };
         node.checkpoint.send_replace(Some(Checkpoint { index, digest, took: started.elapsed() }));
 
-        let Some(leader) = node.status.borrow().leader else { continue };
+        // A new leader's first entry is a checkpoint, and can be applied before the status names it.
+        let Some(leader) = raft.server_metrics().borrow_watched().current_leader else { continue };
         let voters = raft.server_metrics().borrow_watched().membership_config.clone();
         let voters = Vec::from_iter(voters.voter_ids());
-        let count =
-            |digests: &BTreeMap<_, _>, one| digests.values().filter(|it| **it == one).count();
+        let is_copy = node.applier.is_copy();
         // Ask the leader first. Agreeing with it is enough, and needs no new links.
-        if leader != node.settings.id && count(&ask(node, &[leader], index).await, digest) == 1 {
-            may_replay = true;
-            node.is_disputed.store(false, Ordering::Relaxed);
+        if leader != node.settings.id
+            && !is_copy
+            && ask(node, &[leader], index).await.iter().any(|answer| answer.digest == digest)
+        {
+            note_agreement(node);
             continue;
         }
-        let digests = ask(node, &voters, index).await;
-        let is_contradicted = count(&digests, digest) < digests.len();
-        match digests.values().find(|&&one| 2 * count(&digests, one) > voters.len()) {
-            Some(&majority) if majority != digest => return Error::Diverged { index },
-            Some(_) => {
-                may_replay = true;
-                node.is_disputed.store(false, Ordering::Relaxed);
+        let answers = ask(node, &voters, index).await;
+        let is_contradicted = answers.iter().any(|answer| answer.digest != digest);
+        let have_all_answered = answers.len() == voters.len();
+        let witnessed = majority(answers.iter().filter(|it| !it.is_copy), voters.len());
+        // A copy has nothing of its own to lose, so it gives way to any majority.
+        match if is_copy { majority(answers.iter(), voters.len()) } else { witnessed } {
+            Some(majority) if majority != digest => return Error::Diverged { index },
+            _ if witnessed.is_some() || (have_all_answered && !is_contradicted) => {
+                node.applier.confirm(index);
+                note_agreement(node);
             }
-            None if may_replay && digests.len() == voters.len() => {
+            _ if !is_contradicted && 2 * answers.len() > voters.len() => note_agreement(node),
+            // Replaying the disk is worth trying only if this replica has agreed with the others since
+            // it last did so. A copy has no history of its own, and would forget that it is one.
+            _ if have_all_answered && node.has_agreed.load(Ordering::Relaxed) && !is_copy => {
                 return Error::Disputed { index };
             }
-            None => _ = node.is_disputed.fetch_or(is_contradicted, Ordering::Relaxed),
+            _ => _ = node.is_disputed.fetch_or(is_contradicted, Ordering::Relaxed),
         }
         if is_contradicted {
             tracing::error!(index, "the anchors' copies of the ledger differ at this entry");
@@ -92,11 +99,29 @@ pub(crate) async fn compare(node: &Node, raft: &Raft, began_empty: bool) -> Erro
     }
 }
 
-async fn ask(node: &Node, replicas: &[AnchorId], index: u64) -> BTreeMap<AnchorId, Digest> {
+fn note_agreement(node: &Node) {
+    node.has_agreed.store(true, Ordering::Relaxed);
+    node.is_disputed.store(false, Ordering::Relaxed);
+}
+
+/// What one replica says of a checkpoint.
+struct Answer {
+    digest: Digest,
+    is_copy: bool,
+}
+
+/// The digest that most of the voters have.
+fn majority<'a>(answers: impl Iterator<Item = &'a Answer>, voters: usize) -> Option<Digest> {
+    let digests = Vec::from_iter(answers.map(|answer| answer.digest));
+    let count = |one: &Digest| digests.iter().filter(|&other| other == one).count();
+    digests.iter().find(|one| 2 * count(one) > voters).copied()
+}
+
+async fn ask(node: &Node, replicas: &[AnchorId], index: u64) -> Vec<Answer> {
     let calls = replicas.iter().map(async |&id| {
         let call = ask_member(node, id, Request::Digest(index));
         match timeout(ANSWER_TIMEOUT, call).await {
-            Ok(Some(Reply::Digest(digest))) => Some((id, digest)),
+            Ok(Some(Reply::Digest { digest, is_copy })) => Some(Answer { digest, is_copy }),
             _ => None,
         }
     });

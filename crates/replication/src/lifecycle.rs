@@ -72,6 +72,7 @@ pub(crate) async fn start(
         confirmed: Default::default(),
         stalled: Default::default(),
         is_disputed: Default::default(),
+        has_agreed: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),
         has_aside: has_aside.into(),
@@ -120,7 +121,7 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
 }
 
 async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
-    let began_empty = node.log.last().is_none();
+    node.has_agreed.store(node.log.last().is_none(), Ordering::Relaxed);
     rejoin::prepare(node).await?;
     branches::listen_if_lone(node).await?;
     node.was_member.store(true, Ordering::Relaxed);
@@ -147,7 +148,7 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
         refused = campaigning => refused,
         removed = rejoin::await_removal(node) => Err(removed),
         overtaken = branches::watch_callers(node) => Err(overtaken),
-        diverged = divergence::compare(node, raft, began_empty) => Err(diverged),
+        diverged = divergence::compare(node, raft) => Err(diverged),
         never = divergence::log_checkpoints(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),

@@ -56,6 +56,8 @@ pub(crate) struct Node {
     pub(crate) stalled: AtomicBool,
     /// Whether a voter's state differs from this replica's, with no majority to say which is right.
     pub(crate) is_disputed: AtomicBool,
+    /// Whether this replica's state has agreed with a majority's since it was read from the disk.
+    pub(crate) has_agreed: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
@@ -106,6 +108,11 @@ impl Node {
 
     pub(crate) fn is_disputed(&self) -> bool {
         self.is_disputed.load(Ordering::Relaxed)
+    }
+
+    /// Whether this replica's state has been compared since it started, and is not in dispute.
+    pub(crate) fn is_in_agreement(&self) -> bool {
+        self.has_agreed.load(Ordering::Relaxed) && !self.is_disputed()
     }
 
     pub(crate) fn set_awaited(&self, awaited: Option<Awaited>) {

@@ -74,7 +74,7 @@ fn inspect(
         let voter = votes(id);
         // A learner that the machine does not accept yet counts as one that is still catching up.
         // So does one that may have copied a disputed state, which its vote would make the majority's.
-        let may_vote = voter || (node.applier.may_vote(*id) && !node.is_disputed());
+        let may_vote = voter || (node.applier.may_vote(*id) && node.is_in_agreement());
         let best = if may_vote { Health::Leading } else { Health::Behind };
         (*id, MemberState { voter, consulted, leaving, health: health(id).min(best) })
     });

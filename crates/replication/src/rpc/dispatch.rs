@@ -74,7 +74,8 @@ pub(crate) async fn ask_raft(
             return None;
         }
         Request::Digest(index) => {
-            Reply::Digest(timeout(REQUEST_TIMEOUT, node.digest_at(index)).await.ok()??)
+            let digest = timeout(REQUEST_TIMEOUT, node.digest_at(index)).await.ok()??;
+            Reply::Digest { digest, is_copy: node.applier.is_copy() }
         }
         Request::Ping | Request::ReadIndex
             if node.stalled.load(Ordering::Relaxed) || node.is_disputed() =>

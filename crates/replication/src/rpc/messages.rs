@@ -96,7 +96,10 @@ pub(crate) enum Reply {
     LeaderTransferred(TransferLeaderResponse<Types>),
     Received,
     Applied(u64),
-    Digest(Digest),
+    Digest {
+        digest: Digest,
+        is_copy: bool,
+    },
     Installed(SnapshotResponse<Types>),
     /// The entry at `index` is committed. A read index has an empty outcome.
     Committed {

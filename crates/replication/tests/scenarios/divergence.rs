@@ -99,6 +99,74 @@ fn a_third_anchor_that_copies_the_corrupt_voter_neither_serves_nor_outvotes_the_
     }
 }
 
+#[track_caller]
+fn assert_is_kept(cluster: &Cluster, sound: usize) {
+    let is_lost = cluster.take_restarts().iter().any(|(it, why)| *it == sound && is_emptied(why));
+    assert!(!is_lost && cluster.state(sound).kept.is_empty(), "the sound copy was lost");
+}
+
+#[test]
+fn restarts_during_a_dispute_give_no_vote_to_a_third_anchor_that_copied_the_corrupt_voter() {
+    for first in 0..2 {
+        let (mut cluster, voters @ [corrupt, sound]) = two_voters(3, 100);
+        let third = 3 - corrupt - sound;
+        dispute(&mut cluster, corrupt);
+        cluster.start(third);
+        cluster.run(ms(5_000));
+        for interval in [0, 400, 400, 400] {
+            cluster.restart_after(third, |_| {});
+            cluster.restart_after(voters[first], |_| {});
+            cluster.run(ms(interval));
+            cluster.restart_after(voters[1 - first], |_| {});
+            cluster.run(ms(6_000));
+            assert_is_kept(&cluster, sound);
+            assert_eq!(cluster.members(sound)[1], [third], "the copy was given a vote");
+        }
+    }
+}
+
+#[test]
+fn a_third_anchor_that_returns_before_the_next_checkpoint_does_not_outvote_the_sound_voter() {
+    for wait in [1_000, 1_700, 2_400] {
+        let (mut cluster, [corrupt, sound]) = two_voters(3, 100);
+        cluster.run(ms(wait));
+        cluster.corrupt_state(corrupt);
+        cluster.start(3 - corrupt - sound);
+        cluster.run(ms(10_000));
+        assert_is_kept(&cluster, sound);
+    }
+}
+
+#[test]
+fn a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_one() {
+    for (role, away) in [(0, 1), (1, 0), (1, 2)] {
+        for (wait, absence) in [(0, 2_500), (700, 2_500), (0, 5_000)] {
+            let mut cluster = Cluster::serving(3, wait);
+            let roles: [usize; 3] = cluster.roles();
+            let (corrupt, sound) = (roles[role], roles[3 - role - away]);
+            cluster.run(ms(wait));
+            cluster.corrupt_state(corrupt);
+            cluster.hold(roles[away]);
+            cluster.run(ms(absence));
+            cluster.heal();
+            cluster.run(ms(10_000));
+            assert_is_kept(&cluster, sound);
+            // An operator is needed only if a snapshot has taken the damage to a disk.
+            let is_damaged = |cluster: &Cluster, it| !cluster.stored(it).kept.is_empty();
+            for suspect in [corrupt, roles[away], corrupt] {
+                if is_damaged(&cluster, suspect) {
+                    assert!(none_serves(&cluster));
+                    cluster.restart_after(suspect, MemoryDisk::wipe);
+                    cluster.run(ms(10_000));
+                }
+            }
+            cluster.recovers();
+            assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
+            assert_is_kept(&cluster, sound);
+        }
+    }
+}
+
 /// Bug 164.
 #[test]
 #[should_panic(expected = "it serves from a corrupt state")]
