@@ -224,8 +224,10 @@ since changed; [a table below](#old-words) translates them.
 - [166](bug-166-stopped-anchor-keeps-text.md) (open): a stopped anchor keeps text past the retention.
 - [167](bug-167-gateway-misses-every-replacement.md) (open): a gateway that is away while all its anchors are replaced never finds the cluster.
 - [168](bug-168-returning-anchor-gets-no-share.md) (open): with very few peers, an anchor that returns gets no new streams.
-- [169](bug-169-accepted-replies-give-way.md) (open): an accepted reply can be given up for lack of room.
+- [169](bug-169-accepted-replies-give-way.md): an accepted stream was ended when no anchor was large enough for it.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
+- [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
+- [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -22,4 +22,7 @@ Two voters that differ are now an outage, until [an operator empties one](../doc
 reason for waiting. A replica that restarts forgets the dispute, and serves until the next checkpoint, which is [bug 164](bug-164-corrupt-replica-serves-until-a-checkpoint.md).
 
 ## Independent check
-None yet.
+A third anchor could still outvote the sound voter, if it returned before the next checkpoint or the voters restarted during the dispute. That is
+[bug 180](bug-180-a-copy-outvotes-the-sound-replica.md). The check found no false outage. A dispute needs two digests of one entry that differ, and when a
+follower of three was corrupt while another anchor was paused, all served again with no operator. The ledger's clock stops during a dispute, so nothing expires.
+The test that was replaced required a wrong answer, and the new one keeps its other assertions.

@@ -21,9 +21,9 @@ tombstones to one of 256 groups of addresses, as [the records of private chats](
 The bound on tombstones has moved to these from `a_flood_of_erasures_and_private_chats_displaces_no_other_accounts`.
 
 ## Cost
-Tombstones have half of `--storage-mib`, and at least 128 MiB, where they had a quarter. They can exceed that by 256 bytes for each stream that is still stored.
+Since [bug 179](bug-179-stored-streams-overfill-the-tombstones.md), tombstones have three quarters of `--storage-mib`, and at least 192 MiB, where they had a quarter.
 By default one key, or all patrons together, can keep up about 145 streams a second, and one group of addresses half of that. The peak is about 40.
-Beyond that, refusals can last for half an hour. Behind a proxy all patrons are one account, so one can have the others refused, as in
+Beyond that, refusals can last for the retention and half an hour. Behind a proxy all patrons are one account, so one can have the others refused, as in
 [bug 130](bug-130-one-patron-behind-a-proxy.md). A patron's tombstone holds eight bits of the digest of the address.
 
 ## Independent check

@@ -1,19 +1,31 @@
-# Bug 169: an accepted reply can be given up for lack of room (open)
+# Bug 169: an accepted stream was ended when no anchor was large enough for it
 
 ## How it showed
-Two documents disagreed with [the promises](../docs/promises.md), which say that an accepted reply is finished, and then kept for `--retention`. Tests
-of the ledger show that both describe the system rightly:
-
-- A key that has used its share of `--storage-mib` loses its own oldest finished streams early.
-- A stream that is too large for every anchor that is left ends with `stream_cancelled` after 30 s. The test restarts the anchors with smaller KV caches.
+In a test of the ledger, the anchors restarted with smaller KV caches. A stream that now fitted none of them ended with `stream_cancelled` after 30 s.
+[A15 and B8](../docs/verdicts.md) promise that an accepted stream finishes. At efa2275 one document described that end, and another said that the stream waits.
 
 ## Cause
-Admission makes room in the storage by erasing. It cannot foresee that a cache will shrink.
+Placement gave the stream up, because its reservation would otherwise have kept every new stream out.
 
-## What was tried
-Nothing was built. Refusing in place of erasing would stop a key for the rest of the retention once it had stored about 85,000 replies, which
-[a cluster of over seven anchors](../docs/capacity.md) does by default. Letting the large stream wait would hold its client for ever if the caches stay small.
+## Fix
+The stream waits until an anchor is large enough, or until its client leaves or cancels it. After 30 s its reservation no longer counts against admission.
 
 ## Test
-`a_key_that_floods_the_store_keeps_every_stream_that_was_accepted_for_the_retention` and
-`an_accepted_stream_outlasts_a_spell_in_which_every_cache_is_too_small_for_it` are expected to fail.
+- `an_accepted_stream_outlasts_a_spell_in_which_every_cache_is_too_small_for_it`
+- `a_stream_that_fits_nowhere_waits_only_until_its_client_leaves_or_cancels_it`
+
+They replace a test which required the stream to be ended.
+
+## Cost
+If the caches stay small, a client waits with no token until it gives up. A background response waits until it is cancelled, and a change of model waits for it.
+Once the stream runs again, the cluster may hold more than it could after losing an anchor, until other streams end. The link has one kind of end fewer.
+
+## Early erasure is promised
+This entry also used to cover a key that is over its share of `--storage-mib`, and loses its own oldest finished streams early. That is part of promise
+[R8](../docs/verdicts.md) as it stood at efa2275, and the API's documentation, SECURITY.md and placement.md all stated it there. The case that shows
+[bug 13](bug-13-late-decision-drops-a-fresh-reply.md) requires it too, since it first asserts that making room drops the oldest reply. So it stays, and the test that
+expected otherwise has been removed. No reply goes within `--grace` of its end, and no key's goes for another's (L8). The summary in
+[promises.md](../docs/promises.md#overload-and-stored-text) has never named this condition.
+
+## Independent check
+None yet.
