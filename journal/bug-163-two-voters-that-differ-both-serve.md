@@ -24,5 +24,5 @@ reason for waiting. A replica that restarts forgets the dispute, and serves unti
 ## Independent check
 A third anchor could still outvote the sound voter, if it returned before the next checkpoint or the voters restarted during the dispute. That is
 [bug 180](bug-180-a-copy-outvotes-the-sound-replica.md). The check found no false outage. A dispute needs two digests of one entry that differ, and when a
-follower of three was corrupt while another anchor was paused, all served again with no operator. The ledger's clock stops during a dispute, so nothing expires.
+follower of three was corrupt while another anchor was paused, the sound copies were kept and service came back. The ledger's clock stops during a dispute, so nothing expires.
 The test that was replaced required a wrong answer, and the new one keeps its other assertions.

@@ -27,4 +27,6 @@ Beyond that, refusals can last for the retention and half an hour. Behind a prox
 [bug 130](bug-130-one-patron-behind-a-proxy.md). A patron's tombstone holds eight bits of the digest of the address.
 
 ## Independent check
-None yet.
+Stored streams could take an account far past its share, and have every other refused, which is [bug 179](bug-179-stored-streams-overfill-the-tombstones.md).
+By reading, no erasure of a stream that the ledger holds can fail for lack of room, and the chat page repeats one that gets 503. The cases that showed bugs 12, 37 and 46 to 51
+were run again on real processes, and held. That of bug 52 could not set itself up on a busy machine, and the test of bug 13 passes.

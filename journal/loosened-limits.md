@@ -80,3 +80,16 @@ In each case the stronger statement stands.
 - `/health` has both of its conditions, "committed" means a majority of the voters everywhere, and placement no longer disowns the least speed.
 - The three figures for memory are of different things: an anchor alone, with its grammars, and with four times the default storage.
 - SECURITY.md now says that a cut-off gateway falls short of the two seconds for a revocation.
+
+## Independent check
+- The three tests that were put back have their old limits or their old measure again.
+- `Synced` is at least as strict as before: a majority of any membership is no smaller than a majority of the smallest. It accepts either of the last two
+  memberships, even when the last has long been committed, and [checks.md](../docs/checks.md) now says so.
+- `NoOverbooking` never allows more than it did. The rules for gaps, partial failures and slow readers only remove excuses. Under overload and near a fault, the limit of
+  90 s adds nothing to the client's own patience.
+- The test of `chaos` cannot fail on the new limits by chance. It runs the quiet load, and ignores the timed rules. The one new rule that applies, for slow readers, is that of
+  every other client. It passed three times of three, with over 150 runnable threads on 32 cores.
+- Two short runs on real processes, at the peak and under overload, compared 808,000 tokens and broke no untimed rule. The kill and the SIGTERM were repeated after a calm, and
+  no gap under overload passed its limit. With over 200 runnable threads their times prove nothing. At the peak, gaps reached 2.1 s, and 1.1 s before any fault. Under
+  overload, 243 requests got 503 while the leadership changed. **Both still need a run on an idle machine.**
+- The edits to promises.md weakened nothing. SECURITY.md allows tombstones more memory than it did, which is the recorded cost of bug 165.
