@@ -46,4 +46,5 @@ its first round trip. An anchor closes a link that has had the most tokens on th
 An independent check ran real processes over links of 0.6 to 100 Mbit/s, with round trips of up to 200 ms, beside floods of large prompts, of the tokenizer's answers
 and of log probabilities. Every reply came whole, and no link was closed. Large prompts held up the acknowledgements, and so paused other callers' replies
 ([bug 173](bug-173-late-acknowledgements-pause-replies.md), now fixed). Beside log probabilities, others' replies paused for up to 0.7 s at 2 Mbit/s, and 2.6 s at
-0.6 Mbit/s. The cases of bugs 8, 46 to 52, 76 and 77 held.
+0.6 Mbit/s. The cases of bugs 8, 46 to 52, 76 and 77 held. With eight of the first attack's requests at once, and four times as many runnable threads as the machine
+had cores, none of the others' chats failed, but their slowest first token took from 0.8 to 2.2 s. That was not repeated on an idle machine.

@@ -38,4 +38,5 @@ An anchor's answer to an operator's command has one more field, and the data and
 An independent check got new certificates by joining before the removal ([bug 157](bug-157-thief-joins-before-the-removal.md)), with an old disk of a server
 ([bug 159](bug-159-old-disk-proves-a-server.md)), and by being met first at a server's address (bug 158, which is open). It also started afresh from secrets
 folders that efa2275 had made, and followed that release's runbook. The thief was shut out, or the command changed nothing and asked for `--recipients`.
+A revocation works with the authority's key on a read-only mount. If a recipient's secrets folder is read-only, the command names that file and revokes nothing.
 The cases of bugs 34 to 36 held. The tests that now give fingerprints assert all that they did before.
