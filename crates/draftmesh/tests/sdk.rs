@@ -191,13 +191,14 @@ async fn the_official_sdk_gets_from_up_what_generate_gives() {
 
 #[tokio::test]
 async fn the_python_sdks_helpers_read_responses_across_an_anchors_and_a_gateways_death() {
-    // A reply takes about as long on any machine, but Python does not. The script prints null if a reply
-    // was complete before both deaths, and is then given longer ones. Any other fault fails the test.
+    // A reply takes about as long on any machine, but Python does not. If a reply was complete before
+    // both deaths, the script is given longer ones. Every run must pass every other check.
     for tokens in [700, 1400, 2800] {
         let bodies = responses(25, tokens).await;
         let got = ask_cluster(PYTHON, "sdk_responses.py", &bodies, Route::Direct).await;
-        if !got.is_null() {
-            return assert_are_the_oracles(got, &bodies).await;
+        assert_are_the_oracles(got["texts"].clone(), &bodies).await;
+        if got["in_mid_reply"] == true {
+            return;
         }
     }
     panic!("the replies were always complete before both deaths");

@@ -1,5 +1,6 @@
 """Reads many responses at once through the official SDK's helpers, while an anchor and then a
-gateway are killed, and prints the texts that came. Then tries cancelling and deleting.
+gateway are killed. Prints the texts that came, and whether both deaths came in the middle of every
+reply. Then tries cancelling and deleting.
 
 Usage: sdk_responses.py CLUSTER_JSON BODIES
 """
@@ -50,28 +51,12 @@ def raises(error, call):
     return False
 
 
-def give_up_as_too_slow():
-    """A reply was complete before both deaths, so this run can show nothing."""
-    print("null", flush=True)
-    os._exit(0)
-
-
-def retrieve_once_served(response_id):
-    """On a crowded machine, an election can outlast the few seconds that a gateway waits for it."""
-    while True:
-        try:
-            return survivor.retrieve(response_id)
-        except openai.InternalServerError as error:
-            if error.status_code != 503:
-                raise
-            time.sleep(0.02)
-
-
 class Reader:
     """Begins on the gateway that will be killed, and resumes on the other."""
 
     def __init__(self, pool, body):
         self.events = []
+        self.ended_too_soon = False
         self.done = pool.submit(self.read, body)
 
     @property
@@ -80,17 +65,19 @@ class Reader:
 
     def has(self, events):
         ended, enough = self.done.done(), len(self.events) >= events
-        if ended and (self.done.exception() or not enough):
+        if ended and self.done.exception():
             raise AssertionError(
                 f"it ended after {len(self.events)} events"
             ) from self.done.exception()
-        return enough
+        if ended and not enough:
+            self.ended_too_soon = True
+        return ended or enough
 
     def read(self, body):
         with doomed.stream(**arguments(body)) as stream:
             if not raises(openai.APIConnectionError, lambda: self.take(stream)):
                 assert self.events[-1].type == "response.completed"
-                give_up_as_too_slow()
+                self.ended_too_soon = True
         cursor = self.events[-1].sequence_number
         with survivor.stream(response_id=self.id, starting_after=cursor) as stream:
             self.take(stream)
@@ -118,10 +105,11 @@ def text(events):
 def kill_in_mid_reply(node, readers):
     """Returns once every reader has gone on by far more than can have been on its way."""
     os.kill(pids[node], signal.SIGKILL)
-    statuses = {retrieve_once_served(reader.id).status for reader in readers}
-    assert statuses <= {"in_progress", "completed"}
-    if "completed" in statuses:
-        give_up_as_too_slow()
+    for reader in readers:
+        status = survivor.retrieve(reader.id).status
+        assert status in ("in_progress", "completed")
+        if status == "completed":
+            reader.ended_too_soon = True
     goals = [len(reader.events) + 50 for reader in readers]
     until(lambda: all(reader.has(goal) for reader, goal in zip(readers, goals)))
 
@@ -144,7 +132,10 @@ def through_two_deaths():
         kill_in_mid_reply("gateway-0", readers)
         texts = [reader.done.result() for reader in readers]
     until(lambda: survivor.retrieve(unread.id).status != "in_progress")
-    return [[survivor.retrieve(unread.id).output_text], *texts]
+    return {
+        "texts": [[survivor.retrieve(unread.id).output_text], *texts],
+        "in_mid_reply": not any(reader.ended_too_soon for reader in readers),
+    }
 
 
 def cancel_and_delete():
