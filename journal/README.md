@@ -211,6 +211,8 @@ since changed; [a table below](#old-words) translates them.
 - [145](bug-145-two-lost-disks-need-an-operator.md) (open): if most voters lose their disks at once, service waits for an operator.
 - [146](bug-146-death-while-a-vote-is-returned.md) (open): service stops if an anchor dies while one that has just restarted is getting its vote back.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
+- [149](bug-149-live-gateway-taken-for-dead.md): a gateway that was only cut off was taken for dead, and its client lost its reply.
+- [150](bug-150-lost-gateway-leaves-responses-in-progress.md) (open): the responses of a gateway whose machine is lost stay in progress.
 - [151](bug-151-change-of-model-cuts-a-paused-gateways-reply.md): a change of model cut the replies of a paused gateway.
 - [152](bug-152-text-erased-early-after-a-stall.md): a reply that ended during a stall of the disks was erased seconds early.
 - [153](bug-153-supervisor-cancels-the-old-models-replies.md): a supervisor's restarts cancelled the replies that were kept for the old model.

@@ -17,7 +17,7 @@ A stream is not revived once it has been cancelled or erased, once its retention
 
 At first, an account with no finished stream to give up still lost an abandoned one to make room, and a finished choice was not spared for an abandoned
 choice of the same completion. Since [bug 110](bug-110-cancelled-response-goes-on.md) the ledger knows whether a client may still be waiting. If one may, no choice of
-that completion is dropped, and a new request that needs the room gets 429. Streams whose clients have left are dropped like finished ones, and those of a dead gateway after them.
+that completion is dropped, and a new request that needs the room gets 429. Streams whose clients have left, or whose gateways have exited, are dropped like finished ones.
 
 ## Test
 - In the gateway, `a_stream_that_was_abandoned_while_its_client_stayed_is_revived_through_any_anchor` and
@@ -40,3 +40,4 @@ were still being opened. The last of these were lost ([bug 81](bug-81-pause-befo
 [bug 82](bug-82-repeat-after-a-revival.md) and [bug 83](bug-83-revival-in-progress.md); the rest held.
 A second check found that an account's newer streams pushed out an abandoned one even when finished ones could have gone
 (`making_room_takes_finished_streams_before_an_older_one_that_may_be_revived`).
+A third found that a gateway could be taken for dead while it was only cut off ([bug 149](bug-149-live-gateway-taken-for-dead.md)).

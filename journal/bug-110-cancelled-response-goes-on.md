@@ -15,17 +15,12 @@ The ledger records which gateways have opened or followed each stream (`state/ho
 whether a client still waits. When all have said no, it is cancelled for good. Until then it reads as `in_progress`, a reader of its events waits,
 and no later turn can quote it.
 
-A dead gateway never answers. It is presumed dead if its link and then its port have closed (`anchor/src/gateways/port.rs`), or if another has started
-with the same host name and address. A closed link alone is not enough, since a proxy that cuts a gateway off closes it too. The presumption ends nothing by itself.
-The first read or repeat cancels such a stream for good, before it is answered.
+A dead gateway never answers, so a node on its machine answers for it, once it has [seen that the process has ended](bug-149-live-gateway-taken-for-dead.md).
 
 ## What remains
 A repeat or a resume of a stream whose gateway is silent still gets the error `stream_cancelled`, and the stream still goes on if that gateway returns
 with another connection that had the same `Idempotency-Key`. The error now says so, and a response gives it in place of the status `cancelled`.
 The ledger cannot tell this from a client that has left a dead machine, which is owed that error. Making the error final would take the reply from a client that never left.
-
-A firewall that resets both the link and the port looks like a death. If someone reads the stream during such a cut, after the grace, its client loses the rest.
-The same goes for a silent gateway when a second one, with the same host name and address, makes a link.
 
 ## Test
 - In the ledger, `a_stream_that_has_been_read_as_ended_never_goes_on`, which was expected to fail, and `tests/holders.rs`.
@@ -34,9 +29,9 @@ The same goes for a silent gateway when a second one, with the same host name an
 `neither_a_repeat_nor_a_follower_revives_a_stream` now expects the repeat to find the stream `abandoned`, where it expected `ended`.
 
 ## Cost
-If a gateway's machine dies and does not come back, its responses read as `in_progress` until their retention ends, and then get 404. So do those of a gateway
-that is killed and not restarted, if it was paused first or no anchor can reach its port. An anchor makes one empty connection to that port for each link, and up to five when the link is closed.
+If no node can see that a gateway has died, its responses read as `in_progress` until their retention ends ([bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md)).
 The link has three new messages, and heartbeats, requests and the ledger's state have new fields.
 
 ## Independent check
-None yet.
+Gateways were killed, paused and then killed, and cut off while they drained, with real processes and a reader on another gateway. The first version of this fix presumed a gateway
+dead from its port or its name, and that took the reply from a client that had never left ([bug 149](bug-149-live-gateway-taken-for-dead.md)). The cost above had been admitted, but is an open bug.

@@ -8,7 +8,7 @@ A restart with another `--model` file did the same. That broke D12 in [the list]
 Both kinds of change waited only for running streams. An [abandoned stream](../docs/placement.md#a-stream-that-no-gateway-follows) is not running, but may yet be revived, and only by the model that began it.
 
 ## Fix
-Both now also wait for every abandoned stream whose gateways have neither released it nor been presumed dead. That can take a whole `--retention`. So once such a stream has waited
+Both now also wait for every abandoned stream whose gateways have neither released it nor exited. That can take a whole `--retention`. So once such a stream has waited
 for 5 s, the old model takes new requests again, until the gateway has answered or the stream has expired.
 
 ## Test
@@ -16,7 +16,7 @@ for 5 s, the old model takes new requests again, until the gateway has answered 
 - `a_restart_with_another_file_cuts_no_reply_of_a_paused_gateway`
 - `a_change_of_model_goes_ahead_once_an_abandoned_stream_is_released_or_has_expired`, which guards against waiting for ever
 
-`a_stream_is_not_revived_for_another_model` relied on the bug to reach the new model. Its gateway is now presumed dead first, and it expects what it did before.
+`a_stream_is_not_revived_for_another_model` relied on the bug to reach the new model. An operator now forces the change, and it expects what it did before.
 
 With real processes, the client now gets all 400 tokens, and the change follows.
 

@@ -1,12 +1,10 @@
 //! Serves gateways: opens their streams, and delivers what has been committed.
 
 mod fair_queue;
-mod port;
 mod request_tokenizer;
 mod window;
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +15,12 @@ use model::Tokenizer;
 use protocol::keys::Grants;
 use protocol::page::Page;
 use protocol::report::Report;
-use protocol::serving::{Delivery, FromGateway, OpenStream, Piece, Refusal, Status, ToGateway};
+use protocol::serving::{Delivery, FromGateway, Piece, Refusal, Status, ToGateway};
 use protocol::{AnchorId, GatewayId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::port::Port;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
 use crate::main_loop::StatusClient;
@@ -77,15 +74,12 @@ enum CloseReason {
 
 /// Serves one gateway until its link ends.
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
-    let dialled_from = link.dialled_from;
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
-    let mut connection = Connection {
+    let connection = Connection {
         service,
         sender,
         gateway: GatewayId::default(),
-        dialled_from,
-        port: JoinSet::new(),
         review_holds: Instant::now(),
         follower,
         backups,
@@ -98,9 +92,6 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
-    if matches!(reason, CloseReason::Link(error) if error.is_hang_up()) {
-        connection.report_if_dead().await;
-    }
 }
 
 /// One gateway's link. No tokens are queued for it: while the gateway is slow, its positions in its
@@ -110,9 +101,6 @@ struct Connection {
     sender: Sender<ToGateway>,
     /// As in its `Hello`.
     gateway: GatewayId,
-    dialled_from: Option<IpAddr>,
-    /// The one search for its port.
-    port: JoinSet<Option<Port>>,
     review_holds: Instant,
     follower: Follower,
     /// The streams that the gateway follows on another anchor.
@@ -129,7 +117,7 @@ struct Connection {
 
 impl Connection {
     async fn run(
-        &mut self,
+        mut self,
         mut receiver: link::Receiver<FromGateway>,
     ) -> Result<std::convert::Infallible, CloseReason> {
         let mut serving = self.service.ledger.serving();
@@ -217,12 +205,6 @@ impl Connection {
     }
 
     async fn on_message(&mut self, message: FromGateway) -> Result<(), CloseReason> {
-        if let FromGateway::Open { opening: OpenStream { stream, .. }, .. }
-        | FromGateway::Follow { stream, .. } = message
-            && self.service.ledger.holds(stream)
-        {
-            self.service.ledger.note_holder(self.gateway, [stream]);
-        }
         match message {
             FromGateway::Open { request_id, .. }
             | FromGateway::Act { request_id, .. }
@@ -239,18 +221,19 @@ impl Connection {
             FromGateway::Open { request_id, opening }
                 if opening.resuming || self.service.ledger.holds(opening.stream) =>
             {
-                let ledger = self.service.ledger.clone();
+                let (ledger, gateway) = (self.service.ledger.clone(), self.gateway);
                 self.answers.spawn(async move {
-                    let found = ledger.find(Lookup::of(&opening)).await;
+                    let found = ledger.find(Lookup::of(&opening, gateway)).await;
                     // If the ledger has just forgotten the stream, the gateway's retry starts it anew.
                     let outcome = found.and_then(|found| found.ok_or(Refusal::Unavailable));
                     ToGateway::Answer { request_id, outcome }
                 });
             }
             FromGateway::Open { request_id, opening } => {
-                let service = self.begin_work(request_id);
+                let (service, gateway) = (self.begin_work(request_id), self.gateway);
                 self.preparing.spawn(async move {
-                    (request_id, Lookup::of(&opening), service.tokenizer.prepare(opening).await)
+                    let lookup = Lookup::of(&opening, gateway);
+                    (request_id, lookup, service.tokenizer.prepare(opening).await)
                 });
             }
             FromGateway::Act { request_id, stream, action, caller } => {
@@ -276,7 +259,10 @@ impl Connection {
             {
                 return Err(CloseReason::TooManyFollows);
             }
-            FromGateway::Follow { stream, from } => self.follower.follow(stream, from),
+            FromGateway::Follow { stream, from } => {
+                self.service.ledger.note_holder(self.gateway, [stream]);
+                self.follower.follow(stream, from);
+            }
             FromGateway::Revive { stream, from } => self.follower.revive(stream, from),
             FromGateway::GetReport { request_id, named } => {
                 self.reports.spawn(report(self.service.clone(), request_id, named));
@@ -312,13 +298,9 @@ impl Connection {
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
-            FromGateway::Hello { gateway, listen } => {
-                self.gateway = gateway;
-                self.service.ledger.note_link(gateway);
-                if self.port.is_empty() {
-                    let links = self.service.links.clone();
-                    self.port.spawn(Port::find(links, listen, self.dialled_from));
-                }
+            FromGateway::Hello(gateway) => self.gateway = gateway,
+            FromGateway::Exited(gateways) => {
+                gateways.into_iter().for_each(|it| self.release_all(it))
             }
             FromGateway::Release(streams) => {
                 for (stream, epoch) in streams {
@@ -334,18 +316,33 @@ impl Connection {
         self.review_holds = Instant::now() + REVIEW_HOLDS_EVERY;
         self.service.ledger.note_holder(self.gateway, self.follower.streams());
         let abandoned = self.service.ledger.abandoned_by(self.gateway, MAX_ABANDONED);
-        if abandoned.is_empty() { Ok(()) } else { self.send(ToGateway::Abandoned(abandoned)).await }
+        if !abandoned.is_empty() {
+            self.send(ToGateway::Abandoned(abandoned)).await?;
+        }
+        self.look_for_exits().await
     }
 
-    /// Gives up the gateway's work at once, and then tells the ledger if its port has closed too.
-    fn report_if_dead(self) -> impl Future<Output = ()> {
-        let Self { service, gateway, mut port, .. } = self;
-        async move {
-            if let Some(Ok(Some(port))) = port.join_next().await
-                && port.has_closed().await
-            {
-                service.ledger.presume_dead(gateway);
+    /// A dead gateway releases nothing itself. This anchor or this gateway may be on its machine, and
+    /// can then see that it has exited.
+    async fn look_for_exits(&mut self) -> Result<(), CloseReason> {
+        let mut neighbours = Vec::new();
+        for holder in self.service.ledger.awaited_holders() {
+            if self.service.links.has_exited(holder) {
+                self.release_all(holder);
+            } else if holder != self.gateway && holder.machine() == self.gateway.machine() {
+                neighbours.push(holder);
             }
+        }
+        if neighbours.is_empty() {
+            Ok(())
+        } else {
+            self.send(ToGateway::Neighbours(neighbours)).await
+        }
+    }
+
+    fn release_all(&self, exited: GatewayId) {
+        for (stream, epoch) in self.service.ledger.abandoned_by(exited, MAX_ABANDONED) {
+            self.service.ledger.release(exited, stream, epoch);
         }
     }
 

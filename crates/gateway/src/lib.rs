@@ -131,7 +131,7 @@ pub fn run<Stop: Future<Output = ()>>(
     async move {
         let listener = network.listen(&settings.listen).await?;
         tracing::info!(address = listener.address()?, "the gateway is listening");
-        let upstream = Arc::new(Upstream::new(&settings, listener.address()?, metrics.clone()));
+        let upstream = Arc::new(Upstream::new(&settings, &*network, metrics.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
         let authority = identity.authority().to_vec();
         let _connections = {

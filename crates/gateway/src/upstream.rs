@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use link::Links;
+use link::{GatewayLock, Links, Network};
 use protocol::changes::ChangeId;
 use protocol::cluster::Awaited;
 use protocol::keys::{KeyChange, KeyRefusal};
@@ -26,7 +26,7 @@ use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
-use protocol::{AccountId, Address, CallerId, GatewayId, Position, StreamId};
+use protocol::{AccountId, Address, CallerId, Position, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -71,8 +71,8 @@ pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
     keys: Keyring,
     catch_ups: CatchUps,
-    /// The first message on each link.
-    hello: FromGateway,
+    /// Every reply keeps this alive, and so keeps the gateway from being taken for dead.
+    lock: GatewayLock,
     seed: u64,
     ids_made: AtomicU64,
     requests_sent: AtomicUsize,
@@ -82,15 +82,13 @@ pub(crate) struct Upstream {
 }
 
 impl Upstream {
-    pub(crate) fn new(settings: &Settings, listen: Address, metrics: Arc<Metrics>) -> Self {
-        let place = protocol::encode(&(&settings.name, &listen));
-        let digest = |scope| stream_id("draftmesh gateway", scope, &place).0 as u32;
-        let gateway = GatewayId::new(digest(0), digest(settings.seed));
+    pub(crate) fn new(settings: &Settings, network: &dyn Network, metrics: Arc<Metrics>) -> Self {
+        let run = stream_id("draftmesh gateway", settings.seed, &[]).0 as u32;
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
-            hello: FromGateway::Hello { gateway, listen },
+            lock: GatewayLock::take(network, run),
             seed: settings.seed,
             ids_made: AtomicU64::new(0),
             requests_sent: AtomicUsize::new(0),

@@ -28,8 +28,9 @@ pub(crate) enum Command {
     /// Finds the request's stream if it exists. Otherwise queues the request for the leader to
     /// admit or refuse.
     Submit(StreamRequest),
-    /// Finds a stream whose request has been repeated, and notes that it is still wanted.
-    Resume(StreamId, AccountId),
+    /// Finds a stream whose request has been repeated, and notes that it is still wanted, and by
+    /// which gateway.
+    Resume(StreamId, AccountId, GatewayId),
     Decide(Decisions),
     /// Cancels or erases a stream, unless the account that asks has had its key revoked.
     Act(StreamId, StreamAction, Option<AccountId>),
@@ -188,10 +189,6 @@ pub(crate) struct Heartbeat {
     pub held: Vec<(StreamId, GatewayId)>,
     /// Streams that were abandoned in these epochs, and for which these gateways have no client.
     pub released: Vec<(StreamId, Epoch, GatewayId)>,
-    /// Gateways that have made a link. Any other run at the place of one of them is presumed dead.
-    pub linked_gateways: Vec<GatewayId>,
-    /// Gateways whose links and ports have closed.
-    pub dead_gateways: Vec<GatewayId>,
 }
 
 /// An anchor's load, as its scheduler reported it. The report includes only the streams that the

@@ -37,8 +37,6 @@ struct Contents {
     to_revive: BTreeSet<StreamId>,
     held: BTreeSet<(StreamId, GatewayId)>,
     released: BTreeSet<(StreamId, Epoch, GatewayId)>,
-    linked_gateways: BTreeSet<GatewayId>,
-    dead_gateways: BTreeSet<GatewayId>,
     /// How many gateways follow each stream through this anchor.
     followers: BTreeMap<StreamId, usize>,
     /// Followed at some time since the last report, though perhaps no longer.
@@ -79,14 +77,6 @@ impl Outbox {
     /// If a release is lost, the gateway is asked again.
     pub(crate) fn release(&self, stream: StreamId, epoch: Epoch, gateway: GatewayId) {
         note(&mut self.contents().released, (stream, epoch, gateway));
-    }
-
-    pub(crate) fn note_link(&self, gateway: GatewayId) {
-        note(&mut self.contents().linked_gateways, gateway);
-    }
-
-    pub(crate) fn presume_dead(&self, gateway: GatewayId) {
-        note(&mut self.contents().dead_gateways, gateway);
     }
 
     pub(crate) fn report_peers(&self, peers: PeerSupply) {
@@ -152,8 +142,6 @@ impl Outbox {
             to_revive: take(&mut contents.to_revive).into_iter().collect(),
             held: take(&mut contents.held).into_iter().collect(),
             released: take(&mut contents.released).into_iter().collect(),
-            linked_gateways: take(&mut contents.linked_gateways).into_iter().collect(),
-            dead_gateways: take(&mut contents.dead_gateways).into_iter().collect(),
             followed: followed.into_iter().collect(),
             ..Heartbeat::default()
         }
@@ -170,10 +158,6 @@ impl Outbox {
         }
         heartbeat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
         heartbeat.held.into_iter().for_each(|hold| note(&mut contents.held, hold));
-        for gateway in heartbeat.linked_gateways {
-            note(&mut contents.linked_gateways, gateway);
-        }
-        heartbeat.dead_gateways.into_iter().for_each(|it| note(&mut contents.dead_gateways, it));
         heartbeat
             .followed
             .into_iter()

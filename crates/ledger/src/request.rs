@@ -26,15 +26,22 @@ pub(crate) struct BodyDigest([u8; 16]);
 pub struct Lookup {
     pub(crate) stream: StreamId,
     pub(crate) account: AccountId,
+    pub(crate) gateway: GatewayId,
     pub(crate) body: BodyDigest,
     pub(crate) resuming: bool,
 }
 
 impl Lookup {
-    /// The lookup for a request, as the gateway sent it.
-    pub fn of(opening: &OpenStream) -> Self {
+    /// The lookup for a request, as `gateway` sent it.
+    pub fn of(opening: &OpenStream, gateway: GatewayId) -> Self {
         let body = BodyDigest::of(opening, &callers_chat(opening));
-        Self { stream: opening.stream, account: opening.account, body, resuming: opening.resuming }
+        Self {
+            stream: opening.stream,
+            account: opening.account,
+            gateway,
+            body,
+            resuming: opening.resuming,
+        }
     }
 }
 
@@ -132,12 +139,8 @@ impl StreamRequest {
     }
 
     pub(crate) fn lookup(&self) -> Lookup {
-        Lookup {
-            stream: self.stream,
-            account: self.account,
-            body: self.body,
-            resuming: self.resuming,
-        }
+        let Self { stream, account, gateway, body, resuming, .. } = *self;
+        Lookup { stream, account, gateway, body, resuming }
     }
 
     /// The id of a request's [`CacheScope`].

@@ -30,7 +30,7 @@ use protocol::keys::{Grant, Grants};
 use protocol::operating::AdminError;
 use protocol::page::Page;
 use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
-use protocol::{AccountId, AnchorId, Append, ChatId, Privacy, StreamId};
+use protocol::{AccountId, AnchorId, Append, ChatId, GatewayId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub use self::anchors::Member;
@@ -40,8 +40,7 @@ pub(crate) use self::charges::Charges;
 pub(crate) use self::checksums::SPAN_TOKENS;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
 pub(crate) use self::expiring::ENTRY_BYTES;
-use self::expiring::{Entry, Expiring, Rank};
-use self::holders::Holders;
+use self::expiring::{Entry, Expiring};
 use self::roster::Roster;
 pub(crate) use self::running::{Owned, Sum, Totals};
 use self::running::{RunningStreams, StreamMut};
@@ -92,7 +91,7 @@ pub(crate) struct State {
     /// The abandoned streams that gateways have asked for, until the leader finds room for them.
     revivals: BTreeSet<StreamId>,
     /// The gateways that may have a client for each running or abandoned stream.
-    holders: OrdMap<StreamId, Holders>,
+    holders: OrdMap<StreamId, BTreeSet<GatewayId>>,
     /// The streams, running or ended, that are to be erased once their client is done with them.
     unstored: OrdMap<StreamId, LatestReader>,
     /// What has been erased or has expired, by [`StreamId::completion`].
@@ -321,14 +320,14 @@ impl State {
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request),
-            Command::Resume(_, account) | Command::Act(_, _, Some(account))
+            Command::Resume(_, account, _) | Command::Act(_, _, Some(account))
                 if self.grants.is_revoked(account) =>
             {
                 Outcome::Answer(Err(Refusal::Revoked))
             }
-            Command::Resume(stream, _) => {
+            Command::Resume(stream, _, gateway) => {
                 self.mark_followed(stream);
-                self.cancel_if_holders_are_dead(stream);
+                self.hold(stream, gateway);
                 Outcome::Answer(self.describe(stream))
             }
             Command::Decide(round) => self.decide(round, events),
@@ -432,7 +431,6 @@ impl State {
             return Outcome::Answer(answer.and_then(|_| {
                 self.mark_followed(stream);
                 self.hold(stream, request.gateway);
-                self.cancel_if_holders_are_dead(stream);
                 self.describe(stream)
             }));
         }
@@ -456,7 +454,7 @@ impl State {
         account: AccountId,
     ) -> Result<Opened, Refusal> {
         match action {
-            StreamAction::Find => self.cancel_if_holders_are_dead(stream),
+            StreamAction::Find => {}
             StreamAction::Cancel => self.cancel(stream),
             StreamAction::Erase => self.erase(stream, account),
             StreamAction::Attach(reader) => self.attach(stream, reader),
@@ -558,7 +556,7 @@ impl State {
         self.running_charges.subtract(account, stream.request.most_bytes);
         let value = Arc::new(stream.into_ended(end));
         let (bytes, written) = (value.bytes(), self.retention_now());
-        self.ended.insert(id, Entry { value, account, bytes, written, rank: Rank::Ordinary });
+        self.ended.insert(id, Entry { value, account, bytes, written, is_spared: false });
         self.restart_retention(id);
     }
 
@@ -568,7 +566,7 @@ impl State {
         let is_running = stream.choices().any(|choice| self.running.contains_key(&choice));
         let written = if is_running { Duration::MAX } else { self.retention_now() };
         stream.choices().for_each(|choice| self.ended.set_written(choice, written));
-        self.rank_choices(stream);
+        self.spare_choices(stream);
     }
 
     /// Records that a stream is gone. A tombstone is kept longer than the stream's text, so for

@@ -6,7 +6,6 @@
 //! it would seem to work until the next long message.
 
 use std::marker::PhantomData;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +36,6 @@ const READ_BYTES: usize = 16 << 10;
 
 /// A connection whose other end is of the same cluster.
 pub struct Link {
-    /// The other end's address, if that end dialled.
-    pub dialled_from: Option<IpAddr>,
     reader: ReadHalf<Box<dyn Io>>,
     silence_timeout: Duration,
     queue: mpsc::Sender<Vec<u8>>,
@@ -64,7 +61,6 @@ impl Link {
         let unwanted = CancellationToken::new();
         tokio::spawn(write_while_wanted(writer, queued, unwanted.clone()));
         Self {
-            dialled_from: None,
             reader,
             silence_timeout,
             queue,
@@ -75,7 +71,7 @@ impl Link {
 
     /// Its two directions. Dropping the sender closes the link, after what was sent has left.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
-        let Self { reader, silence_timeout, queue, unwanted, wanted, .. } = self;
+        let Self { reader, silence_timeout, queue, unwanted, wanted } = self;
         let sender = Sender {
             queue,
             unwanted: unwanted.clone(),

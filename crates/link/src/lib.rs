@@ -8,6 +8,7 @@ mod by_name;
 mod frames;
 mod handshake;
 mod links;
+mod locks;
 mod names;
 mod network;
 mod pending_connections;
@@ -20,6 +21,7 @@ mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use links::{Incoming, Links};
+pub use locks::{GatewayLock, Locks};
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;

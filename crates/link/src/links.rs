@@ -1,13 +1,12 @@
 //! Dialling and listening.
 
 use std::io;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use protocol::Address;
+use protocol::{Address, GatewayId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -73,9 +72,10 @@ impl Links {
         matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
-    /// Whether a connection to `address` is made within `time`. It is closed again at once.
-    pub async fn is_accepted(&self, address: &Address, time: Duration) -> bool {
-        matches!(timeout(time, self.connect(address)).await, Ok(Ok(_)))
+    /// Whether that gateway ran on this machine, and its process has ended.
+    pub fn has_exited(&self, gateway: GatewayId) -> bool {
+        let locks = self.network.locks();
+        locks.is_some_and(|it| gateway.machine() == Some(it.machine()) && it.is_free(gateway))
     }
 
     /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not
@@ -135,7 +135,7 @@ impl Incoming {
                 accepted = self.listener.accept_from() => match accepted {
                     Ok((io, from)) => {
                         let connection = self.pending.enter(from);
-                        self.handshakes.spawn(greet(io, from, self.identity.clone(), connection));
+                        self.handshakes.spawn(greet(io, self.identity.clone(), connection));
                         self.pending.trim(MAX_HANDSHAKES);
                     }
                     Err(error) => {
@@ -150,15 +150,11 @@ impl Incoming {
 
 async fn greet(
     io: Box<dyn Io>,
-    from: IpAddr,
     identity: Identity,
     connection: PendingConnection,
 ) -> Result<(Purpose, Link), Error> {
     let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity));
-    let (purpose, mut link) =
-        connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)??;
-    link.dialled_from = Some(from);
-    Ok((purpose, link))
+    connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
 }
 
 #[cfg(test)]

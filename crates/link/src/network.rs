@@ -9,6 +9,7 @@ use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::locks::{self, Locks};
 use crate::names::Names;
 
 /// The usual length of the queue of connections to accept. It is large because every client of a dead
@@ -46,6 +47,11 @@ pub trait Network: Send + Sync {
 
     /// Connects to whoever listens at `address`.
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>>;
+
+    /// The locks of the machine that this network is used from, if it has any.
+    fn locks(&self) -> Option<&dyn Locks> {
+        None
+    }
 }
 
 /// Takes connections.
@@ -94,6 +100,10 @@ impl Network for Tcp {
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
         without_delay(TcpStream::connect(&*NAMES.resolve(address).await?).await?)
+    }
+
+    fn locks(&self) -> Option<&dyn Locks> {
+        locks::of_this_machine()
     }
 }
 

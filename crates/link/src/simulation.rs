@@ -1,13 +1,22 @@
 //! The network of a turmoil simulation.
 
+use std::any::Any;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::net::Ipv4Addr;
+use std::num::NonZeroU32;
 
 use async_trait::async_trait;
-use protocol::Address;
+use protocol::{Address, GatewayId};
 use turmoil::net::{TcpListener, TcpStream};
 
-use crate::{Io, Listener, Network};
+use crate::{Io, Listener, Locks, Network};
+
+thread_local! {
+    /// A simulation runs on one thread, and all its hosts share their locks.
+    static LOCKED: RefCell<BTreeSet<GatewayId>> = RefCell::default();
+}
 
 /// The network of the turmoil simulation that the caller runs in.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +33,32 @@ impl Network for Simulated {
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
         Ok(Box::new(TcpStream::connect(address.as_str()).await?))
+    }
+
+    fn locks(&self) -> Option<&dyn Locks> {
+        Some(self)
+    }
+}
+
+impl Locks for Simulated {
+    fn machine(&self) -> NonZeroU32 {
+        NonZeroU32::MIN
+    }
+
+    fn take(&self, gateway: GatewayId) -> Option<Box<dyn Any + Send + Sync>> {
+        LOCKED.with_borrow_mut(|it| it.insert(gateway)).then(|| Box::new(Lock(gateway)) as _)
+    }
+
+    fn is_free(&self, gateway: GatewayId) -> bool {
+        LOCKED.with_borrow(|it| !it.contains(&gateway))
+    }
+}
+
+struct Lock(GatewayId);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        LOCKED.with_borrow_mut(|it| it.remove(&self.0));
     }
 }
 

@@ -1,6 +1,7 @@
 //! The ids of anchors, streams, callers and jobs, and other small typed numbers.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
@@ -83,14 +84,14 @@ id! {
 }
 
 impl GatewayId {
-    /// `place` is a digest of the gateway's host and port, and `run` is random.
-    pub fn new(place: u32, run: u32) -> Self {
-        Self(u64::from(place) << 32 | u64::from(run))
+    /// `machine` is a digest of the running kernel that holds the gateway's lock, and `run` is random.
+    pub fn new(machine: Option<NonZeroU32>, run: u32) -> Self {
+        Self(u64::from(machine.map_or(0, NonZeroU32::get)) << 32 | u64::from(run))
     }
 
-    /// Whether this is another run at the same host and port, where only one can listen at a time.
-    pub fn displaces(self, other: Self) -> bool {
-        self != other && self.0 >> 32 == other.0 >> 32
+    /// Where it can be seen whether this gateway has exited. `None` if it holds no lock.
+    pub fn machine(self) -> Option<NonZeroU32> {
+        NonZeroU32::new((self.0 >> 32) as u32)
     }
 }
 

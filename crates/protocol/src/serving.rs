@@ -124,15 +124,13 @@ pub enum FromGateway {
         /// How long it needed for the last of them.
         took: Duration,
     },
-    /// The first message on every link.
-    Hello {
-        /// Who holds the streams that are opened and followed through this link.
-        gateway: GatewayId,
-        /// Where it takes clients.
-        listen: Address,
-    },
+    /// The first message on every link. It names the holder of the streams that are opened and
+    /// followed through that link.
+    Hello(GatewayId),
     /// The part of a [`ToGateway::Abandoned`] that no client of this gateway waits for.
     Release(Vec<(StreamId, Epoch)>),
+    /// The part of a [`ToGateway::Neighbours`] whose processes have ended.
+    Exited(Vec<GatewayId>),
 }
 
 /// Work for an anchor's tokenizer.
@@ -296,6 +294,8 @@ pub enum ToGateway {
     /// Abandoned streams that this gateway has opened or followed, with their last epochs. This is
     /// repeated until the gateway has released each of them, or had it revived.
     Abandoned(Vec<(StreamId, Epoch)>),
+    /// Other gateways on this gateway's machine that hold abandoned streams.
+    Neighbours(Vec<GatewayId>),
 }
 
 /// How an anchor is doing.

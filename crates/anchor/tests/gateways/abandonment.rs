@@ -1,25 +1,29 @@
 //! How a stream that no gateway follows is read, for each reason why none does.
 
-use link::{Listener, Network, Simulated};
-use protocol::serving::{FromGateway, StreamAction};
-use protocol::{GatewayId, StreamId};
+use std::num::NonZeroU32;
+
+use link::{GatewayLock, Simulated};
+use protocol::serving::{End, FromGateway, StreamAction};
+use protocol::{GatewayId, Position, StreamId};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, GRACE, Gateway, opening};
 
-/// A gateway that has opened stream 1, and the port that it says it has. Unless `is_reachable`, the
-/// anchor never finds that port open.
-async fn holding_a_stream(is_reachable: bool) -> (Gateway, Option<Box<dyn Listener>>) {
-    // The cluster's start has used up the names of the first three gateways.
-    let listen = "gateway-4:8080".to_owned();
-    let mut port = Some(Simulated.listen(&listen).await.unwrap()).filter(|_| is_reachable);
+/// A gateway on a machine that has no anchor.
+fn elsewhere(run: u32) -> GatewayId {
+    GatewayId::new(NonZeroU32::new(2), run)
+}
+
+async fn linked(id: GatewayId) -> Gateway {
     let mut gateway = Gateway::served_by(1).await;
-    gateway.send(FromGateway::Hello { gateway: GatewayId(7), listen }).await;
-    if let Some(port) = &mut port {
-        port.accept().await.unwrap();
-    }
+    gateway.send(FromGateway::Hello(id)).await;
+    gateway
+}
+
+async fn holding_a_stream(id: GatewayId) -> Gateway {
+    let mut gateway = linked(id).await;
     gateway.open(opening(1)).await.unwrap();
-    (gateway, port)
+    gateway
 }
 
 async fn is_read_as_ended() -> bool {
@@ -32,7 +36,7 @@ async fn is_read_as_ended() -> bool {
 #[test]
 fn an_abandoned_stream_ends_once_its_gateway_has_said_that_no_client_waits_for_it() {
     Cluster::start().run(async {
-        let (mut gateway, _port) = holding_a_stream(true).await;
+        let mut gateway = holding_a_stream(elsewhere(7)).await;
         gateway.until(|gateway| !gateway.abandoned.is_empty()).await;
         assert!(!is_read_as_ended().await);
         gateway.send(FromGateway::Release(gateway.abandoned.clone())).await;
@@ -41,17 +45,60 @@ fn an_abandoned_stream_ends_once_its_gateway_has_said_that_no_client_waits_for_i
     });
 }
 
+/// Bug 149. The anchors see what a firewall would show them: a closed link, and no port that answers.
 #[test]
-fn a_gateway_whose_link_closes_is_presumed_dead_only_if_its_port_was_open_and_closes_too() {
-    for (is_reachable, closes_port, is_dead) in
-        [(true, true, true), (true, false, false), (false, true, false)]
-    {
+fn a_stream_is_revived_though_its_gateway_looked_dead_and_it_was_read_meanwhile() {
+    for is_beside_the_anchors in [true, false] {
         Cluster::start().run(async move {
-            let (gateway, port) = holding_a_stream(is_reachable).await;
-            let _port = port.filter(|_| !closes_port);
-            drop(gateway);
-            sleep(GRACE + GRACE / 4).await;
-            assert_eq!(is_read_as_ended().await, is_dead);
+            let lock = GatewayLock::take(&Simulated, 7);
+            let id = if is_beside_the_anchors { lock.gateway } else { elsewhere(7) };
+            drop(holding_a_stream(id).await);
+            let _twin = linked(GatewayId::new(id.machine(), 8)).await;
+            sleep(GRACE + GRACE / 2).await;
+            assert!(!is_read_as_ended().await);
+
+            let mut gateway = linked(id).await;
+            gateway.replies.insert(1, Default::default());
+            gateway.send(FromGateway::Revive { stream: StreamId(1), from: Position(0) }).await;
+            gateway.until(|gateway| gateway.replies[&1].end.is_some()).await;
+            assert!(matches!(gateway.replies[&1].end, Some(End::Finished(..))));
         });
     }
+}
+
+#[test]
+fn an_abandoned_stream_ends_once_an_anchor_sees_that_its_gateway_has_exited() {
+    Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let _reader = linked(elsewhere(8)).await;
+        drop((holding_a_stream(lock.gateway).await, lock));
+        sleep(GRACE + GRACE / 2).await;
+        assert!(is_read_as_ended().await);
+    });
+}
+
+#[test]
+fn an_abandoned_stream_ends_once_a_neighbour_sees_that_its_gateway_has_exited() {
+    Cluster::start().run(async {
+        drop(holding_a_stream(elsewhere(7)).await);
+        let mut neighbour = linked(elsewhere(8)).await;
+        neighbour.until(|it| it.neighbours == [elsewhere(7)]).await;
+        assert!(!is_read_as_ended().await);
+        neighbour.send(FromGateway::Exited(vec![elsewhere(7)])).await;
+        sleep(GRACE / 4).await;
+        assert!(is_read_as_ended().await);
+    });
+}
+
+/// Bug 150.
+#[test]
+#[should_panic(expected = "it is still in progress")]
+fn a_stream_ends_soon_after_the_grace_when_its_gateways_machine_is_lost() {
+    let has_ended = Cluster::start().run(async {
+        let _reader = linked(GatewayId::new(None, 8)).await;
+        drop(holding_a_stream(elsewhere(7)).await);
+        sleep(2 * GRACE).await;
+        is_read_as_ended().await
+    });
+    assert!(has_ended, "it is still in progress");
 }

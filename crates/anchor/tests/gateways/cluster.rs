@@ -14,7 +14,7 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::keys::Grants;
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
-use protocol::{Address, AnchorId, CallerId, Epoch, Position, StreamId};
+use protocol::{Address, AnchorId, CallerId, Epoch, GatewayId, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
 use tokio::sync::Notify;
@@ -221,6 +221,8 @@ pub(crate) struct Gateway {
     acknowledged: u64,
     /// The abandoned streams that it was last asked about.
     pub abandoned: Vec<(StreamId, Epoch)>,
+    /// The gateways on its machine that it was last asked about.
+    pub neighbours: Vec<GatewayId>,
     answer: Option<Result<Opened, Refusal>>,
 }
 
@@ -251,6 +253,7 @@ impl Gateway {
             is_congested: false,
             acknowledged: 0,
             abandoned: Vec::new(),
+            neighbours: Vec::new(),
             answer: None,
         };
         gateway.hear().await;
@@ -316,6 +319,7 @@ impl Gateway {
             }
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
             ToGateway::Abandoned(streams) => self.abandoned = streams,
+            ToGateway::Neighbours(gateways) => self.neighbours = gateways,
             ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {

@@ -86,9 +86,10 @@ pub(super) async fn maintain(
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
                 let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
-                outbox.try_send(upstream.hello.clone()).expect("the queue is empty");
+                let hello = FromGateway::Hello(upstream.lock.gateway);
+                outbox.try_send(hello).expect("the queue is empty");
                 upstream.router().connected(connection, outbox);
-                let failure = pump(&upstream, connection, link, queued).await;
+                let failure = pump(&upstream, &links, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
                 failure
             }
@@ -106,6 +107,7 @@ pub(super) async fn maintain(
 /// Carries messages both ways until the link fails.
 async fn pump(
     upstream: &Upstream,
+    links: &Links,
     connection: ConnectionId,
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
@@ -127,6 +129,10 @@ async fn pump(
                     // no link would get to send anything, and the anchors would close them as silent.
                     yield_now().await;
                     acknowledge.send_modify(|last| *last = (last.0 + 1, began.elapsed()));
+                }
+                Ok(ToGateway::Neighbours(mut gateways)) => {
+                    gateways.retain(|&gateway| links.has_exited(gateway));
+                    upstream.router().report_exits(connection, gateways);
                 }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,

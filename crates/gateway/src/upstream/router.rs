@@ -8,7 +8,7 @@ use protocol::cluster::{Awaited, LedgerId};
 use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, Status, ToGateway};
-use protocol::{Address, AnchorId, Epoch, StreamId};
+use protocol::{Address, AnchorId, Epoch, GatewayId, StreamId};
 use tokio::sync::{mpsc, watch};
 
 use super::abandonment::IfAbandoned;
@@ -215,6 +215,7 @@ impl AnchorRouter {
                     .for_each(|(stream, epoch, owner)| self.migrated(stream, epoch, owner));
             }
             ToGateway::Abandoned(streams) => self.release_unwanted(connection, streams),
+            ToGateway::Neighbours(_) => unreachable!("a connection looks at their locks"),
             ToGateway::Grants(_) => unreachable!("a connection gives these to the keyring"),
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
@@ -292,6 +293,12 @@ impl AnchorRouter {
         });
         if !streams.is_empty() {
             self.connections[connection.0].send(FromGateway::Release(streams));
+        }
+    }
+
+    pub(super) fn report_exits(&mut self, connection: ConnectionId, gateways: Vec<GatewayId>) {
+        if !gateways.is_empty() {
+            self.connections[connection.0].send(FromGateway::Exited(gateways));
         }
     }
 

@@ -1,7 +1,8 @@
 //! What a gateway says and does about streams that the anchors have abandoned.
 
+use link::{GatewayLock, Tcp};
 use protocol::serving::{End, FromGateway, Opened, ToGateway};
-use protocol::{Epoch, Position, StreamId};
+use protocol::{Epoch, GatewayId, Position, StreamId};
 use serde_json::{Value, json};
 
 use crate::rig::{Event, FINISHED, Ledger, OWNER, Response, Rig, opened};
@@ -28,6 +29,17 @@ async fn an_abandoned_stream_is_released_only_when_no_client_waits_for_it() {
     drop(response);
     rig.all_heard().await;
     assert!(is_released(&mut rig, stream).await);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn a_gateway_reports_an_exit_only_of_a_neighbour_whose_lock_is_free() {
+    let mut rig = Rig::start().await;
+    let running = GatewayLock::take(&Tcp, std::process::id());
+    let exited = GatewayLock::take(&Tcp, !std::process::id()).gateway;
+    let unknown = GatewayId::new(None, 1);
+    rig.say(OWNER, ToGateway::Neighbours(vec![running.gateway, exited, unknown]));
+    assert_eq!(rig.hear().await, (OWNER, FromGateway::Exited(vec![exited])));
 }
 
 fn request() -> Value {

@@ -313,7 +313,7 @@ async fn play_anchor(
                         backed_up.send((anchor, message)).ok();
                     }
                     Ok(FromGateway::Acknowledge { .. }) => {}
-                    Ok(FromGateway::Hello { .. }) => {}
+                    Ok(FromGateway::Hello(_)) => {}
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,
                 },

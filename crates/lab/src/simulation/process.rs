@@ -157,6 +157,10 @@ impl Network for Sockets {
         };
         self.kernel.spawn(call).await?
     }
+
+    fn locks(&self) -> Option<&dyn link::Locks> {
+        Simulated.locks()
+    }
 }
 
 struct Backlog {

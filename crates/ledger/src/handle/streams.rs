@@ -1,5 +1,6 @@
 //! Opening streams, committing their tokens, and reading them.
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use protocol::drafting::TicketKey;
@@ -32,7 +33,8 @@ impl Ledger {
                     return Ok(None);
                 }
             }
-            match self.replica.propose(Command::Resume(request.stream, request.account)).await {
+            let resume = Command::Resume(request.stream, request.account, request.gateway);
+            match self.replica.propose(resume).await {
                 Ok(Outcome::Answer(answer)) => answer.map(Some),
                 _ => Err(Refusal::Unavailable),
             }
@@ -73,7 +75,7 @@ impl Ledger {
     fn command_for(&self, request: &StreamRequest) -> Result<Option<Command>, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
         Ok(match state.find(request.lookup())? {
-            Some(_) => Some(Command::Resume(request.stream, request.account)),
+            Some(_) => Some(Command::Resume(request.stream, request.account, request.gateway)),
             None if state.is_pending(request.stream) => None,
             None => {
                 state.target.check(request, &self.local.model.name)?;
@@ -91,6 +93,8 @@ impl Ledger {
 
     async fn await_decision(&self, request: &StreamRequest) -> Result<Opened, Refusal> {
         self.until_decided(request.stream).await;
+        // The request that was admitted may have been a copy from another gateway.
+        self.note_holder(request.gateway, [request.stream]);
         let state = self.local.state();
         match state.find(request.lookup())? {
             // Describe the stream as it was when it started, with nothing committed. That is how a
@@ -112,10 +116,7 @@ impl Ledger {
             if action == StreamAction::Find {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
                 let state = self.local.state();
-                // Finding such a stream cancels it, and that has to be logged.
-                if !state.has_only_dead_holders(stream) {
-                    return state.check_key(account).and_then(|()| state.describe(stream));
-                }
+                return state.check_key(account).and_then(|()| state.describe(stream));
             }
             if action == StreamAction::Erase {
                 Tombstones::of(&self.local.state(), &self.settings)
@@ -174,14 +175,9 @@ impl Ledger {
         self.local.outbox.release(stream, epoch, gateway);
     }
 
-    /// Notes that a gateway has made a link, which shows that any earlier run in its place is over.
-    pub fn note_link(&self, gateway: GatewayId) {
-        self.local.outbox.note_link(gateway);
-    }
-
-    /// Notes that a gateway's process seems to have ended, and its clients' connections with it.
-    pub fn presume_dead(&self, gateway: GatewayId) {
-        self.local.outbox.presume_dead(gateway);
+    /// The gateways that have yet to release an abandoned stream, or to ask for it.
+    pub fn awaited_holders(&self) -> BTreeSet<GatewayId> {
+        self.local.state().awaited_holders()
     }
 
     /// Says that `standby` has caught up with a stream's KV cache, which makes the stream cheap to

@@ -31,22 +31,14 @@ pub(crate) struct Entry<V> {
     pub bytes: u64,
     /// By the retention clock.
     pub written: Duration,
-    pub rank: Rank,
-}
-
-/// What becomes of an entry when its account must make room. Entries of every rank expire with age.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Rank {
-    #[default]
-    Ordinary,
-    DroppedLast,
-    Spared,
+    /// It expires with age, but is not dropped to make room.
+    pub is_spared: bool,
 }
 
 impl<V> Entry<V> {
     /// An entry whose value holds nothing on the heap.
     pub(crate) fn small(value: V, account: AccountId, written: Duration) -> Self {
-        Self { value, account, bytes: ENTRY_BYTES, written, rank: Rank::Ordinary }
+        Self { value, account, bytes: ENTRY_BYTES, written, is_spared: false }
     }
 }
 
@@ -95,10 +87,8 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         account: AccountId,
         time: Duration,
     ) -> impl Iterator<Item = (K, &Entry<V>)> {
-        [Rank::Ordinary, Rank::DroppedLast].into_iter().flat_map(move |rank| {
-            let old = self.of(account).take_while(move |(_, entry)| entry.written <= time);
-            old.filter(move |(_, entry)| entry.rank == rank)
-        })
+        let old = self.of(account).take_while(move |(_, entry)| entry.written <= time);
+        old.filter(|(_, entry)| !entry.is_spared)
     }
 
     pub(super) fn insert(&mut self, key: K, entry: Entry<V>) {
@@ -116,9 +106,9 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         }
     }
 
-    pub(super) fn set_rank(&mut self, key: K, rank: Rank) {
-        if self.entries.get(&key).is_some_and(|entry| entry.rank != rank) {
-            self.entries[&key].rank = rank;
+    pub(super) fn set_spared(&mut self, key: K, is_spared: bool) {
+        if self.entries.get(&key).is_some_and(|entry| entry.is_spared != is_spared) {
+            self.entries[&key].is_spared = is_spared;
         }
     }
 

@@ -80,7 +80,7 @@ impl State {
             let value = Arc::new(Ended { opened, end, checksums, abandoned: None, ..ended });
             self.ended.insert(id, Entry { bytes: value.bytes(), value, ..entry });
             self.holders.remove(&id);
-            self.rank_choices(id);
+            self.spare_choices(id);
         }
     }
 

@@ -20,7 +20,6 @@ fn is_read_as_ended(cluster: &mut Cluster) -> bool {
 #[test]
 fn a_stream_whose_gateway_is_silent_is_read_as_unfinished_and_can_go_on() {
     let mut cluster = with_an_abandoned_stream();
-    cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OTHER]);
     release(&mut cluster, 1, OTHER);
     assert!(!is_read_as_ended(&mut cluster));
     ask_for_revival(&mut cluster);
@@ -53,34 +52,24 @@ fn a_release_from_before_a_revival_is_ignored() {
     assert_eq!(cluster.progress(1), Some((5, Some(End::Abandoned))));
 }
 
+/// The anchor's heartbeat, which would also say so, may be lost with that anchor.
 #[test]
-fn a_dead_gateways_stream_is_cancelled_for_good_by_the_first_read_or_repeat() {
-    for ask in [
-        Command::Act(StreamId(1), StreamAction::Find, None),
-        Command::Resume(StreamId(1), opening(1).account),
-        submit(request(&opening(1))),
-    ] {
-        let mut cluster = with_an_abandoned_stream();
-        cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OPENER]);
-        assert!(matches!(cluster.apply(ask), Outcome::Answer(Ok(opened)) if opened.ended));
-        ask_for_revival(&mut cluster);
-        assert_eq!(cluster.progress(1), Some((5, Some(End::Cancelled))));
-    }
-}
-
-#[test]
-fn a_gateway_is_presumed_dead_once_another_has_started_in_its_place() {
-    let mut cluster = with_an_abandoned_stream();
-    cluster.send(1, |heartbeat| heartbeat.linked_gateways = vec![OPENER, OTHER]);
-    assert!(!is_read_as_ended(&mut cluster));
-    cluster.send(1, |heartbeat| heartbeat.linked_gateways = vec![GatewayId::new(0, 1)]);
-    assert!(is_read_as_ended(&mut cluster));
-}
-
-#[test]
-fn a_gateway_that_was_wrongly_presumed_dead_revives_a_stream_that_no_one_has_asked_for() {
-    let mut cluster = with_an_abandoned_stream();
-    cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OPENER]);
+fn a_gateway_holds_a_stream_from_the_moment_that_its_resume_is_answered() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.apply(Command::Resume(StreamId(1), opening(1).account, OTHER));
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    release(&mut cluster, 1, OPENER);
     ask_for_revival(&mut cluster);
-    assert_eq!(cluster.progress(1), Some((5, None)));
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}
+
+#[test]
+fn a_gateway_that_finds_a_stream_awaiting_revival_holds_it() {
+    let mut cluster = with_an_abandoned_stream();
+    cluster.send(2, |heartbeat| heartbeat.to_revive = vec![StreamId(1)]);
+    assert!(cluster.state.lacks_holder(StreamId(1), OTHER));
+    cluster.send(1, |heartbeat| heartbeat.held = vec![(StreamId(1), OTHER)]);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    assert_eq!(Vec::from_iter(cluster.state.awaited_holders()), [OPENER, OTHER]);
 }

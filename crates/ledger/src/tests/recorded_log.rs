@@ -119,7 +119,7 @@ fn history() -> Vec<Command> {
         _ = cluster.act(stream, StreamAction::Attach(reader));
         _ = cluster.act(stream, StreamAction::Detach { reader, was_sent });
     }
-    cluster.apply(Command::Resume(StreamId(10), AccountId(0)));
+    cluster.apply(Command::Resume(StreamId(10), AccountId(0), holders::OPENER));
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
 
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");
@@ -167,8 +167,6 @@ fn history() -> Vec<Command> {
     cluster.send(1, |heartbeat| {
         heartbeat.held = vec![(StreamId(22), protocol::GatewayId(1))];
         heartbeat.released = vec![(released.0, released.1, gateway)];
-        heartbeat.linked_gateways = vec![protocol::GatewayId(2)];
-        heartbeat.dead_gateways = vec![gateway];
     });
     _ = cluster.act(10, StreamAction::Find);
     cluster.send(1, |heartbeat| heartbeat.to_revive = vec![StreamId(9), StreamId(11)]);

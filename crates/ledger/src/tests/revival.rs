@@ -127,9 +127,8 @@ fn with_a_change_ordered() -> Cluster {
 #[test]
 fn a_stream_is_not_revived_for_another_model() {
     let mut cluster = with_a_change_ordered();
-    cluster.send(1, |heartbeat| heartbeat.dead_gateways = vec![OPENER]);
-    cluster.run(3 * SECOND, &[0, 1, 2]);
-    (0..3).for_each(|anchor| _ = cluster.join_with(anchor, NEW));
+    (0..3).for_each(|anchor| _ = cluster.restart_with(anchor, loaded(NEW), Some(OLD)));
+    assert_eq!(cluster.progress(1), Some((0, Some(End::Abandoned))));
     ask_for_revival(&mut cluster);
     assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
 }

@@ -52,6 +52,10 @@ impl Memory {
 
 #[async_trait]
 impl Network for Memory {
+    fn locks(&self) -> Option<&dyn link::Locks> {
+        link::Tcp.locks()
+    }
+
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         let (backlog, arrivals) = mpsc::channel(1024);
         let host = Host { backlog, health: watch::Sender::new(Health::Up) };
