@@ -27,7 +27,7 @@ Copies of one running virtual machine have the same boot id. They are told apart
 - In the gateway, `a_gateway_reports_an_exit_only_of_a_neighbour_whose_lock_is_free`.
 - In the ledger, `a_gateway_holds_a_stream_from_the_moment_that_its_resume_is_answered` and `a_gateway_that_finds_a_stream_awaiting_revival_holds_it`.
 
-Four tests of the presumption are gone with it, as is the half of a test of storage that used it. Two of them asked for the very loss that this bug is.
+Four tests of the presumption are gone with it, as is the half of a test of storage that used it. Three of them asked for the very loss that this bug is.
 
 ## Cost
 A gateway's death goes unnoticed if nothing is left on its machine to see it, which is [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md). That now includes
