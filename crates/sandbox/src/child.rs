@@ -6,8 +6,8 @@
 use std::convert::Infallible;
 use std::io::{self, BufReader, Read, Write};
 use std::sync::LazyLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -32,6 +32,8 @@ static STOP_AT: AtomicU64 = AtomicU64::new(NEVER);
 /// When the running call times out, in microseconds by the clock since [`STARTED`].
 static TIME_OUT_AT: AtomicU64 = AtomicU64::new(NEVER);
 static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// False while an answer is being written, since a heartbeat must not land in the middle of one.
+pub(crate) static IS_COMPUTING: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn serve<S: Service>() -> ! {
     // A panic's message could quote a patron's text, so it is not printed.
@@ -102,7 +104,9 @@ fn answer_call<Request: DeserializeOwned, Response: Serialize>(
     LOWER_AT.store(micros(began.saturating_add(limits.priority_time)), Relaxed);
     STOP_AT.store(micros(began.saturating_add(limits.cpu_time)), Relaxed);
     let call = || frame::append(vec![tag::ANSWER], &handle(request));
+    IS_COMPUTING.store(true, Relaxed);
     let (answer, work) = memory::within(limits.heap_bytes, limits.work, call);
+    IS_COMPUTING.store(false, Relaxed);
     let answer = answer?;
     LOWER_AT.store(NEVER, Relaxed);
     STOP_AT.store(NEVER, Relaxed);

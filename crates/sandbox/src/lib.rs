@@ -123,7 +123,7 @@ pub enum Stopped {
     /// The call exceeded [`Limits::timeout`]. The request may succeed when the machine is less busy.
     #[error("there is no processor for it now")]
     TimedOut,
-    /// The process could not start, or was killed from outside. The request is not at fault.
+    /// The process could not start, has hung, or was killed from outside. The request is not at fault.
     #[error("the worker process is unavailable: {0}")]
     Unavailable(String),
 }

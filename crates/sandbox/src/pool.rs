@@ -103,11 +103,11 @@ impl<S: Service> Pool<S> {
         Ok(Worker::new(Instance::Process(process, share)))
     }
 
-    /// Forks a worker, after starting the template if there is none or it has died.
+    /// Forks a worker, after starting the template if there is none, or it has died or may have hung.
     #[cfg(unix)]
     fn fork(&self) -> Result<Connection, Stopped> {
         let mut template = self.template.lock().expect("no holder panics");
-        match template.as_ref().map(Connection::fork) {
+        match template.as_ref().filter(|it| !it.is_retired()).map(Connection::fork) {
             Some(Ok(worker)) => Ok(worker),
             None | Some(Err(_)) => Ok(template.insert(self.spawn()?).fork()?),
         }

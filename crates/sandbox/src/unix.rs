@@ -4,6 +4,9 @@
 //!
 //! Each process talks to the parent over a socket, which is its standard input. The parent ends a
 //! process by hanging up.
+//!
+//! A process enforces its own limits, which it cannot do if it has been stopped or is stuck in the
+//! kernel. So it sends heartbeats while it computes, and the parent gives up on one that is silent.
 
 #![expect(unsafe_code, reason = "forking and signal handlers have no safe interface")]
 
@@ -15,7 +18,10 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::ptr::null_mut;
-use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use libc::c_int;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -40,33 +46,37 @@ pub(crate) const REUSED_BYTES: usize = 2 << 20;
 const NICE: i32 = 5;
 const LOWERED_NICE: i32 = 15;
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
+/// A process that gets less than a [`CHECK_PERIOD`] of CPU time in this long is taken to have hung.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
 static LOWERED_PRIORITY: OnceLock<i32> = OnceLock::new();
 
 /// The parent's end of a process's socket.
 pub(crate) struct Connection {
     socket: UnixStream,
+    /// Shared by a template and all the workers that it has been asked for.
+    is_retired: Arc<AtomicBool>,
     /// Only a template is a child of this process.
     template: Option<Child>,
 }
 
 impl Connection {
     pub(crate) fn spawn(mut command: Command, service: &str) -> io::Result<Self> {
-        let (socket, theirs) = UnixStream::pair()?;
+        let (socket, theirs) = socket_pair()?;
         command.arg0(format!("sandbox: {service}"));
         command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null());
-        Ok(Self { socket, template: Some(command.spawn()?) })
+        Ok(Self { socket, is_retired: Arc::default(), template: Some(command.spawn()?) })
     }
 
     /// Asks this template for a worker, by sending it the worker's end of a new socket.
     pub(crate) fn fork(&self) -> io::Result<Self> {
-        let (socket, theirs) = UnixStream::pair()?;
+        let (socket, theirs) = socket_pair()?;
         let sockets = [theirs.as_fd()];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&sockets));
         sendmsg(&self.socket, &[IoSlice::new(&[0])], &mut control, SendFlags::empty())?;
-        Ok(Self { socket, template: None })
+        Ok(Self { socket, is_retired: self.is_retired.clone(), template: None })
     }
 
     pub(crate) fn input(&self) -> impl Write {
@@ -82,6 +92,15 @@ impl Connection {
         _ = self.socket.shutdown(Shutdown::Both);
     }
 
+    /// Has the pool give no more work to this worker's template, or to that template's idle workers.
+    pub(crate) fn retire(&self) {
+        self.is_retired.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        self.is_retired.load(Relaxed)
+    }
+
     /// Whether a process that ended without giving a reason had crashed. Here it has not, since its
     /// signal handler would have said so.
     pub(crate) fn has_crashed(&self) -> bool {
@@ -95,6 +114,14 @@ impl Drop for Connection {
             _ = template.kill().and_then(|()| template.wait());
         }
     }
+}
+
+/// The parent's end of a new socket, and the other process's.
+fn socket_pair() -> io::Result<(UnixStream, UnixStream)> {
+    let (ours, theirs) = UnixStream::pair()?;
+    ours.set_read_timeout(Some(LONGEST_SILENCE))?;
+    ours.set_write_timeout(Some(LONGEST_SILENCE))?;
+    Ok((ours, theirs))
 }
 
 /// A process's end of its socket. It neither allocates nor locks, so the allocator and signal
@@ -219,6 +246,9 @@ extern "C" fn on_signal(signal: c_int) {
         exit();
     }
     child::check_time();
+    if child::IS_COMPUTING.load(Relaxed) {
+        _ = Parent.write(&[tag::HEARTBEAT]);
+    }
 }
 
 pub(crate) fn check(result: c_int) -> io::Result<()> {

@@ -56,6 +56,13 @@ impl Connection {
         _ = self.process().kill();
     }
 
+    /// Does nothing, since there is no template.
+    pub(crate) fn retire(&self) {}
+
+    pub(crate) fn is_retired(&self) -> bool {
+        false
+    }
+
     /// Whether a process that ended without giving a reason had crashed. The exit code of an
     /// unhandled exception has its highest bit set.
     pub(crate) fn has_crashed(&self) -> bool {

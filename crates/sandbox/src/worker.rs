@@ -62,9 +62,11 @@ impl<S: Service> Worker<S> {
     }
 
     pub(crate) fn is_reusable(&self) -> bool {
-        let is_evicted =
-            matches!(&self.instance, Instance::Process(_, share) if share.is_evicted());
-        !self.is_spent && !is_evicted && self.charged_bytes() <= REUSED_BYTES
+        let is_lost = match &self.instance {
+            Instance::Process(process, share) => process.is_retired() || share.is_evicted(),
+            Instance::InThisProcess(_) => false,
+        };
+        !self.is_spent && !is_lost && self.charged_bytes() <= REUSED_BYTES
     }
 }
 
@@ -75,11 +77,15 @@ pub(crate) fn call<Response: DeserializeOwned>(
     limits: Limits,
     mut make_room: impl FnMut(usize),
 ) -> Result<(Response, Usage), Stopped> {
+    let mut has_spoken = false;
     let mut exchange = || -> io::Result<_> {
         let (mut input, mut output) = (process.input(), BufReader::new(process.output()));
         input.write_all(&frame::append(Vec::new(), &(limits, request))?)?;
         loop {
-            return Ok(match frame::read_bytes(&mut output)? {
+            let message = frame::read_bytes(&mut output)?;
+            has_spoken = true;
+            return Ok(match message {
+                [tag::HEARTBEAT] => continue,
                 [tag::NEEDS_MEMORY] => {
                     make_room(u64::from_le_bytes(frame::read_bytes(&mut output)?) as usize);
                     input.write_all(&[0])?;
@@ -97,6 +103,10 @@ pub(crate) fn call<Response: DeserializeOwned>(
         }
     };
     exchange().unwrap_or_else(|error| {
+        // It may never have been forked, and whatever has stopped it may have stopped the idle ones too.
+        if error.kind() == io::ErrorKind::WouldBlock && !has_spoken {
+            process.retire();
+        }
         Err(if process.has_crashed() { Stopped::Crashed } else { error.into() })
     })
 }

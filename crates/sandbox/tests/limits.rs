@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use draftmesh_sandbox::{Entry, Limits, Pool, Service, Stopped, Worker};
 use rustix::process::{
@@ -28,6 +28,8 @@ enum Order {
     Sleep(Duration),
     Spin,
     SpinFor(Duration),
+    /// Computes for a tenth of this time.
+    Crawl(Duration),
     Recurse,
     UseStack(usize),
     Panic,
@@ -69,6 +71,13 @@ impl Service for Unruly {
                 let clock = cpu_time::ThreadTime::now();
                 while clock.elapsed() < time {}
             }
+            Order::Crawl(time) => {
+                let began = Instant::now();
+                while began.elapsed() < time {
+                    self.handle(Order::SpinFor(Duration::from_millis(10)));
+                    std::thread::sleep(Duration::from_millis(90));
+                }
+            }
             Order::Recurse => _ = recurse(0),
             Order::Panic => panic!("as ordered"),
             Order::CheckPrivacy => {
@@ -91,6 +100,11 @@ fn worker() -> Worker<Unruly> {
 
 fn process_of(worker: &mut Worker<Unruly>) -> i32 {
     worker.call(Order::Nothing, LIMITS).unwrap().0
+}
+
+fn template_of(process: i32) -> i32 {
+    let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap();
+    stat.rsplit(") ").next().unwrap().split(' ').nth(1).unwrap().parse().unwrap()
 }
 
 fn is_running(process: i32) -> bool {
@@ -218,14 +232,66 @@ fn workers_outlive_the_process_that_forked_them_and_a_new_one_takes_its_place() 
     let pool = pool(usize::MAX);
     let mut worker = pool.take(0).unwrap();
     let process = process_of(&mut worker);
-    let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap();
-    let template = stat.rsplit(") ").next().unwrap().split(' ').nth(1).unwrap().parse().unwrap();
+    let template = template_of(process);
     kill_process(Pid::from_raw(template).unwrap(), Signal::KILL).unwrap();
     assert!(ends(template));
     assert_eq!(process_of(&mut worker), process);
     // One request for a worker may reach the old process while its last thread is ending.
     let call = || pool.call(0, Order::Nothing, LIMITS);
     call().or_else(|_| call()).unwrap();
+}
+
+/// Stops every thread of a process, runs `work`, and kills the process. Panics if the work never ends.
+fn while_stopped<T: Send>(process: i32, work: impl FnOnce() -> T + Send) -> T {
+    let signal = |signal| _ = kill_process(Pid::from_raw(process).unwrap(), signal);
+    let is_stopped = || {
+        let mut threads = std::fs::read_dir(format!("/proc/{process}/task")).unwrap().flatten();
+        threads.all(|it| std::fs::read_to_string(it.path().join("stat")).unwrap().contains(") T "))
+    };
+    signal(Signal::STOP);
+    while !is_stopped() {
+        std::thread::yield_now();
+    }
+    let (sender, result) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(move || _ = sender.send(work()));
+        let result = result.recv_timeout(Duration::from_secs(120));
+        signal(Signal::KILL);
+        result.expect("it waits for the stopped process for ever")
+    })
+}
+
+#[test]
+fn a_worker_that_has_hung_is_given_up_and_is_not_blamed_on_the_request() {
+    let pool = pool(usize::MAX);
+    let mut worker = pool.take(0).unwrap();
+    let outcome = while_stopped(process_of(&mut worker), || worker.call(Order::Nothing, LIMITS));
+    assert!(matches!(outcome, Err(Stopped::Unavailable(_))), "{outcome:?}");
+}
+
+#[test]
+fn a_template_that_has_hung_is_replaced() {
+    let pool = pool(usize::MAX);
+    let mut worker = pool.take(0).unwrap();
+    let call = || pool.call(0, Order::Nothing, LIMITS);
+    while_stopped(template_of(process_of(&mut worker)), || call().or_else(|_| call())).unwrap();
+}
+
+#[test]
+fn idle_workers_that_have_all_hung_hold_up_only_one_call() {
+    let pool = pool(usize::MAX);
+    let mut workers = [(); 2].map(|()| pool.take(0).unwrap());
+    let [one, other] = workers.each_mut().map(process_of);
+    workers.into_iter().for_each(|worker| pool.put_back(worker));
+    let call = || pool.call(0, Order::Nothing, LIMITS);
+    while_stopped(one, || while_stopped(other, || call().or_else(|_| call()))).unwrap();
+}
+
+/// The call lasts longer than a worker may be silent, and is never silent for that long.
+#[test]
+fn a_long_call_is_not_taken_for_a_hang() {
+    let limits = Limits::new(Duration::MAX, LIMITS.heap_bytes);
+    worker().call(Order::Crawl(Duration::from_secs(12)), limits).unwrap();
 }
 
 #[test]
