@@ -24,3 +24,7 @@ end it at the sixth.
 ## Cost
 A guilty stream that has seen another anchor lost crashes nine owners in place of six, over about half a minute more. The ledger's state
 holds one more flag for each running stream.
+
+## Independent check
+A wider search, with bursts of crashes and slower first tokens, still ended a harmless stream in 158 of 1,500 histories. The rule for more than 30 crashes also ignored the new flag.
+Both are [bug 170](bug-170-lulls-between-bursts-end-a-stream.md). Up to four guilty streams at once were always ended.

@@ -35,7 +35,7 @@ Some costs show only under other loads:
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.
 - A gateway that cannot reach a quorum gives 503 for the lists of models and keys, the page's settings, and keys that it has never heard of.
 - The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.
-- A stream that crashes its anchors is ended after nine crashes, not six, if another anchor has been lost meanwhile.
+- A stream that crashes its anchors is ended after nine crashes, not six, if another anchor has been lost meanwhile. While such losses go on, it is [only held back](bug-170-lulls-between-bursts-end-a-stream.md).
 - Two voters that differ [serve nothing](bug-163-two-voters-that-differ-both-serve.md), and a key that keeps up over 145 streams a second [is refused](bug-165-full-records-lose-tombstones.md) unless the storage is raised.
 - The responses of a gateway whose machine is lost [stay in progress](bug-150-lost-gateway-leaves-responses-in-progress.md) until their retention ends.
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.

@@ -397,11 +397,13 @@ impl State {
         if was_alive {
             self.last_crash = self.now;
         }
+        let is_on_trial = |stream: &Running| !stream.orphaned && stream.crashes.is_on_trial_alone();
+        let has_a_suspect = self.streams_of(anchor).any(|(_, stream)| is_on_trial(stream));
         self.running.change_each(|stream| {
             if stream.placement.owner == anchor && !stream.orphaned {
                 stream.crashes.note_loss(anchor, self.now);
-            } else {
-                stream.crashes.has_seen_other_losses |= was_alive;
+            } else if was_alive {
+                stream.crashes.note_other_loss(has_a_suspect);
             }
         });
         self.end_session(anchor);

@@ -23,7 +23,8 @@
 //!
 //! Crashes that come at random leave short lulls, and the stream may then fail its trials by chance.
 //! So if an anchor has also been lost while it was not running the stream, the trials go on, with
-//! waits that double, until the stream has failed one after a calm of ten seconds or more.
+//! waits that double, until the stream has failed three, and one of them after a calm of ten seconds or
+//! more. Each such loss also cancels its trials so far, unless another stream on trial can explain it.
 //!
 //! An owner that was only paused or cut off has not crashed. One that has not joined again yet may
 //! have, which is enough to hold a stream back but not to end it.
@@ -61,12 +62,18 @@ pub(super) fn is_deadly(stream: &Running) -> bool {
     let recent = || stream.crashes.confirmed().filter(|loss| loss.is_recent);
     // A trial is twice as long as the wait before it.
     let is_convincing = |loss: &Loss| loss.trial.is_some_and(|it| it.length >= 2 * CONVINCING_CALM);
+    let has_failed = |losses: &mut dyn Iterator<Item = &Loss>, trials: usize| {
+        let proofs: Vec<_> = losses.filter(is_proof).collect();
+        match stream.crashes.has_seen_other_losses {
+            true => proofs.len() >= TRIALS_TO_END && proofs.into_iter().any(is_convincing),
+            false => proofs.len() >= trials,
+        }
+    };
     let without_a_token = recent().count() >= RECENT_CRASHES_TO_END
-        && recent().filter(is_proof).count() >= RECENT_TRIALS_TO_END
-        && (!stream.crashes.has_seen_other_losses || recent().filter(is_proof).any(is_convincing));
+        && has_failed(&mut recent(), RECENT_TRIALS_TO_END);
     // Earlier trials do not count. Each began with a short wait, and a token has since refuted it.
-    let late = stream.crashes.confirmed().skip(CRASHES_FOR_TRIAL);
-    without_a_token || late.filter(is_proof).count() >= TRIALS_TO_END
+    let mut late = stream.crashes.confirmed().skip(CRASHES_FOR_TRIAL);
+    without_a_token || has_failed(&mut late, TRIALS_TO_END)
 }
 
 /// How often the stream has lost `anchor` since its last token, or zero if that is too seldom to
@@ -141,7 +148,10 @@ impl Plan<'_> {
         let returned = state.anchors().get(anchor).and_then(|it| it.returned).unwrap_or_default();
         let attempts = possible_crashes(stream, |loss| loss.trial.is_some_and(|it| !it.after_calm));
         let needed = SOUND_UPTIME * (1 << attempts.min(MOST_DOUBLINGS));
-        state.last_crash() > held_since && state.now() - returned.max(held_since) >= needed
+        // Deadly streams would otherwise be let go in turn, each ending the calm that the others await.
+        !stream.crashes.has_just_failed_alone()
+            && state.last_crash() > held_since
+            && state.now() - returned.max(held_since) >= needed
     }
 
     fn runs_any(&self, anchor: AnchorId, is_wanted: impl Fn(&Running) -> bool) -> bool {

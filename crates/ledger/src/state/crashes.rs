@@ -56,7 +56,7 @@ pub(crate) enum Cause {
 pub(crate) struct Trial {
     /// The cluster had stayed up while the stream was held back.
     pub after_calm: bool,
-    /// Its owner runs no other suspect.
+    /// Its owner runs no other suspect, and no anchor has been lost for an unknown cause since it began.
     pub is_isolated: bool,
     /// If the stream makes tokens for this long, it is cleared of all its losses.
     pub length: Duration,
@@ -70,6 +70,11 @@ impl Crashes {
 
     pub(crate) fn count(&self, is_counted: impl Fn(&Loss) -> bool) -> usize {
         self.losses.iter().filter(|loss| is_counted(loss)).count()
+    }
+
+    /// Whether it lost its last owner in an isolated trial, and other such trials explain every loss since.
+    pub(crate) fn has_just_failed_alone(&self) -> bool {
+        self.losses.back().and_then(|loss| loss.trial).is_some_and(|trial| trial.is_isolated)
     }
 
     /// Notes that the stream has a new owner. `last_crash` is the cluster's.
@@ -87,6 +92,20 @@ impl Crashes {
         self.losses.push_back(Loss { anchor, cause: Cause::Unknown, is_recent: true, trial });
         let shortest = if trial.is_some() { self.interval } else { Duration::ZERO };
         (self.latest, self.interval) = (now, (now - self.calm_since).max(shortest));
+    }
+
+    pub(super) fn is_on_trial_alone(&self) -> bool {
+        self.trial.is_some_and(|trial| trial.is_isolated)
+    }
+
+    /// Notes the loss of an anchor that was not running the stream. Unless that anchor `had_a_suspect` on
+    /// trial, some other cause is still at work, and it may have decided this stream's trials so far.
+    pub(super) fn note_other_loss(&mut self, had_a_suspect: bool) {
+        self.has_seen_other_losses = true;
+        if !had_a_suspect {
+            let earlier = self.losses.iter_mut().filter_map(|loss| loss.trial.as_mut());
+            earlier.chain(&mut self.trial).for_each(|trial| trial.is_isolated = false);
+        }
     }
 
     /// Records why the stream lost `anchor`, if it did, now that the anchor has joined again.

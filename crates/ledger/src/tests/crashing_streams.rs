@@ -274,3 +274,45 @@ fn two_streams_that_kill_their_owners_are_both_ended_and_no_other_is() {
     }
     assert_all_go_on(&mut cluster, 2..60);
 }
+
+#[test]
+fn short_lulls_do_not_end_a_stream_after_thirty_crashes_either() {
+    let mut cluster = Cluster::measured();
+    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    for _ in 0..27 {
+        crash_owners(&mut cluster, 0, 1);
+        cluster.advance(false);
+    }
+    crash_another(&mut cluster, 0);
+    assert_eq!(crash_owners(&mut cluster, 0, 7), 7);
+    assert_all_go_on(&mut cluster, 0..1);
+}
+
+#[test]
+fn long_lulls_between_bursts_of_crashes_end_no_stream() {
+    let mut cluster = Cluster::measured();
+    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    for _ in 0..11 {
+        let owner = next_runner(&mut cluster, 0).expect("it is not ended");
+        [(owner + 1) % 3, owner].into_iter().for_each(|anchor| restart(&mut cluster, anchor));
+    }
+    next_runner(&mut cluster, 0).expect("it is not ended");
+    assert_all_go_on(&mut cluster, 0..1);
+}
+
+#[test]
+fn three_streams_that_kill_their_owners_are_all_ended_after_a_spell_of_other_crashes() {
+    let mut cluster = Cluster::measured();
+    let background = |stream| request(&OpenStream { background: true, ..opening(stream) });
+    cluster.submit_all((0..3).map(background));
+    for second in 0..6000 {
+        if second < 300 && second % 37 == 0 {
+            cluster.join(second % 3);
+        }
+        cluster.run(SECOND, &[0, 1, 2]);
+        if let Some(owner) = (0..3).find_map(|stream| runner(&cluster, stream)) {
+            cluster.join(owner);
+        }
+    }
+    assert!(!(0..3).any(|stream| matches!(cluster.progress(stream), Some((_, None)))));
+}
