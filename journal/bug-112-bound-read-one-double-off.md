@@ -19,3 +19,8 @@ a double holds is read as the nearest double, as most validators read it.
 
 ## Cost
 A bound such as `1e15` is itself never written, and a range that holds nothing else is refused. Long fractions in JSON are read more slowly, which was not measured.
+
+## Independent check
+The numbers around the bounds of 4,000 random schemas were tried, and the 32,511 that the grammars allowed were judged both exactly and as doubles. No inclusive bound was broken
+as a double, and none from 10^15 on was broken exactly. But a long exclusive bound could itself be written, which is [bug 171](bug-171-excluded-bound-is-written.md).
+A number in `const` or `enum` with more digits than a double holds is written as the nearest double, which only an exact validator can tell.

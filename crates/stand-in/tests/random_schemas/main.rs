@@ -183,6 +183,20 @@ fn a_bound_whose_fraction_no_double_holds_is_kept() {
 }
 
 #[test]
+fn an_excluded_bound_is_not_written_although_its_double_has_a_shorter_spelling() {
+    for (keyword, bound, within) in [
+        ("exclusiveMaximum", "999999999999999.25", "999999999999999"),
+        ("exclusiveMaximum", "2.00000000000039194", "2"),
+        ("exclusiveMinimum", "-560999803679093.05", "-560999803679092"),
+    ] {
+        let schema = format!(r#"{{"type": "number", "{keyword}": {bound}}}"#);
+        let schema = serde_json::from_str(&schema).unwrap();
+        assert!(allows(&schema, within) && !allows(&schema, bound), "{schema}");
+    }
+    assert!(allows(&json!({"exclusiveMaximum": 1.0}), "0.9"));
+}
+
+#[test]
 fn a_tiny_range_that_excludes_zero_is_served() {
     let above = json!({"exclusiveMinimum": 0, "maximum": 1e-12});
     assert_allows_only_the_first(above, &["0.0000000000005", "0", "0.0", "0.000000000002"]);

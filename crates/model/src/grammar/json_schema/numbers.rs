@@ -8,6 +8,8 @@ const EXACT: i64 = (1 << 53) - 1;
 const LARGEST: f64 = 9e18;
 /// From here on, a double is too coarse to hold even a number's tenths.
 const COARSE: f64 = 1e15;
+/// A double holds about three digits more than this.
+const LONG_DIGITS: usize = 13;
 
 /// The keywords for each side of a range, and the sign of the way into the range from that side.
 const SIDES: [(&str, &str, f64); 2] =
@@ -64,8 +66,10 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
         // A bound that was not written as an integer may have lost its fraction when it was read.
         let is_coarse = |bound: &f64| (COARSE..=EXACT as f64).contains(&bound.abs());
         for keyword in [inclusive, exclusive] {
+            // llguidance excludes a double's shortest spelling, which may lie beyond the one that was written.
+            let is_unsure = |it: &f64| is_coarse(it) || keyword == exclusive && is_long(*it);
             let written = schema.get(keyword).filter(|it| it.is_f64());
-            if let Some(bound) = written.and_then(Value::as_f64).filter(is_coarse) {
+            if let Some(bound) = written.and_then(Value::as_f64).filter(is_unsure) {
                 schema[keyword] = json!(inward * (inward * bound).next_up());
             }
         }
@@ -91,6 +95,13 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
             schema.entry(inclusive).or_insert(json!(-inward * LARGEST));
         }
     }
+}
+
+/// Whether a bound has nearly as many digits as a double holds. A shorter one is not moved, since llguidance
+/// would then lose ordinary numbers: below 0.9999999999999999, it does not allow 0.9.
+fn is_long(bound: f64) -> bool {
+    let digits = bound.abs().to_string().replace('.', "");
+    bound.abs() < COARSE && digits.trim_start_matches('0').len() >= LONG_DIGITS
 }
 
 /// How far an excluded whole number is moved into its range. A range from zero can be very short.
