@@ -1,7 +1,7 @@
 //! The parent's side of one worker: calling it, and learning why it stopped.
 
 use std::io::{self, BufReader, Write};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +17,17 @@ pub struct Worker<S: Service> {
     instance: Instance<S>,
     /// A call has been stopped, or has lost the process its priority, which it cannot regain.
     is_spent: bool,
+}
+
+/// Lets another thread end a worker's process, even in the middle of a call.
+#[derive(Default)]
+pub struct Canceller(Weak<Connection>);
+
+impl Canceller {
+    /// Makes the worker's running call, or else its next, return [`Stopped::Unavailable`].
+    pub fn cancel(&self) {
+        self.0.upgrade().inspect(|process| process.hang_up());
+    }
 }
 
 pub(crate) enum Instance<S> {
@@ -44,6 +55,14 @@ impl<S: Service> Worker<S> {
         };
         self.is_spent |= !answer.as_ref().is_ok_and(|it| it.1.cpu_time <= limits.priority_time);
         answer
+    }
+
+    /// Where the sandbox is not enabled, a call cannot be cancelled, and the result does nothing.
+    pub fn canceller(&self) -> Canceller {
+        match &self.instance {
+            Instance::Process(process, _) => Canceller(Arc::downgrade(process)),
+            Instance::InThisProcess(_) => Canceller::default(),
+        }
     }
 
     /// The memory that this worker is charged for, which is about the most that it has held.

@@ -11,7 +11,8 @@
 //! same token whatever its history.
 //!
 //! Time decides nothing, since it differs between machines. If a fresh worker runs out of it, the next
-//! gets an *extension*, until one gives the mask or exceeds its count of memory or of work.
+//! gets an *extension*, until one gives the mask or exceeds its count of memory or of work. The reply keeps
+//! its extensions, so that it does not take turns with less costly replies again at its next token.
 
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use sandbox::{Limits, Stopped, Usage};
+use sandbox::{Canceller, Limits, Stopped, Usage};
 
 use super::limits::{Allowance, GrammarLimits};
 use super::service::{Next, Request, Response};
@@ -76,9 +77,13 @@ pub(super) struct Session {
     /// How many times in a row it could not get a worker, or its worker died.
     failed_starts: u32,
     overruns: usize,
+    /// How many fresh workers have run out of time, at any token. They do not count as having overrun.
+    extensions: u32,
     /// The length of the reply from which drafts get masks again, after an overrun.
     drafts_from: usize,
     standing: Standing,
+    /// Ends its running call, if that may be a long one.
+    canceller: Option<Canceller>,
     waker: Option<Waker>,
 }
 
@@ -95,8 +100,6 @@ enum Standing {
     /// A worker has overrun, and no fresh worker has given the next mask yet.
     InDoubt {
         fresh_overruns: u32,
-        /// How many fresh workers have run out of time. They do not count as having overrun.
-        extensions: u32,
     },
     Failed,
     /// The reply has ended.
@@ -146,8 +149,10 @@ impl Session {
             room: None,
             failed_starts: 0,
             overruns: 0,
+            extensions: 0,
             drafts_from: 0,
             standing: Standing::Good,
+            canceller: None,
             waker: None,
         }
     }
@@ -208,6 +213,15 @@ impl Session {
     pub(super) fn close(&mut self) {
         self.standing = Standing::Closed;
         self.answers.clear();
+        self.canceller.take().inspect(|canceller| canceller.cancel());
+    }
+
+    /// Has the call that is about to be made end as soon as the reply does.
+    pub(super) fn cancel_on_close(&mut self, canceller: Canceller) {
+        match self.standing {
+            Standing::Closed => canceller.cancel(),
+            _ => self.canceller = Some(canceller),
+        }
     }
 
     pub(super) fn has_call(&self) -> bool {
@@ -228,7 +242,7 @@ impl Session {
     }
 
     fn extensions(&self) -> u32 {
-        if let Standing::InDoubt { extensions, .. } = self.standing { extensions } else { 0 }
+        if self.is_in_doubt() { self.extensions } else { 0 }
     }
 
     fn is_in_doubt(&self) -> bool {
@@ -281,6 +295,7 @@ impl Session {
         outcome: Result<(Response, Usage), Stopped>,
         charged_bytes: usize,
     ) -> bool {
+        self.canceller = None;
         match outcome {
             Ok((response, usage)) if self.record(&call, &response, usage) => {
                 if let Response::Answers(answers) = response
@@ -364,19 +379,19 @@ impl Session {
 
     /// Records that its worker has exceeded a limit, so that a fresh one must try.
     fn overrun(&mut self, is_of_time: bool) {
-        let (fresh_overruns, extensions) = match self.standing {
-            Standing::Good => (0, 0),
-            Standing::InDoubt { fresh_overruns, extensions } if is_of_time => {
-                (fresh_overruns, extensions + 1)
+        let fresh_overruns = match self.standing {
+            Standing::Good => 0,
+            Standing::InDoubt { fresh_overruns } => {
+                self.extensions += u32::from(is_of_time);
+                fresh_overruns + u32::from(!is_of_time)
             }
-            Standing::InDoubt { fresh_overruns, extensions } => (fresh_overruns + 1, extensions),
             Standing::Failed | Standing::Closed => return,
         };
         self.overruns += 1;
         if fresh_overruns == FRESH_ATTEMPTS || self.is_optional && self.overruns > 1 {
             return self.fail();
         }
-        self.standing = Standing::InDoubt { fresh_overruns, extensions };
+        self.standing = Standing::InDoubt { fresh_overruns };
         self.drafts_from = self.reply.len() + TOKENS_PER_OVERRUN * self.overruns;
         self.answers.retain(|path, _| path.is_empty());
     }

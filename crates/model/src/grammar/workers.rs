@@ -69,6 +69,10 @@ impl Reply {
         let Ok(mut worker) = slot.take().map_or_else(new_worker, Ok) else {
             return self.session().settle_failed_start();
         };
+        // Only a fresh worker's calls are long. Any other worker is worth keeping for another reply.
+        if !is_last && !matches!(call.start, Start::Any) {
+            self.session().cancel_on_close(worker.canceller());
+        }
         let outcome = worker.call(request, call.limits);
         if is_last {
             pool.put_back(worker);

@@ -3,8 +3,9 @@
 use super::*;
 
 /// Whether a reply gets its first mask, if compiling takes `compile_time` and the mask has this usage.
-/// Also returns the most time that a call was allowed.
-fn first_mask(compile_time: Duration, mask: Usage) -> (bool, Duration) {
+/// Also returns the most time that a call was allowed. If `returns_late`, a call that exceeds its time
+/// still returns, as one does that ends between two of the worker's checks.
+fn first_mask(compile_time: Duration, mask: Usage, returns_late: bool) -> (bool, Duration) {
     let mut session = Session::new("start: /a+/", GrammarLimits::new(2));
     let mut longest = Duration::ZERO;
     session.ask([Vec::new()]);
@@ -18,7 +19,7 @@ fn first_mask(compile_time: Duration, mask: Usage) -> (bool, Duration) {
         let time_share = call.limits.cpu_time.div_duration_f64(usage.cpu_time);
         let outcome = match call.limits.work as f64 / usage.work as f64 {
             work_share if work_share < time_share.min(1.0) => Err(Stopped::OutOfWork),
-            _ if time_share < 1.0 => Err(Stopped::OutOfTime),
+            _ if time_share < 1.0 && !returns_late => Err(Stopped::OutOfTime),
             _ => Ok((response, usage)),
         };
         longest = longest.max(call.limits.cpu_time);
@@ -28,14 +29,17 @@ fn first_mask(compile_time: Duration, mask: Usage) -> (bool, Duration) {
 }
 
 fn gets_a_mask(cpu_time: Duration, work: u64) -> bool {
-    first_mask(Duration::ZERO, Usage { cpu_time, work, heap_growth: 0 }).0
+    first_mask(Duration::ZERO, Usage { cpu_time, work, heap_growth: 0 }, false).0
 }
 
 #[test]
 fn a_reply_ends_alike_on_a_machine_that_is_a_fifth_slower() {
     let time = Duration::from_secs(1);
-    let [fast, slow] = [time, time * 6 / 5].map(|time| gets_a_mask(time, 0));
-    assert_eq!(fast, slow, "the machine's speed decided how the reply ended");
+    for returns_late in [false, true] {
+        let usages = [time, time * 6 / 5].map(|cpu_time| Usage { cpu_time, ..Usage::default() });
+        let masks = usages.map(|usage| first_mask(Duration::ZERO, usage, returns_late).0);
+        assert_eq!(masks, [true, true], "the machine's speed decided how the reply ended");
+    }
 }
 
 #[test]
@@ -49,7 +53,25 @@ fn the_work_of_a_mask_decides_how_a_reply_ends_however_long_it_takes() {
 #[test]
 fn a_slow_machine_gets_time_to_compile_a_grammar_but_not_much_more_than_it_needs() {
     for time in [2, 20, 200].map(Duration::from_secs) {
-        let (has_mask, longest) = first_mask(time, Usage::default());
+        let (has_mask, longest) = first_mask(time, Usage::default(), false);
         assert!(has_mask && longest < 4 * time, "{longest:?} for {time:?}");
     }
+}
+
+#[test]
+fn a_reply_that_has_needed_an_extension_is_not_taken_for_one_that_only_rebuilds() {
+    let mut session = Session::new("start: /a+/", GrammarLimits::new(2));
+    let mut settle = |outcome: Result<Response, Stopped>| {
+        session.ask([Vec::new()]);
+        let (_, call) = session.next_call().unwrap();
+        session.settle(call, outcome.map(|response| (response, Usage::default())), 0);
+        if session.answer(&[]).is_some() {
+            session.consume(&[Token(1)]);
+        }
+        session.is_extended()
+    };
+    let mask = serde_json::from_str(r#"{"mask": [2], "forced": []}"#).unwrap();
+    let late = || Err(Stopped::OutOfTime);
+    let outcomes = [late(), late(), Ok(Response::Done), Ok(Response::Answers(vec![mask])), late()];
+    assert_eq!(outcomes.map(&mut settle), [false, true, true, false, true]);
 }
