@@ -217,9 +217,13 @@ since changed; [a table below](#old-words) translates them.
 - [152](bug-152-text-erased-early-after-a-stall.md): a reply that ended during a stall of the disks was erased seconds early.
 - [153](bug-153-supervisor-cancels-the-old-models-replies.md): a supervisor's restarts cancelled the replies that were kept for the old model.
 - [154](bug-154-a-replay-runs-out-of-fuel.md): replaying a reply could end it with `schema_too_costly`.
+- [155](bug-155-hung-worker-stalls-its-reply.md): a sandbox worker that hung stalled its reply for ever.
+- [156](bug-156-extended-replies-delay-others.md): replies whose time had been extended delayed their account's other costly replies.
 - [157](bug-157-thief-joins-before-the-removal.md): a thief who joined before the removal was sent the new certificates.
 - [158](bug-158-thief-at-the-first-meeting.md) (open): a thief who is the first to be met at a server's address gets the new certificates.
 - [159](bug-159-old-disk-proves-a-server.md): an old disk of a server could still prove that it was that server.
+- [170](bug-170-lulls-between-bursts-end-a-stream.md): lulls between crashes with another cause still ended innocent streams.
+- [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
 - [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.
 - [165](bug-165-full-records-lose-tombstones.md): when the tombstones were full, an erased request could start again.

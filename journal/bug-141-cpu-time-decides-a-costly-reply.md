@@ -46,10 +46,17 @@ finish reached the limit on memory first. The count of work is there for a compu
 
 ## Cost
 A reply that used to end after about 2.5 s may now pause for several seconds at each token, and keeps its place on its anchor meanwhile. Each call still has a limit on time, but the extensions have none.
-A call goes on to its limit if its client leaves, which is at most four times as long as the call before it.
 
 The counts are those of one build. Another release or kind of processor may count a little differently, so anchors that mix them can still disagree on a schema at the very edge.
 A trial is still limited by time, as [the API](../docs/api.md) says. So the machine's speed can decide whether a new schema gets 400, but not how an accepted reply ends.
 
 ## Independent check
-The scripts of bugs 15, 16, 19 and 72 were run again, and held. Nobody else has tried to break the fix yet.
+The scripts of bugs 15, 16, 19 and 72 were run again, and held. An independent check then ran those of bugs 15, 16, 19, 39 and 49, which held too.
+
+It followed nine costly schemas with SmolLM2's vocabulary, and seven of many alternatives with the stand-in's. At six places in each reply, a new owner agreed with the old one on
+whether the reply could go on. Parsers that allocate little took up to 5 s for a mask, and none ran without end. With the real vocabulary, one reply paused for 210 s before it failed,
+on a machine with seven runnable threads for each core. So a pause can be much longer than the table suggests.
+
+It found that a worker which hangs reaches no limit ([bug 155](bug-155-hung-worker-stalls-its-reply.md)), and that a flood of extended replies delayed those that only rebuild
+([bug 156](bug-156-extended-replies-delay-others.md)). The rewritten `a_reply_ends_alike_on_a_machine_that_is_a_fifth_slower` had stopped covering a call that returns just after its limit, and
+would have passed if both machines failed. It now covers both. The Windows build was not checked.

@@ -23,4 +23,4 @@ Both failed with the fix switched off. The case with the killed owner was run ag
 None is known.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+An independent check replayed 16 costly replies at six places each, nine of them with a real vocabulary. No replay failed where the reply's own worker had gone on.
