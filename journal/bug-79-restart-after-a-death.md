@@ -71,3 +71,6 @@ which `three_that_are_stopped_one_by_one_serve_in_whatever_order_they_are_starte
 
 It agrees that no rule can serve after a power cut, or after a restart at the moment of a death, since B's disk and all that C has received are the same in both runs. The 10 s for a silent machine are a choice and not a necessity:
 any shorter time is as safe, and trades this outage for that of bug 78.
+
+A further check ran 21 changes of model and 44 rotations of certificates on three real servers under load. In most, one anchor was killed or stopped for 0.2 to 4 s at a random moment, or all were restarted in turn.
+All three got their votes back each time, and no accepted reply was cut or changed. No request was refused during the rotations, though one that met a stopped anchor had to be run again.

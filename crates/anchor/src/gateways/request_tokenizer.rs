@@ -288,6 +288,14 @@ mod tests {
         assert_eq!(wait_beside_slow_prompts(8, Duration::from_secs(10)).await, Duration::ZERO);
     }
 
+    /// Bug 176.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it waited for other accounts' prompts")]
+    async fn the_first_slow_prompts_of_a_few_accounts_do_not_delay_another_accounts() {
+        let wait = wait_beside_slow_prompts(4, Duration::from_millis(10)).await;
+        assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
+    }
+
     /// Has `caller` render a short prompt for each of `millis`, one after another.
     async fn render(tokenizer: &RequestTokenizer, caller: u64, millis: impl Iterator<Item = u64>) {
         for millis in millis {
