@@ -87,4 +87,5 @@ servers, and then runs them again or undoes them. Clients chat meanwhile, wherev
 | `anchors recover` | at its question, and 0, 10 and 100 ms after it has shown its plan | it is run again, and a stored response is still there |
 | `secrets rotate --revoke-old` | as each server gets new certificates, and as two of the three revoke the old | it is run again, and an old certificate is refused everywhere |
 
-They found no bug.
+They found no bug. On a busy machine, all five passed four runs on two cores. With all five at once on a single core, the test of `model` failed in two runs of eight, because one or two
+requests got 503. The cause was not traced beyond that crowding: alone on a single core, it passed all of 18 runs.
