@@ -28,5 +28,5 @@ Beyond that, refusals can last for the retention and half an hour. Behind a prox
 
 ## Independent check
 Stored streams could take an account far past its share, and have every other refused, which is [bug 179](bug-179-stored-streams-overfill-the-tombstones.md).
-By reading, no erasure of a stream that the ledger holds can fail for lack of room, and the chat page repeats one that gets 503. The cases that showed bugs 12, 37 and 46 to 51
-were run again on real processes, and held. That of bug 52 could not set itself up on a busy machine, and the test of bug 13 passes.
+By reading, no erasure of a stream that the ledger holds can fail for lack of room, and the chat page repeats one that gets 503. The cases that showed bugs 12, 37 and 46 to 52
+were run again on real processes, and held. That of bug 52 could set itself up only at the second try, on a busy machine. The test of bug 13 passes.
