@@ -222,8 +222,6 @@ since changed; [a table below](#old-words) translates them.
 - [157](bug-157-thief-joins-before-the-removal.md): a thief who joined before the removal was sent the new certificates.
 - [158](bug-158-thief-at-the-first-meeting.md) (open): a thief who is the first to be met at a server's address gets the new certificates.
 - [159](bug-159-old-disk-proves-a-server.md): an old disk of a server could still prove that it was that server.
-- [170](bug-170-lulls-between-bursts-end-a-stream.md): lulls between crashes with another cause still ended innocent streams.
-- [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
 - [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.
 - [165](bug-165-full-records-lose-tombstones.md): when the tombstones were full, an erased request could start again.
@@ -231,6 +229,8 @@ since changed; [a table below](#old-words) translates them.
 - [167](bug-167-gateway-misses-every-replacement.md) (open): a gateway that is away while all its anchors are replaced never finds the cluster.
 - [168](bug-168-returning-anchor-gets-no-share.md) (open): with very few peers, an anchor that returns gets no new streams.
 - [169](bug-169-accepted-replies-give-way.md): an accepted stream was ended when no anchor was large enough for it.
+- [170](bug-170-lulls-between-bursts-end-a-stream.md): lulls between crashes with another cause still ended innocent streams.
+- [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
 - [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delay everyone's tokenizing.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
