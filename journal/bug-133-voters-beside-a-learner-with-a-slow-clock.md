@@ -23,4 +23,6 @@ After that the side with a quorum serves, as [bug 3](bug-03-returning-anchor.md)
 In a split, the earlier side takes up to 3 s longer to start. If it stops while the later side serves, it stays down until the operator chooses, or that side has not served for 10 s.
 
 ## Independent check
-There has been none of this fix yet.
+Two of the tests fail with the fix switched off. In 150 seeds of random recoveries among three to five anchors, with clocks up to an hour apart, nothing was lost that an operator had not given up,
+and the restarts ended with the faults. One seed ended in a split in which neither side served, and the anchors asked the operator to choose. In every seed all anchors served once any split was settled.
+The scripts of bugs 3 to 6 hold, and that of bug 4 also holds with a paused voter.

@@ -51,4 +51,4 @@ The first fix made only the copy, which was deleted after minutes, and argued th
 the rest, and wrote the present rule. It also found [bug 143](bug-143-copy-brought-back-stays.md) and [bug 144](bug-144-restored-pilot-serves-within-reach.md). With real processes, the copy's files had the mode 600 and its runbook worked.
 
 The present rule has had no check by anyone but its author. With real processes, a response that the server had stored while alone got 200 on all three once the operator chose that side, and the others' response
-did once the operator chose theirs. A key that it had revoked got 401 on all three even before the choice. The scripts of bugs 3 to 6 hold.
+did once the operator chose theirs. A key that it had revoked got 401 on all three even before the choice. The scripts of bugs 3 to 6 hold, and the seeded search passed 300 more seeds.

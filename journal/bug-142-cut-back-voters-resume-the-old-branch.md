@@ -19,4 +19,5 @@ They then follow the source when it returns, or an operator forces a recovery fr
 The log's header and a replica's report each have one more field.
 
 ## Independent check
-There has been none of this fix yet.
+The test fails with the fix switched off. Each of the three searches in `random_recoveries.rs` passed 200 new seeds, and the search that was run for [bug 133](bug-133-voters-beside-a-learner-with-a-slow-clock.md)
+left no anchor waiting for ever. This was all in simulated time.
