@@ -2,6 +2,7 @@
 //! start at `MainLoop::run`.
 
 mod metrics;
+mod outage;
 mod redirects;
 mod runner;
 mod stalls;
@@ -24,6 +25,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use self::metrics::PassMetrics;
+use self::outage::Interrupted;
 use self::redirects::Redirects;
 pub use self::runner::ModelThread;
 use self::runner::Runner;
@@ -79,7 +81,9 @@ pub fn start(
     maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
     let redirects = Redirects::new(id, now());
+    let interrupted = Some(Interrupted::new(ledger.clone(), now()));
     MainLoop {
+        interrupted,
         redirects,
         engine,
         runner,
@@ -98,6 +102,8 @@ pub fn start(
 }
 
 struct MainLoop {
+    /// `None` once the anchor has joined.
+    interrupted: Option<Interrupted>,
     redirects: Redirects,
     engine: Engine,
     runner: Runner,
@@ -320,8 +326,16 @@ impl MainLoop {
         self.share_peers();
     }
 
-    /// Computes the KV blocks that the link is too slow to bring, for streams that would move here.
+    /// Computes KV blocks for streams that may move here: those that an outage has interrupted, and
+    /// those whose blocks the link is too slow to bring.
     fn stand_by(&mut self) {
+        if let Some(interrupted) = &mut self.interrupted {
+            // The last call lists nothing, so that none of these streams counts as mirrored later.
+            let has_joined = self.ledger.has_joined();
+            let streams = if has_joined { Vec::new() } else { interrupted.streams(now()) };
+            self.interrupted.take_if(|_| has_joined);
+            return self.engine.prefill_as_standby(streams, now());
+        }
         let is_link_slow = self.engine.outruns_link(self.kv_transfer.tokens_per_s);
         let streams = if is_link_slow { self.ledger.standby_streams() } else { Vec::new() };
         for standby in &streams {

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use link::Links;
@@ -22,10 +22,11 @@ use crate::membership::floor::Floor;
 use crate::membership::{branches, controller, rejoin, silence};
 use crate::metrics::Metrics;
 use crate::node::Node;
+use crate::preview::Stored;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer};
-use crate::{Disk, Error, Settings, Status, divergence, elections, health, operator};
+use crate::{Disk, Error, Settings, Status, divergence, elections, health, lock, operator};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 
@@ -46,6 +47,7 @@ pub(crate) async fn start(
     }
     let has_aside = storage::has_aside(&disk).await?;
     let (machine_version, is_from_client) = (machine.version(), machine.client_test());
+    let stored = Stored::new(&log, data.as_ref().map(|(_, data)| data.clone()), machine_version);
     let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
     let connections = Connections {
@@ -63,6 +65,7 @@ pub(crate) async fn start(
         settings,
         disk: disk.clone(),
         log,
+        stored: Mutex::new(stored),
         connections,
         machine_version,
         is_from_client,
@@ -123,12 +126,13 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
 async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
     node.has_agreed.store(node.log.last().is_none(), Ordering::Relaxed);
     rejoin::prepare(node).await?;
+    *lock(&node.stored) = None;
     branches::listen_if_lone(node).await?;
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
     // disk from another cluster, nor that of a log which has been cleared.
     if let Some((meta, data)) = data.filter(|_| node.log.last().is_some()) {
-        node.applier.restore(meta, data.into()).await?;
+        node.applier.restore(meta, data).await?;
     }
     let (connections, log, applier) =
         (node.connections.clone(), node.log.clone(), node.applier.clone());

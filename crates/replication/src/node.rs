@@ -19,6 +19,7 @@ use crate::membership::floor::Floor;
 use crate::membership::policy::Member;
 use crate::membership::silence::Hearing;
 use crate::metrics::Metrics;
+use crate::preview::Stored;
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
 use crate::rpc::messages::{Bootstrap, Digest, Report};
@@ -42,6 +43,8 @@ pub(crate) struct Node {
     pub(crate) is_from_client: fn(&[u8]) -> bool,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
+    /// What the disk held at the start, until it has been previewed or the replica has rejoined.
+    pub(crate) stored: Mutex<Option<Stored>>,
     pub(crate) connections: Connections,
     pub(crate) callers: Callers,
     pub(crate) hearing: Hearing,

@@ -21,7 +21,9 @@ use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Removal, Reply, Request};
 use crate::rpc::server;
-use crate::{Disk, Error, Listing, Machine, Settings, Status, Unavailable, lifecycle};
+use crate::{
+    Disk, Error, Listing, Machine, Preview, Settings, Status, Unavailable, lifecycle, lock,
+};
 
 /// The longest command. A longer one might be logged and then not fit in any message, which would
 /// stop all replication.
@@ -78,6 +80,16 @@ impl<M: Machine> Replica<M> {
     /// Returns once the local machine holds everything committed before the call.
     pub async fn catch_up(&self) -> Result<(), Unavailable> {
         through_leader(&self.node, Request::ReadIndex).await.map(drop)
+    }
+
+    /// Gives what the disk held at the start to `read`, on a thread that may block. Does nothing once the
+    /// replica has rejoined, or if it has been called before.
+    pub async fn preview<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(Preview<M>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let stored = lock(&self.node.stored).take()?;
+        self.node.disk.io_mode().without_delay().run(move || stored.decode().map(read)).await
     }
 
     /// Watches this replica's status.

@@ -18,6 +18,7 @@ mod snapshot_file;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tokio::sync::Mutex;
 
 use self::disk::{Disk, on_disk};
@@ -51,7 +52,7 @@ impl From<io::Error> for Unread {
     }
 }
 
-pub(crate) type StoredSnapshot = (SnapshotMeta, Vec<u8>);
+pub(crate) type StoredSnapshot = (SnapshotMeta, Bytes);
 
 /// A disk's state when a replica starts.
 pub(crate) struct Recovered {
@@ -77,7 +78,7 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recover
     let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
     let (log, writer) = Log::new(contents, file, disk.clone(), clock);
     let snapshots = Snapshots { disk, log: log.clone(), turn: Arc::default() };
-    Ok(Recovered { log, writer, snapshots, data: meta.zip(data) })
+    Ok(Recovered { log, writer, snapshots, data: meta.zip(data.map(Bytes::from)) })
 }
 
 /// Gives up all that a disk holds, because of `error`. The next start finds no log, and deletes

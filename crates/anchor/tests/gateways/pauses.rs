@@ -112,9 +112,8 @@ fn after_a_forced_recovery_replies_go_on_in_time() {
     assert!(pause < AFTER_RECOVERY, "replies paused for {pause:?}");
 }
 
-/// With a tenth more text, the prefill alone takes nearly all the time that is allowed.
+/// With a tenth more text, the prefill would take nearly all the time that is allowed if it began only then.
 #[test]
-#[should_panic(expected = "replies paused for")]
 fn after_a_forced_recovery_replies_with_more_text_than_usual_go_on_in_time() {
     let pause = pause_after_a_forced_recovery(520);
     assert!(pause < AFTER_RECOVERY, "replies paused for {pause:?}");
@@ -134,6 +133,34 @@ fn what_a_standby_has_prefilled_is_erased_with_its_stream() {
             gateway.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
             gateway.answer().await.unwrap_err();
         }
+        sleep(PROMPTLY).await;
+        assert_eq!(caches.held(), 0);
+    });
+}
+
+#[test]
+fn what_an_anchor_has_prefilled_from_an_old_disk_is_erased_once_it_joins() {
+    let mut cluster = Cluster::start();
+    begin(&mut cluster, 3, 2000, 10);
+    cluster.cut_power(2);
+    cluster.with_gateway(0, async move |gateway| {
+        for stream in (0..3).map(StreamId) {
+            let action = StreamAction::Erase;
+            gateway.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+            gateway.answer().await.unwrap_err();
+        }
+    });
+    (0..2).for_each(|other| cluster.sim.partition(host(other), host(2)));
+    cluster.sim.bounce(host(2));
+    let caches = cluster.caches.clone();
+    cluster.run(async move {
+        sleep(Duration::from_secs(3)).await;
+        assert!(caches.held() > 0, "nothing was prefilled");
+    });
+    (0..2).for_each(|other| cluster.sim.repair(host(other), host(2)));
+    let caches = cluster.caches.clone();
+    cluster.run(async move {
+        Gateway::served_by(2).await;
         sleep(PROMPTLY).await;
         assert_eq!(caches.held(), 0);
     });

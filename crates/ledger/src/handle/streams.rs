@@ -6,12 +6,15 @@ use std::time::UNIX_EPOCH;
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{AccountId, AnchorId, Append, Epoch, GatewayId, Position, StandbyStream, StreamId};
+use replication::Preview;
 use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, Outcome};
+use crate::local::Applier;
 use crate::placement::Tombstones;
 use crate::request::digest;
+use crate::state::Running;
 use crate::{Follower, Lookup, StreamRequest};
 
 impl Ledger {
@@ -196,18 +199,50 @@ impl Ledger {
         let (has_joined, state) = (self.has_joined(), self.local.state());
         let streams = state.running().iter();
         let streams = streams.filter(|(_, it)| has_joined && it.may_prefill_on(self.local.anchor));
-        let streams = streams.map(|(&stream, it)| StandbyStream {
-            stream,
-            owner: it.placement.owner,
-            cache_scope: it.request.cache_scope,
-            text: [&it.request.generation.prompt[..], &it.reply[..]].concat(),
-            mirrored: it.mirrored,
-        });
-        streams.collect()
+        streams.map(|(_, stream)| as_standby(stream)).collect()
+    }
+
+    /// The replies that were running, going by this anchor's disk alone, if it is still waiting to rejoin
+    /// and has lost its KV blocks. They may have ended since. Each text is cut to what this model has
+    /// already run and survived, since no stream could be blamed for a crash now.
+    pub async fn interrupted_streams(&self) -> Vec<StandbyStream> {
+        if self.settings.kept_copies {
+            return Vec::new();
+        }
+        let (model, block_tokens) = (self.local.model.fingerprint, self.settings.block_tokens);
+        let read = move |Preview { snapshot, commands }: Preview<Applier>| {
+            let mut state = snapshot.unwrap_or_default().counted_in_blocks(block_tokens);
+            commands.into_iter().for_each(|command| _ = state.apply(command, &mut Vec::new()));
+            let is_same_model = state.target.model == Some(model);
+            let has_run =
+                |it: &&Running| is_same_model && it.wait.is_none() && !it.reply.is_empty();
+            let without_last_token = |mut stream: StandbyStream| {
+                stream.text.pop();
+                stream
+            };
+            state
+                .running()
+                .values()
+                .filter(has_run)
+                .map(as_standby)
+                .map(without_last_token)
+                .collect()
+        };
+        self.replica.preview(read).await.unwrap_or_default()
     }
 
     /// A new reader of committed tokens.
     pub fn follower(&self) -> Follower {
         Follower::new(self.local.clone(), self.replica.clone())
+    }
+}
+
+fn as_standby(stream: &Running) -> StandbyStream {
+    StandbyStream {
+        stream: stream.request.stream,
+        owner: stream.placement.owner,
+        cache_scope: stream.request.cache_scope,
+        text: [&stream.request.generation.prompt[..], &stream.reply[..]].concat(),
+        mirrored: stream.mirrored,
     }
 }

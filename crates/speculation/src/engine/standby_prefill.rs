@@ -46,7 +46,9 @@ impl Engine {
         self.standby_prefill.lengths.retain(|stream, _| listed.contains(stream));
         streams.retain(|it| !self.streams.contains_key(&it.stream));
 
-        let allowed = (STANDBY_BACKLOG.0 / self.scheduler.speeds().token_s) as usize;
+        // An anchor that has not timed its model yet takes one text at a time.
+        let token_s = self.scheduler.speeds().token_s;
+        let allowed = if token_s > 0.0 { (STANDBY_BACKLOG.0 / token_s) as usize } else { 0 };
         let mut backlogs = BTreeMap::<AnchorId, usize>::new();
         streams.iter().for_each(|it| *backlogs.entry(it.owner).or_default() += self.lacks(it));
         streams.sort_by_cached_key(|it| Reverse(self.lacks(it)));

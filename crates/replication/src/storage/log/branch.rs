@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
 use protocol::Address;
 
@@ -125,6 +126,16 @@ impl Log {
             header: Header { lead: None, ..memory.header.clone() },
             entries: entries.cloned().collect(),
         }
+    }
+
+    /// The commands that follow the snapshot.
+    pub(crate) fn commands(&self) -> Vec<Bytes> {
+        let commands =
+            self.contents().entries.into_iter().filter_map(|entry| match entry.payload {
+                EntryPayload::Normal(command) => Some(command.0),
+                _ => None,
+            });
+        commands.collect()
     }
 
     /// Follows `lineage`, and drops the entries that are newer than `kept`. Returns false, having
