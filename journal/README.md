@@ -169,7 +169,7 @@ since changed; [a table below](#old-words) translates them.
 - [72](bug-72-pongs-of-zeros.md): pongs of zeros escaped the limit on messages that were not asked for.
 - [73](bug-73-slow-anchors-admit-too-much.md): under overload, slow anchors admitted too much.
 - [74](bug-74-slow-disks-stretch-retention.md): on slow disks, text was kept four times as long as `--retention`.
-- [75](bug-75-long-pause-after-forced-recovery.md) (open): a forced recovery paused replies for over 8.5 s.
+- [75](bug-75-long-pause-after-forced-recovery.md): a forced recovery paused replies for over 8.5 s.
 - [76](bug-76-long-failover-on-gigabit-ethernet.md): on Gigabit Ethernet, one anchor's loss paused replies for about 2 s.
 - [77](bug-77-lost-link-pauses-replies.md): the loss of one gateway's link to one anchor paused replies.
 - [78](bug-78-two-voters-then-a-crash.md) (open): after one anchor's long absence, another's crash stopped the service.

@@ -31,7 +31,21 @@ against no drafts, with one seed. The reserve for errors stayed at 32 tokens exc
 | 4 | 1.34 | 1.23 |
 | none, and a pass may use all 14% that it earns | 1.32 | 1.24 |
 
-Each row after the second is below the 1.4 that `the_slowest_streams_gain_nearly_as_much_as_the_median` demands at p50. Lending by the lengths of the replies that have ended lately has not been tried.
+Each row after the second is below the 1.4 that `the_slowest_streams_gain_nearly_as_much_as_the_median` demands at p50. Lending by the lengths of the replies that have ended lately has not been tried, and would bound no single reply.
+
+What is still open needs peers' drafts to be held to a tenth of what every stream has earned, which is 2% of a pass beside a new stream. That was rehearsed too, with one seed.
+The figures are TPOT with 600 honest peers, divided by that of the same anchors with no peers. Their own drafts were on.
+
+| peers' drafts may take | 96 clients, 48 tokens, p50 | the same, p99 | peak with mixed lengths, p50 | the same, p99 |
+|---|---|---|---|---|
+| what has been earned, as now | 0.97 | 0.99 | 0.88 | 0.88 |
+| a tenth of that | 1.23 | 1.22 | 1.06 | 1.09 |
+| a tenth, and the anchor drafts as if it had no peers while that is under 15% of a pass | 0.98 | 1.00 | 0.98 | 0.98 |
+
+The second row breaks promise 4 with honest peers, since the anchor counts on drafts that it may not verify. The third keeps the promise, but leaves peers nearly useless at a busy anchor.
+With the anchors' own drafts off, a reserve for errors with no loan gave a speed-up of 1.21 at p50, against the test's 1.4.
+The rule could spare requests that cannot end early, which have `ignore_eos`, no stop strings and no grammar. The rehearsals and the benchmark send almost only those, so their limits should still hold,
+but their figures would no longer describe ordinary replies. It was not adopted.
 
 ## Test
 - `a_very_short_reply_borrows_no_slack_beyond_its_max_tokens`

@@ -1,7 +1,5 @@
 # Bug 75: a forced recovery paused replies for over 8.5 s
 
-This is only partly fixed.
-
 ## How it showed
 In an independent check at peak load, all three anchors lost power and two returned. After `draftmesh anchors recover`, replies
 stayed paused for up to 9.3 s, against a limit of 8.5 s. Under half of all such losses passed the limit.
@@ -13,27 +11,51 @@ second. A simulation of the same case showed two losses beyond that:
 - After a loss of power every anchor still counts as alive. Some streams went from one dead anchor to the next, were blamed for
   three crashes, and were then placed as suspects, one at a time.
 
-## What was tried
+## What was tried first
 - Streams that have moved are prefilled in as few passes as the limit on a pass allows. While they need over 2 s of prefill, that
   limit is 1 s and not 0.5 s.
 - An orphan is not placed on an anchor that has not been heard from since two others restarted.
 
 In the simulation, the longest pause from when the anchors served again fell from 7.59 to 7.38 s with the usual amount of text. With a
 tenth more text it fell from 8.30 to 8.07 s, which is still too long once the command's time is added. The prefill alone then takes 7.3 s, so
-no scheduling can keep the limit for every amount of text. That would take prefilling during the outage, from a ledger that
-is not yet known to be the one that survives, or keeping KV blocks on disk. Neither was built.
+no scheduling can keep the limit for every amount of text.
 
 With real processes, on a machine whose load was two to three times its cores, the check still failed: five of eight losses passed the
 limit, by up to 1.6 s. The command itself took up to 2.1 s there. In one loss, one anchor had a quarter more text to prefill than
 the other. The leader evens that out only to within a second, and the reason for the uneven start was not found.
 
+## Fix
+The prefill now begins during the outage (`anchor/src/main_loop/outage.rs`). An anchor that has no KV blocks, and has not rejoined a second after its start, replays its disk into a
+scratch copy of the state (`replication/src/preview.rs`). It prefills every reply that was running there, as a standby on a slow link does, and throws the tokens away.
+
+That disk may be old, or belong to a ledger that will not survive. This cannot change a token, since a block is named by its model and its text, and nothing else is taken from the scratch copy.
+Blocks of streams that the ledger no longer holds are erased once the anchor has joined. No stream could be blamed for a crash at this point, so the anchor runs only text
+that the same model has already run and survived.
+
+With a tenth more text than usual, the simulation gives these pauses. They were 8.07 s.
+
+| from the anchors' start to the command, s | longest pause, s |
+|---|---|
+| 1 | 7.0 |
+| 3 | 6.3 |
+| 5, as in the test, with eleven seeds | 5.5 to 5.6 |
+| 20 or 400 | 1.0 |
+
+So the gain depends on the wait. A recovery that is forced the moment the anchors have started gains little.
+
+With real processes, on a machine whose load was five times its cores, the check that showed the bug passed. Its four losses of power paused replies for at most 6.7 to 7.8 s, the command included.
+
 ## Test
-`after_a_forced_recovery_replies_go_on_in_time` passes.
-`after_a_forced_recovery_replies_with_more_text_than_usual_go_on_in_time` is expected to fail.
+- `after_a_forced_recovery_replies_go_on_in_time`
+- `after_a_forced_recovery_replies_with_more_text_than_usual_go_on_in_time`
+- `what_an_anchor_has_prefilled_from_an_old_disk_is_erased_once_it_joins`
 
 ## Cost
 While an anchor works off a large backlog of moved streams, the replies that already run there get a token only about once a second.
 
+An anchor that waits for a quorum now runs its model, and about half of that work is for streams that go to another anchor. While it reads its disk, it holds a second copy of the state.
+Text that the others erased while it was down can be in its KV cache until it joins, as it is [on its disk](bug-166-stopped-anchor-keeps-text.md).
+
 ## Independent check
-The passing test gave 7.27 s in each of three runs, and between 7.26 and 7.27 s with nine other seeds. By reading, the longer passes come only when
+Before the prefill during the outage, which has not had such a check yet, the first test gave 7.27 s in each of three runs, and between 7.26 and 7.27 s with nine other seeds. By reading, the longer passes come only when
 some reply pauses for over 2 s anyway.

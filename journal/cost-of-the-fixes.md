@@ -24,6 +24,7 @@ Some costs show only under other loads:
 - With 400 clients that all ask for 8 tokens, the anchors do little but prefill. In one rehearsal with no peers, TTFT then fell from 1.6 to 0.6 s at p50, and rose from 2.2 to 6.2 s at p99. The likely cause
   is that accounts now take turns with their prompts.
 - Below about 5.5 Gbit/s between anchors, standbys prefill ahead. At 0.8 Gbit/s that slowed replies by about 30% in a simulation.
+- An anchor that has lost power [prefills while it waits for a quorum](bug-75-long-pause-after-forced-recovery.md), and about half of that work is wasted.
 - With `--trust-disk`, each commit is synced twice. That was not timed.
 - A chat with the operator's system prompt, and a use of the tokenizer, first wait for a round trip to the leader.
 
