@@ -220,7 +220,7 @@ since changed; [a table below](#old-words) translates them.
 - [155](bug-155-hung-worker-stalls-its-reply.md): a sandbox worker that hung stalled its reply for ever.
 - [156](bug-156-extended-replies-delay-others.md): replies whose time had been extended delayed their account's other costly replies.
 - [157](bug-157-thief-joins-before-the-removal.md): a thief who joined before the removal was sent the new certificates.
-- [158](bug-158-thief-at-the-first-meeting.md) (open): a thief who is the first to be met at a server's address gets the new certificates.
+- [158](bug-158-thief-at-the-first-meeting.md): a thief who was the first to be met at a server's address got the new certificates.
 - [159](bug-159-old-disk-proves-a-server.md): an old disk of a server could still prove that it was that server.
 - [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
 - [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.

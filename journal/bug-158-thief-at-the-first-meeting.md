@@ -1,19 +1,35 @@
-# Bug 158: a thief who is the first to be met at a server's address gets the new certificates (open)
+# Bug 158: a thief who was the first to be met at a server's address got the new certificates
 
 ## How it showed
 An independent check stopped a server, deleted `servers.json` from the others, and answered at that server's address with a stolen `anchor.pem`.
-The anchors pinned the thief's key, and `secrets rotate --revoke-old` sent it the new certificates. A command that is given `--recipients`, as in the runbook, is safe.
+The anchors pinned the thief's key, and `secrets rotate --revoke-old` sent it the new certificates. A command that was given `--recipients`, as in the runbook, was safe.
 
 ## Cause
-Without `--recipients`, the command trusts the first server that was met at each address. The thief needs a good `anchor.pem` before that meeting, which takes
-place when a server joins, when the cluster starts afresh, and just after a revocation. The thief must also keep that address from then on.
+Without `--recipients`, the command trusted the first server that was met at each address. Such a meeting took place when a server joined, when the cluster
+started afresh, and just after a revocation.
 
-## What was tried
-Anchors now [pin only the addresses that the operator gave](bug-157-thief-joins-before-the-removal.md), and
-[trust neither key](bug-159-old-disk-proves-a-server.md) once any of them has met two at one address. That leaves a thief whom no anchor ever gets past.
-Such a thief has all that the server has, except a key that no one has seen yet, so only the operator can tell them apart. `join` could carry that key to
-its inviter, but that would not cover a fresh start or a cluster that was set up by hand. The one whole cure is to refuse every `--revoke-old` that has no
-`--recipients`. That was not done, because the documented command would then fail on every healthy cluster.
+## Fix
+A meeting now pins no server (`secrets/src/folder/pins.rs`). Pins have two sources, and a thief can influence neither:
+- `init` and `invite` make each server's key, and pin it. `join` gets the key and the pins on its invitation's connection, which no certificate of the cluster's can intercept.
+  `init` makes every founder's key before it hands any out, so each founder knows all the others.
+- A revocation replaces the record with its recipients, in its own folder and in theirs. The authority signs a digest of that list in the anchors' certificate,
+  so whoever passes the certificates on cannot change it. The list is written before the certificates, so a command that was interrupted can be run again.
+
+If a member has no pin, the command changes nothing and asks for `--recipients`.
 
 ## Test
-`a_thief_who_is_met_in_a_servers_place_gets_no_certificates_though_none_are_named` is expected to fail.
+- `a_thief_who_is_met_in_a_servers_place_gets_no_certificates_though_none_are_named` was expected to fail. It repeated the command until that succeeded, which it
+  must never do beside this thief. It now requires a refusal of every attempt, and still fails if the thief is sent certificates.
+- `a_thief_who_takes_an_invited_servers_address_before_it_starts_gets_no_certificates`
+- `every_founder_can_revoke_and_so_can_every_recipient_of_a_revocation`
+- The two tests in `pins.rs` replace two that described the pinning of the first server to be met.
+
+The first two fail against the program as it was before. The cases of bugs 34 to 36 were run again, and held.
+
+## Cost
+The first revocation needs `--recipients` in a cluster that was set up by hand or started afresh. So does the next one after `invite` has named a server that
+was a member already, even if that invitation was never used. An invited server's key passes through its inviter's memory. `init` and `join` write in the data
+folder. An invitation's bundle and the request that installs certificates have one more field each.
+
+## Independent check
+None yet.

@@ -19,13 +19,13 @@ The command learns the fingerprints in one of two ways:
 - Otherwise it takes them from its secrets folder. An anchor records there the first fingerprint that it sees at each listed address (`anchor/src/pins.rs`),
   and only a revocation clears that record. `--recipients` never uses the record, since a replacement may have the stolen server's address.
 
-The second way trusts the first meeting, which is [bug 158](bug-158-thief-at-the-first-meeting.md).
+The second way trusted the first meeting, until the fix of [bug 158](bug-158-thief-at-the-first-meeting.md) changed how keys are made and recorded.
 
 ## Test
 - `a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates` was expected to fail, and now passes.
 - `a_thief_who_passes_on_a_recipients_own_answers_gets_no_certificates` tries both ways, against a thief who shows the right certificate.
 - `a_folder_that_has_met_no_server_revokes_only_once_it_is_given_their_fingerprints`
-- `the_first_server_at_an_address_stays_until_certificates_are_revoked` and `a_server_keeps_its_key_until_that_is_damaged`
+- `a_meeting_pins_no_server_and_casts_doubt_until_certificates_are_revoked` and `a_server_keeps_its_key_until_that_is_damaged`
 
 The four older tests that use `--recipients` now give fingerprints, since the flag needs them. The test of bug 35 waits for the record before it copies the folder.
 The cases of bugs 34 to 36 were run again with their old command lines, and held.
@@ -36,7 +36,7 @@ An anchor's answer to an operator's command has one more field, and the data and
 
 ## Independent check
 An independent check got new certificates by joining before the removal ([bug 157](bug-157-thief-joins-before-the-removal.md)), with an old disk of a server
-([bug 159](bug-159-old-disk-proves-a-server.md)), and by being met first at a server's address (bug 158, which is open). It also started afresh from secrets
+([bug 159](bug-159-old-disk-proves-a-server.md)), and by being met first at a server's address (bug 158). It also started afresh from secrets
 folders that efa2275 had made, and followed that release's runbook. The thief was shut out, or the command changed nothing and asked for `--recipients`.
 A revocation works with the authority's key on a read-only mount. If a recipient's secrets folder is read-only, the command names that file and revokes nothing.
 The cases of bugs 34 to 36 held. The tests that now give fingerprints assert all that they did before.

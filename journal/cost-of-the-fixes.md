@@ -43,6 +43,7 @@ Some costs show only under other loads:
 - Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 5% of the storage for replies. Their time was not measured.
+- `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh.
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400.
 

@@ -200,7 +200,6 @@ impl Anchor {
         let tls = settings.identity.acceptor();
         let server_certificate = settings.identity.server_certificate();
         let challenge_key = blake3::derive_key("draftmesh challenges", &settings.ledger.secret);
-        let founders = settings.ledger.anchors.values().cloned().collect();
         let links = Links::new(network.clone(), settings.identity);
         let incoming = links.incoming(link_listener);
         // The ledger must count room in the same blocks as the KV cache. Otherwise it would admit
@@ -274,8 +273,8 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
-            let pinning = pins::record(folder.clone(), founders, ledger.clone(), network);
-            parts.spawn(pinning.map(|()| Error::Broken));
+            let watching = pins::watch(folder.clone(), ledger.clone(), network);
+            parts.spawn(watching.map(|()| Error::Broken));
             parts.spawn(addresses::record(folder, ledger.clone()).map(|()| Error::Broken));
         }
         if let Some(folder) = model_folder {

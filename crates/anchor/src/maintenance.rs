@@ -164,8 +164,10 @@ impl Maintenance {
         };
         match request {
             Request::RecordCluster(cluster) => secrets()?.set_cluster(cluster)?,
-            Request::InstallCertificates { authority, anchor, gateway } => {
-                secrets()?.install(&Certificates { authority, anchor, gateway })?
+            Request::InstallCertificates { authority, anchor, gateway, recipients } => {
+                let parsed = recipients.into_iter().map(|(at, server)| Ok((at, server.parse()?)));
+                let recipients = parsed.collect::<Outcome<_>>()?;
+                secrets()?.install(&Certificates { authority, anchor, gateway, recipients })?
             }
             Request::CheckRoom(bytes) => check_room(&upload_folder()?, bytes)?,
             Request::FilePart(bytes) => {

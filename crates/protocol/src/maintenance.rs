@@ -35,6 +35,8 @@ pub enum Request {
         anchor: String,
         /// The certificate and key for gateways.
         gateway: String,
+        /// The fingerprint of each server that a revocation sends them to.
+        recipients: BTreeMap<Address, String>,
     },
     /// The old certificates have been revoked since this was recorded, so have the ledger forget it.
     ForgetSurvivors(Survivors),

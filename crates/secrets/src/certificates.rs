@@ -11,7 +11,7 @@ use rcgen::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, check_host};
+use crate::{Error, Servers, check_host};
 
 const THIS_MACHINE: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 
@@ -33,6 +33,8 @@ pub struct Certificates {
     pub anchor: String,
     /// Every gateway's certificate and key.
     pub gateway: String,
+    /// The servers that a revocation sends them to. The anchors' certificate holds a digest of these.
+    pub recipients: Servers,
 }
 
 impl Certificates {
@@ -40,6 +42,20 @@ impl Certificates {
     pub fn new(hosts: &[String]) -> Result<Self, Error> {
         Authority::new(hosts)?.issue(Generation::default())
     }
+
+    /// Whether the anchors' certificate was issued for these recipients. Whoever passes certificates
+    /// on, a thief included, can therefore not change the list.
+    pub(crate) fn vouch_for_recipients(&self) -> bool {
+        let name = anchors_name(&self.recipients);
+        link::certificate_in(&self.anchor)
+            .is_ok_and(|der| der.windows(name.len()).any(|part| part == name.as_bytes()))
+    }
+}
+
+/// The common name in the anchors' certificate, which may have 64 characters.
+fn anchors_name(recipients: &Servers) -> String {
+    let digest = blake3::hash(&protocol::encode(recipients));
+    format!("draftmesh anchor {}", &digest.to_hex()[..40])
 }
 
 /// The certificate authority's key, and what else is needed to issue certificates. No node needs
@@ -100,6 +116,15 @@ impl Authority {
 
     /// New certificates, with new keys.
     pub fn issue(&self, generation: Generation) -> Result<Certificates, Error> {
+        self.issue_to(generation, Servers::new())
+    }
+
+    /// The same for a revocation, whose `recipients` are then pinned wherever it is installed.
+    pub fn issue_to(
+        &self,
+        generation: Generation,
+        recipients: Servers,
+    ) -> Result<Certificates, Error> {
         let issuer = Issuer::new(Self::parameters()?, KeyPair::from_pem(&self.key)?);
         // One certificate for each list of names, and then the key that they share.
         let sign = |role: &str, lists: Vec<Vec<String>>| -> Result<String, Error> {
@@ -122,9 +147,10 @@ impl Authority {
         addresses.extend(THIS_MACHINE.map(String::from));
         let lists = [addresses].into_iter().chain(names.into_iter().map(|name| vec![name]));
         Ok(Certificates {
-            anchor: sign("draftmesh anchor", vec![vec![ANCHOR_NAME.into()]])?,
+            anchor: sign(&anchors_name(&recipients), vec![vec![ANCHOR_NAME.into()]])?,
             gateway: sign("draftmesh gateway", lists.collect())?,
             authority: self.certificate.clone(),
+            recipients,
         })
     }
 

@@ -118,7 +118,7 @@ impl Folder {
 
     /// Takes new certificates, if they are this cluster's and follow those that it has.
     pub fn install(&self, certificates: &Certificates) -> Result<(), Error> {
-        let Certificates { authority, anchor, gateway } = certificates;
+        let Certificates { authority, anchor, gateway, recipients } = certificates;
         let _turn = self.lock()?;
         let (identity, current) = (self.identity(Role::Anchor)?, self.generation()?);
         if !link::certificate_in(authority).is_ok_and(|it| identity.has_authority(&it)) {
@@ -131,6 +131,12 @@ impl Folder {
             if !(new.follows(current) || is_repeat && new == current) {
                 return Err(Error::Refused("others that are as late are installed already".into()));
             }
+        }
+        // First, so that an interruption cannot leave a revocation without its pins.
+        if let Ok(generation) = identity.verify(anchor)
+            && certificates.vouch_for_recipients()
+        {
+            self.pin_recipients(generation.oldest_valid, recipients.clone())?;
         }
         self.write(certificate_file(Role::Gateway), gateway)?;
         self.write(certificate_file(Role::Anchor), anchor)?;

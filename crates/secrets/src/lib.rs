@@ -21,7 +21,7 @@ pub use host::check_host;
 pub use keyring::Keyring;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
 pub use secret::{authority_in, looks_like_key, new_secret};
-pub use server_key::{ServerFingerprint, load_server_key};
+pub use server_key::{ServerFingerprint, ServerKey, Servers, load_server_key};
 
 /// Why a secrets folder cannot be made, read or changed.
 #[derive(Debug, thiserror::Error)]

@@ -1,13 +1,16 @@
-//! The key that tells one server from another. It is made on that server, and never leaves it.
+//! The key that tells one server from another. `init` or `invite` makes it, and keeps only its
+//! fingerprint. An anchor that has none makes its own.
 //!
 //! It is kept in the anchor's data folder, since secrets folders are copied from server to server.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind::{InvalidData, NotFound};
 use std::path::Path;
 use std::str::FromStr;
 
 use link::{Identity, SERVER_NAME};
+use protocol::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::{named, new_key};
@@ -16,6 +19,31 @@ use crate::{Error, create_folder, write_private};
 
 const FILE: &str = "server.pem";
 const FINGERPRINT_DIGITS: usize = 32;
+
+/// Which server is at each address.
+pub type Servers = BTreeMap<Address, ServerFingerprint>;
+
+/// A server's own key, with its self-signed certificate.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ServerKey {
+    pem: String,
+}
+
+impl ServerKey {
+    /// A new key, and its fingerprint.
+    pub fn generate() -> Result<(Self, ServerFingerprint), Error> {
+        let key = new_key()?;
+        let certificate = named("draftmesh server", vec![SERVER_NAME.into()])?.self_signed(&key)?;
+        let pem = certificate.pem() + &key.serialize_pem();
+        Ok((Self { pem }, ServerFingerprint::of(certificate.der())))
+    }
+
+    /// Makes it the key of the server whose anchor has this `data` folder, from that anchor's next start.
+    pub fn save(&self, data: &Path) -> Result<(), Error> {
+        create_folder(data).map_err(|reason| Error::Write(data.into(), reason))?;
+        write_private(&data.join(FILE), &self.pem)
+    }
+}
 
 /// The first 128 bits of the BLAKE3 digest of a server's own certificate, in hexadecimal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,12 +93,9 @@ pub fn load_server_key(data: &Path, identity: &Identity) -> Result<(), Error> {
         }
         _ => {}
     }
-    let key = new_key()?;
-    let certificate = named("draftmesh server", vec![SERVER_NAME.into()])?.self_signed(&key)?;
-    let pem = certificate.pem() + &key.serialize_pem();
-    create_folder(data).map_err(|reason| Error::Write(data.into(), reason))?;
-    write_private(&path, &pem)?;
-    identity.set_server_key(&pem).map_err(|reason| Error::Damaged(path, reason.to_string()))
+    let (key, _) = ServerKey::generate()?;
+    key.save(data)?;
+    identity.set_server_key(&key.pem).map_err(|reason| Error::Damaged(path, reason.to_string()))
 }
 
 #[cfg(test)]

@@ -5,14 +5,16 @@ mod invitation;
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use link::{Generation, Links};
 use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId, ClusterId};
-use secrets::{Authority, KeyLimits, Kind, check_host, write_private};
+use secrets::{
+    Authority, KeyLimits, Kind, ServerFingerprint, ServerKey, check_host, write_private,
+};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::installation::GATEWAY_PORT;
@@ -114,15 +116,16 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
         // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
         secrets.set_cluster(secrets.cluster()?.unwrap_or(ClusterId(rand::random())))?;
     }
+    secrets.pin([(anchors[0].clone(), own_fingerprint(&here.data(&settings))?)].into())?;
     // Last, since a container that is waiting for its settings starts as soon as they are there.
     here.write_settings(&settings)?;
     here.start()?;
     let others = (1..).zip(&servers[1..]).map(|(id, server)| {
         let settings = installation::settings_for(&settings, server, AnchorId(id), &anchors);
-        Invitation { server: server.clone(), settings }
+        Invitation::new(here, server.clone(), settings)
     });
     if !flags.no_standby {
-        invitation::hand_out(here, *listen, &servers[0], others.collect()).await?;
+        invitation::hand_out(here, *listen, &servers[0], others.collect::<Result<_>>()?).await?;
     }
 
     println!(
@@ -228,6 +231,15 @@ impl Init {
     }
 }
 
+/// Gives this server a key, unless it has one. An anchor that an earlier run started may be using that.
+fn own_fingerprint(data: &Path) -> Result<ServerFingerprint> {
+    ServerFingerprint::read(data).or_else(|_| {
+        let (key, fingerprint) = ServerKey::generate()?;
+        key.save(data)?;
+        Ok(fingerprint)
+    })
+}
+
 /// Waits until the anchor at `address` has started, and `is_ready` holds.
 async fn await_anchor(
     links: &Links,
@@ -298,9 +310,8 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     // Adding an IP address would lock out the browsers that use the others, so that is not done unasked.
     let is_address = server.parse::<IpAddr>().is_ok();
     let lacks_name = needs_name && (is_address || rotate::run(rotation).await.is_err());
-    here.secrets().expect_server(address.clone())?;
-    invitation::hand_out(&here, inviting.listen, &name, vec![Invitation { server, settings }])
-        .await?;
+    let invitation = Invitation::new(&here, server, settings)?;
+    invitation::hand_out(&here, inviting.listen, &name, vec![invitation]).await?;
     println!(
         "Waiting for it to load the model. `journalctl -u draftmesh-anchor` there shows how far it is."
     );

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use link::{Links, Purpose, SERVER_NAME, Tcp};
 use protocol::maintenance::{Reply, Request};
@@ -138,7 +139,6 @@ async fn a_thief_who_joined_before_the_removal_gets_no_certificates_though_none_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the thief got a new one")]
 async fn a_thief_who_is_met_in_a_servers_place_gets_no_certificates_though_none_are_named() {
     let [first, second, mut third] = cluster("--stand-in").await;
     let (thief, mut answer) = (second.copy_of_secrets(), description_of(&third).await);
@@ -147,12 +147,55 @@ async fn a_thief_who_is_met_in_a_servers_place_gets_no_certificates_though_none_
     answer.as_mut().unwrap().as_mut().unwrap().server_certificate = identity.server_certificate();
     third.stop().await;
 
-    let revoking = until(async || {
+    let posing = async {
         // The folders of an earlier release have no record of the servers.
         for server in [&first, &second] {
             fs::remove_file(server.path("/etc/draftmesh/secrets/servers.json")).ok();
         }
-        first.try_run(REVOKE).await.status.success()
-    });
-    while_posing((&thief, &third.address(), answer), revoking).await;
+        // Each attempt gives the anchors more time to meet the thief.
+        for _ in 0..5 {
+            let refusal = first.refusal(REVOKE).await;
+            assert!(refusal.contains("draftmesh secrets fingerprint"), "{refusal}");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    while_posing((&thief, &third.address(), answer), posing).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thief_who_takes_an_invited_servers_address_before_it_starts_gets_no_certificates() {
+    let [first, second, _third] = cluster("--stand-in").await;
+    let (mut thief, invited) = (second.copy_of_secrets(), Server::bare());
+    let certificate = thief.read("secrets/anchor.pem");
+    let (_invite, join) = first.begin(&format!("invite {}", invited.name)).await;
+    invited.run(&format!("{join} --root {}", invited.root.path().display())).await;
+
+    thief.name = invited.name.clone();
+    fs::write(thief.path("/etc/draftmesh/draftmesh.toml"), invited.read("draftmesh.toml")).unwrap();
+    let models = "/var/lib/draftmesh-models";
+    fs::create_dir_all(thief.path("/var/lib")).unwrap();
+    std::os::unix::fs::symlink(second.path(models), thief.path(models)).unwrap();
+    thief.start();
+    until(async || thief.metric("draftmesh_serving").await == 1.0).await;
+
+    let doubt = format!("more than one server has been at {}", thief.address());
+    until(async || {
+        let output = first.try_run(REVOKE).await;
+        output.status.success() || String::from_utf8_lossy(&output.stderr).contains(&doubt)
+    })
+    .await;
+    assert!(thief.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_founder_can_revoke_and_so_can_every_recipient_of_a_revocation() {
+    let [mut first, second, third] = cluster("--stand-in").await;
+    let revoke = format!("{REVOKE} --authority-key {}", first.secrets().authority_path().display());
+    third.run(&revoke).await;
+
+    let mut fourth = [Server::bare()];
+    first.invite(&format!("invite {}", fourth[0].name), &mut fourth).await;
+    for server in [&fourth[0], &second] {
+        until(async || server.try_run(&revoke).await.status.success()).await;
+    }
 }

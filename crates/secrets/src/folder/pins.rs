@@ -1,73 +1,61 @@
 //! A folder's record of which server is at each anchor's address, like SSH's known hosts.
 //!
-//! The first fingerprint that is seen at an address stays, so a server that is stolen later cannot
-//! take another's place. If a second is seen there, neither is trusted: the first may be of a disk that
-//! was lost. The record starts afresh at a revocation, when no thief has a good certificate.
+//! No server is trusted for being the first to answer at an address. A pin comes from the command that
+//! set the server up, or from a revocation, whose recipients replace the whole record. If another
+//! server is met at a pinned address, neither is trusted: the pin may be of a disk that was lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use protocol::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{Folder, PINS};
-use crate::{Error, ServerFingerprint};
+use crate::{Error, ServerFingerprint, Servers};
 
-/// The servers that have been met since one revocation.
+/// The servers that the operator has set up or confirmed since one revocation.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pins {
-    /// The oldest generation of certificates that was valid when they were met.
+    /// The oldest generation of certificates that the revocation left valid.
     pub oldest_valid: u32,
-    /// The addresses that the operator has given, in an anchor's settings or to `invite`.
-    pub expected: BTreeSet<Address>,
-    /// The server that was first seen at each address.
-    pub servers: BTreeMap<Address, ServerFingerprint>,
-    /// The addresses at which another server has been seen since.
+    /// The server that should be at each address.
+    pub servers: Servers,
+    /// The addresses at which another server has been met since.
     pub changed: BTreeSet<Address>,
 }
 
 impl Folder {
-    /// The servers that have been met since certificates were last revoked.
+    /// Empty if the record is older than the last revocation, since it may name a stolen server.
     pub fn pins(&self) -> Result<Pins, Error> {
         let oldest_valid = self.generation()?.oldest_valid;
-        let text = self.read_own(PINS).unwrap_or_default();
-        let mut pins = serde_json::from_str::<Pins>(&text).unwrap_or_default();
-        if pins.oldest_valid != oldest_valid {
-            // Otherwise anyone could later be pinned at the address of a server that was removed.
-            let listed = self.anchors();
-            pins.expected.retain(|address| listed.contains(address));
-            pins = Pins { oldest_valid, expected: pins.expected, ..Pins::default() };
+        let pins = serde_json::from_str::<Pins>(&self.read_own(PINS).unwrap_or_default()).ok();
+        let pins = pins.filter(|pins| pins.oldest_valid >= oldest_valid);
+        Ok(pins.unwrap_or(Pins { oldest_valid, ..Pins::default() }))
+    }
+
+    /// Records servers whose keys the operator's command has made.
+    pub fn pin(&self, servers: Servers) -> Result<(), Error> {
+        self.change_pins(|pins| pins.servers.extend(servers))
+    }
+
+    /// Notes which of the servers that were `met` while `oldest_valid` held are not the pinned ones,
+    /// unless a revocation has followed.
+    pub fn note_meetings(&self, oldest_valid: u32, met: Servers) -> Result<(), Error> {
+        self.change_pins(|pins| {
+            let is_another = |(address, server): &(Address, ServerFingerprint)| {
+                pins.oldest_valid == oldest_valid
+                    && pins.servers.get(address).is_some_and(|pinned| pinned != server)
+            };
+            pins.changed.extend(met.into_iter().filter(is_another).map(|(address, _)| address));
+        })
+    }
+
+    /// Starts the record afresh with a revocation's recipients, unless it has been through that
+    /// revocation already. The caller holds the lock.
+    pub(super) fn pin_recipients(&self, oldest_valid: u32, servers: Servers) -> Result<(), Error> {
+        if oldest_valid <= self.pins()?.oldest_valid {
+            return Ok(());
         }
-        Ok(pins)
-    }
-
-    /// Has the server at `address` pinned, once it is listed and met.
-    pub fn expect_server(&self, address: Address) -> Result<(), Error> {
-        self.change_pins(|pins| pins.expected.extend([address]))
-    }
-
-    /// The same for those in an anchor's settings. These go on naming a server that was removed, so
-    /// after a revocation they count only if the folder has no other record.
-    pub fn expect_founders(&self, founders: Vec<Address>) -> Result<(), Error> {
-        self.change_pins(|pins| {
-            if pins.oldest_valid == 0 || pins.expected.is_empty() {
-                pins.expected.extend(founders);
-            }
-        })
-    }
-
-    /// Records the servers that were `met` while `oldest_valid` held, unless a revocation has followed.
-    pub fn add_pins(
-        &self,
-        oldest_valid: u32,
-        met: impl IntoIterator<Item = (Address, ServerFingerprint)>,
-    ) -> Result<(), Error> {
-        self.change_pins(|pins| {
-            for (address, server) in met.into_iter().filter(|_| pins.oldest_valid == oldest_valid) {
-                if *pins.servers.entry(address.clone()).or_insert(server.clone()) != server {
-                    pins.changed.insert(address);
-                }
-            }
-        })
+        self.write_pins(&Pins { oldest_valid, servers, changed: BTreeSet::new() })
     }
 
     fn change_pins(&self, change: impl FnOnce(&mut Pins)) -> Result<(), Error> {
@@ -75,10 +63,11 @@ impl Folder {
         let earlier = self.pins()?;
         let mut pins = earlier.clone();
         change(&mut pins);
-        if pins == earlier {
-            return Ok(());
-        }
-        self.write(PINS, &(serde_json::to_string_pretty(&pins).expect("it is plain data") + "\n"))
+        if pins == earlier { Ok(()) } else { self.write_pins(&pins) }
+    }
+
+    fn write_pins(&self, pins: &Pins) -> Result<(), Error> {
+        self.write(PINS, &(serde_json::to_string_pretty(pins).expect("it is plain data") + "\n"))
     }
 }
 
@@ -88,40 +77,46 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn the_first_server_at_an_address_stays_until_certificates_are_revoked() {
-        let root = tempfile::tempdir().unwrap();
-        let folder = Folder::at(root.path());
-        let authority = folder.create(&[]).unwrap();
-        let [first, second] = [b"1", b"2"].map(|it| ServerFingerprint::of(it));
-        let meet = |oldest_valid, server: &ServerFingerprint| {
-            folder.add_pins(oldest_valid, [("mesh1:7400".into(), server.clone())]).unwrap();
-            folder.pins().unwrap().servers.into_values().next()
-        };
-        let rotate = |number, oldest_valid| {
-            folder.install(&authority.issue(Generation { number, oldest_valid }).unwrap()).unwrap()
-        };
-        assert_eq!(meet(0, &first), Some(first.clone()));
-        rotate(1, 0);
-        assert_eq!(meet(0, &second), Some(first));
-        assert_eq!(folder.pins().unwrap().changed.len(), 1);
-        rotate(2, 1);
-        assert_eq!(meet(0, &second), None, "it may have been met with a revoked certificate");
-        assert_eq!(meet(1, &second), Some(second));
-        assert!(folder.pins().unwrap().changed.is_empty());
+    const REVOKING: Generation = Generation { number: 2, oldest_valid: 1 };
+
+    fn server(address: &str, certificate: &str) -> Servers {
+        [(address.into(), ServerFingerprint::of(certificate.as_bytes()))].into()
     }
 
     #[test]
-    fn a_founder_that_was_removed_is_expected_no_more_after_a_revocation() {
+    fn a_meeting_pins_no_server_and_casts_doubt_until_certificates_are_revoked() {
         let root = tempfile::tempdir().unwrap();
         let folder = Folder::at(root.path());
         let authority = folder.create(&[]).unwrap();
-        let founders = Vec::from(["mesh0:7400", "mesh1:7400"].map(Address::from));
-        folder.expect_founders(founders.clone()).unwrap();
-        folder.set_anchors(&founders[..1]).unwrap();
-        let revoking = Generation { number: 2, oldest_valid: 1 };
-        folder.install(&authority.issue(revoking).unwrap()).unwrap();
-        folder.expect_founders(founders.clone()).unwrap();
-        assert_eq!(Vec::from_iter(folder.pins().unwrap().expected), founders[..1]);
+        let [first, second] = ["1", "2"].map(|it| server("mesh1:7400", it));
+        folder.note_meetings(0, second.clone()).unwrap();
+        assert!(folder.pins().unwrap() == Pins::default());
+
+        folder.pin(first.clone()).unwrap();
+        let renewed = Generation { number: 1, oldest_valid: 0 };
+        folder.install(&authority.issue(renewed).unwrap()).unwrap();
+        folder.note_meetings(0, second.clone()).unwrap();
+        assert_eq!(folder.pins().unwrap().servers, first);
+        assert_eq!(folder.pins().unwrap().changed.len(), 1);
+
+        folder.install(&authority.issue_to(REVOKING, second.clone()).unwrap()).unwrap();
+        folder.note_meetings(0, first).unwrap();
+        assert_eq!(folder.pins().unwrap().servers, second);
+        assert!(folder.pins().unwrap().changed.is_empty(), "it was met before the revocation");
+    }
+
+    #[test]
+    fn a_revocation_leaves_no_pin_but_those_of_the_recipients_that_the_authority_named() {
+        let [stolen, honest] = ["mesh0:7400", "mesh1:7400"].map(|it| server(it, it));
+        for (claimed, pinned) in [(&honest, honest.clone()), (&stolen, Servers::new())] {
+            let root = tempfile::tempdir().unwrap();
+            let folder = Folder::at(root.path());
+            let authority = folder.create(&[]).unwrap();
+            folder.pin(stolen.clone()).unwrap();
+            let mut certificates = authority.issue_to(REVOKING, honest.clone()).unwrap();
+            certificates.recipients = claimed.clone();
+            folder.install(&certificates).unwrap();
+            assert_eq!(folder.pins().unwrap().servers, pinned);
+        }
     }
 }

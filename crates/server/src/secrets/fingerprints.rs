@@ -6,7 +6,6 @@
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
@@ -14,12 +13,9 @@ use link::{Links, Tcp};
 use protocol::Address;
 use protocol::maintenance::Request;
 use secrets::{Folder, Role, ServerFingerprint};
-use tokio::time::{Instant, sleep};
 
 use crate::maintenance::{Session, links};
 
-/// How long an anchor may need to pin a server that has just joined.
-const TIME_TO_PIN: Duration = Duration::from_secs(3);
 const ADVICE: &str = "run `draftmesh secrets fingerprint` on each server that you know to be yours, \
                       and name each in --recipients as HOST:PORT=FINGERPRINT";
 
@@ -45,19 +41,15 @@ impl FromStr for Recipient {
 
 impl Recipient {
     /// The server that the folder `secrets` has pinned at `address`.
-    pub(super) async fn pinned_in(secrets: &Path, address: Address) -> Result<Self> {
-        let deadline = Instant::now() + TIME_TO_PIN;
-        loop {
-            if let Some(fingerprint) = Folder::at(secrets).pins()?.servers.remove(&address) {
-                return Ok(Self { address, fingerprint });
-            }
-            ensure!(
-                Instant::now() < deadline,
+    pub(super) fn pinned_in(secrets: &Path, address: Address) -> Result<Self> {
+        let pinned = Folder::at(secrets).pins()?.servers.remove(&address);
+        let fingerprint = pinned.with_context(|| {
+            format!(
                 "nothing was changed, because this folder does not know which server is at \
                  {address}. One that was not invited from here may be a thief's; {ADVICE}"
-            );
-            sleep(Duration::from_millis(50)).await;
-        }
+            )
+        })?;
+        Ok(Self { address, fingerprint })
     }
 
     /// Opens a session that no other server can answer or read.

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
 use link::Generation;
 use protocol::Address;
 use protocol::maintenance::Request;
@@ -106,7 +105,7 @@ impl Flags {
             let survivors = Folder::at(&self.dir).survivors();
             let addresses = recipients::undoubted(&links(&self.dir)?, &known, survivors).await?;
             let pinned = addresses.into_iter().map(|it| Recipient::pinned_in(&self.dir, it));
-            self.recipients = try_join_all(pinned).await?;
+            self.recipients = pinned.collect::<Result<_>>()?;
             ensure_unchanged(&self.dir, &self.recipients).await?;
         }
         Ok(())
@@ -153,15 +152,17 @@ impl Flags {
         generation: Generation,
         recipients: &[Session],
     ) -> Result<()> {
-        let certificates = authority.issue(generation)?;
+        let servers = self.recipients.iter().map(|it| (it.address.clone(), it.fingerprint.clone()));
+        let certificates = authority.issue_to(generation, servers.collect())?;
         // Write this folder first, so that the anchors still accept it once they have revoked the
         // old certificates.
         Folder::at(&self.dir).install(&certificates)?;
-        let Certificates { authority, anchor, gateway } = certificates;
-        let request = Request::InstallCertificates { authority, anchor, gateway };
+        let Certificates { authority, anchor, gateway, recipients: servers } = certificates;
+        let servers = servers.into_iter().map(|(at, server)| (at, server.to_string())).collect();
+        let request =
+            Request::InstallCertificates { authority, anchor, gateway, recipients: servers };
         // Each goes on a new link, since an anchor that revokes certificates ends the old ones.
         if self.revoke_old {
-            self.pin_recipients(generation)?;
             for recipient in &self.recipients {
                 recipient.open(&self.dir).await?.ask(&request).await?;
             }
@@ -171,11 +172,5 @@ impl Flags {
             }
         }
         Ok(())
-    }
-
-    /// A revocation clears the folder's pins, and there may be no anchor here to make them again.
-    fn pin_recipients(&self, Generation { oldest_valid, .. }: Generation) -> Result<()> {
-        let servers = self.recipients.iter().map(|it| (it.address.clone(), it.fingerprint.clone()));
-        Ok(Folder::at(&self.dir).add_pins(oldest_valid, servers)?)
     }
 }

@@ -19,6 +19,7 @@ pub(super) const JOIN_TOKEN: &str = "join-token";
 const SETTINGS: &str = "draftmesh.toml";
 const CONFIG: &str = "/etc/draftmesh";
 const MODELS: &str = "/var/lib/draftmesh-models";
+const DATA: &str = "/var/lib/draftmesh";
 const SERVICES: [&str; 2] = ["draftmesh-anchor", "draftmesh-gateway"];
 
 #[derive(clap::Args)]
@@ -50,6 +51,12 @@ impl Installation {
 
     pub(super) fn models(&self) -> ModelFolder {
         ModelFolder(self.path(MODELS))
+    }
+
+    /// The data folder of an anchor that has these `settings`.
+    pub(super) fn data(&self, settings: &Table) -> PathBuf {
+        let data = settings.get("anchor").and_then(|anchor| anchor.get("data")?.as_str());
+        self.path(data.filter(|path| path.starts_with('/')).unwrap_or(DATA))
     }
 
     /// Makes the folders, and checks that the services can be started. A server that failed only
@@ -112,7 +119,8 @@ impl Installation {
             return Ok(());
         }
         if self.root.is_none() {
-            let folders = [self.secrets_path(), self.path(MODELS)];
+            let folders =
+                [self.secrets_path(), self.path(MODELS), self.data(&self.read_settings()?)];
             run(Command::new("chown").args(["-R", "draftmesh:"]).args(folders))?;
             // The services must be able to read these files, whatever root's umask was.
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
@@ -150,7 +158,7 @@ pub(super) fn first_settings(servers: &[String], hosts: &[String], patrons: bool
         peer-listen = (everywhere(PEER_PORT))
         metrics-listen = (everywhere(7402))
         model = MODELS
-        data = "/var/lib/draftmesh"
+        data = DATA
         secrets = (secrets.clone())
 
         [gateway]

@@ -3,7 +3,8 @@
 //! The inviter makes a certificate authority for this one run, and keeps its key only in memory. An
 //! invitation has the form of a join token for that authority, so the new server says nothing to
 //! anyone but the command that printed it. No certificate of the cluster's, stolen or not, can pose
-//! as that command. An invitation is good for one server.
+//! as that command. An invitation is good for one server. It also brings that server a key of its own, which
+//! the inviter has pinned, so that no one can be taken for it later.
 //!
 //! ```text
 //! new server: the invitation's digest
@@ -23,21 +24,31 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use link::{Acceptor, Identity, Io, Network, Tcp, ToAnchors};
 use protocol::Address;
-use secrets::{Certificates, Folder, Kind, Role, write_private};
+use secrets::{Certificates, Folder, Kind, Role, ServerKey, write_private};
 use serde::{Deserialize, Serialize};
 use tokio::fs::File;
 use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::timeout;
 use toml::Table;
 
-use super::installation::{Installation, OPERATOR_KEY, own_name};
+use super::installation::{Installation, LINK_PORT, OPERATOR_KEY, own_name};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 1 << 20;
 
 pub(super) struct Invitation {
-    pub server: String,
-    pub settings: Table,
+    server: String,
+    settings: Table,
+    key: ServerKey,
+}
+
+impl Invitation {
+    /// Makes the key of `server`, and pins it in this server's secrets folder.
+    pub(super) fn new(here: &Installation, server: String, settings: Table) -> Result<Self> {
+        let (key, fingerprint) = ServerKey::generate()?;
+        here.secrets().pin([(format!("{server}:{LINK_PORT}"), fingerprint)].into())?;
+        Ok(Self { server, settings, key })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +58,7 @@ struct Bundle {
     operator_key: Option<String>,
     /// The name and length of each.
     models: Vec<(String, u64)>,
+    server_key: ServerKey,
 }
 
 impl Bundle {
@@ -128,6 +140,7 @@ async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>)
         secrets: here.secrets().files()?,
         operator_key: std::fs::read_to_string(here.file(OPERATOR_KEY)).ok(),
         models,
+        server_key: invitation.key.clone(),
     });
     io.write_u32(bundle.len().try_into()?).await?;
     io.write_all(&bundle).await?;
@@ -177,6 +190,7 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     if let Some(key) = &bundle.operator_key {
         write_private(&here.file(OPERATOR_KEY), key)?;
     }
+    bundle.server_key.save(&here.data(&settings))?;
     here.write_settings(&settings)?;
     here.start()?;
     io.write_u8(0).await?;
@@ -230,7 +244,8 @@ mod tests {
     fn a_bundle_may_name_only_plain_files_and_known_secrets() {
         let is_accepted = |secret: &str, model: &str| {
             let (secrets, models) = (vec![(secret.into(), String::new())], vec![(model.into(), 0)]);
-            let bundle = Bundle { settings: String::new(), secrets, operator_key: None, models };
+            let (settings, server_key) = (String::new(), ServerKey::generate().unwrap().0);
+            let bundle = Bundle { settings, secrets, operator_key: None, models, server_key };
             bundle.check_names().is_ok()
         };
         assert!(is_accepted("anchor.pem", "small.gguf"));
