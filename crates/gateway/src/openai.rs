@@ -13,6 +13,7 @@ mod open;
 pub(crate) mod oracle;
 pub(crate) mod request;
 pub(crate) mod responses;
+mod schema_numbers;
 mod spec;
 mod sse;
 pub(crate) mod tokenize;

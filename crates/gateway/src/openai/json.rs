@@ -11,16 +11,20 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use utoipa::ToSchema;
 
+use super::schema_numbers;
 use crate::ApiError;
 use crate::limits::json_shape;
 
 /// The JSON object that a body holds. A member that is null counts as absent.
 pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
-    let parsed = json_shape::check(body).and_then(|()| serde_json::from_slice(body));
-    let mut members: serde_json::Map<_, _> = parsed.map_err(|error| {
+    let invalid = |error| {
         let message = format!("the body must be a JSON object: {error}");
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
-    })?;
+    };
+    json_shape::check(body).map_err(invalid)?;
+    let rounded = schema_numbers::round_inward(body)?;
+    let mut members: serde_json::Map<_, _> =
+        serde_json::from_slice(rounded.as_deref().unwrap_or(body)).map_err(invalid)?;
     members.retain(|_, value| !value.is_null());
     Ok(Value::Object(members))
 }

@@ -197,6 +197,59 @@ fn an_excluded_bound_is_not_written_although_its_double_has_a_shorter_spelling()
 }
 
 #[test]
+fn no_number_is_written_that_a_client_would_read_as_an_excluded_bound() {
+    for (keyword, bound, misread, within) in [
+        ("exclusiveMaximum", 1.0, "0.99999999999999999", ["0.9", "0.999", "0.9999999999999999"]),
+        ("exclusiveMaximum", 0.25, "0.24999999999999999", ["0.24", "0.249", "0"]),
+        ("exclusiveMaximum", -0.5, "-0.50000000000000001", ["-0.51", "-0.6", "-1"]),
+        ("exclusiveMinimum", 0.3, "0.30000000000000001", ["0.30000000000000004", "0.4", "1"]),
+        ("exclusiveMinimum", -90.0, "-89.999999999999999", ["-89.9", "-89", "0.5"]),
+    ] {
+        assert_eq!(misread.parse(), Ok(bound));
+        for schema in [json!({keyword: bound}), json!({"type": ["null", "number"], keyword: bound})]
+        {
+            assert!(!allows(&schema, misread), "{misread} under {schema}");
+            assert!(within.iter().chain(&["null"]).all(|text| allows(&schema, text)), "{schema}");
+        }
+    }
+    let large = json!({"exclusiveMinimum": 4_000_000_000_000_000_i64});
+    assert_allows_only_the_first(large, &["4000000000000001", "4000000000000000.1"]);
+    let tenths = json!({"minimum": 0.85, "exclusiveMaximum": 1, "multipleOf": 0.1});
+    assert_allows_only_the_first(tenths, &["0.9", "0.99", "1", "0.8"]);
+    let narrow = json!({"exclusiveMinimum": 0.99, "exclusiveMaximum": 1, "allOf": [{}]});
+    assert_allows_only_the_first(narrow, &["0.999", "0.99", "0.9", "0.99999999999999999"]);
+}
+
+#[test]
+fn numbers_beside_random_excluded_bounds_are_written_only_if_their_doubles_fit() {
+    for seed in 0..300 {
+        let dice = &mut Dice(seed);
+        let mut bounds = [(); 2].map(|()| {
+            let (digits, power) = (dice.below(2001) as i64 - 1000, dice.below(17) as i64 - 6);
+            format!("{digits}e{power}").parse::<f64>().unwrap()
+        });
+        bounds.sort_by(f64::total_cmp);
+        let [least, most] = bounds;
+        let schema = json!({"type": "number", "exclusiveMinimum": least, "exclusiveMaximum": most});
+        if least == most {
+            continue;
+        }
+        let doubles = bounds.into_iter().flat_map(|it| [it.next_down(), it, it.next_up()]);
+        for text in doubles.flat_map(|it| [it.to_string(), format!("{it:.25}")]) {
+            let fits = text.parse().is_ok_and(|it: f64| least < it && it < most);
+            assert!(fits || !allows(&schema, &text), "{text} under {schema}");
+        }
+    }
+}
+
+#[test]
+fn an_object_of_many_numbers_with_excluded_bounds_is_served() {
+    let number = json!({"type": "number", "exclusiveMinimum": -1, "exclusiveMaximum": 1});
+    let properties = Value::from_iter((0..100).map(|key| (key.to_string(), number.clone())));
+    prepare(&json!({"type": "object", "properties": properties})).unwrap();
+}
+
+#[test]
 fn a_tiny_range_that_excludes_zero_is_served() {
     let above = json!({"exclusiveMinimum": 0, "maximum": 1e-12});
     assert_allows_only_the_first(above, &["0.0000000000005", "0", "0.0", "0.000000000002"]);
@@ -229,6 +282,7 @@ fn what_cannot_be_enforced_is_refused_by_its_keyword() {
         (json!({"type": "integer", "exclusiveMaximum": -1e19}), "`exclusiveMaximum`"),
         (json!({"const": {"id": large}}), "`const`"),
         (json!({"enum": [[large]]}), "`enum`"),
+        (json!({"multipleOf": 0.9_f64.next_down()}), "`multipleOf`"),
     ] {
         let error = prepare(&schema).unwrap_err();
         assert!(error.message.contains(keyword), "{error}");

@@ -8,8 +8,10 @@ const EXACT: i64 = (1 << 53) - 1;
 const LARGEST: f64 = 9e18;
 /// From here on, a double is too coarse to hold even a number's tenths.
 const COARSE: f64 = 1e15;
-/// A double holds about three digits more than this.
-const LONG_DIGITS: usize = 13;
+/// llguidance refuses a `multipleOf` with more digits than this, unless its own rounding loses them.
+const MULTIPLE_DIGITS: usize = 10;
+/// How many numbers such as 0.9 and 0.99 keep their short spelling below an excluded bound such as 1.
+const SHORT_SPELLINGS: usize = 6;
 
 /// The keywords for each side of a range, and the sign of the way into the range from that side.
 const SIDES: [(&str, &str, f64); 2] =
@@ -22,6 +24,10 @@ pub(super) fn fault(schema: &Map<String, Value>) -> Option<String> {
         return Some(format!(
             "a number in `{keyword}` must be under 2^53; write a larger one as a string"
         ));
+    }
+    let multiple = schema.get("multipleOf").and_then(Value::as_f64).unwrap_or_default();
+    if multiple.abs().to_string().replace('.', "").trim_start_matches('0').len() > MULTIPLE_DIGITS {
+        return Some("`multipleOf` has too many digits".into());
     }
     let range = bounds(schema).map(|(_, bound, inward)| inward * move_inward(bound, inward));
     let is_empty = |(_, bound, inward): &(&str, f64, f64)| {
@@ -66,18 +72,20 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
         // A bound that was not written as an integer may have lost its fraction when it was read.
         let is_coarse = |bound: &f64| (COARSE..=EXACT as f64).contains(&bound.abs());
         for keyword in [inclusive, exclusive] {
-            // llguidance excludes a double's shortest spelling, which may lie beyond the one that was written.
-            let is_unsure = |it: &f64| is_coarse(it) || keyword == exclusive && is_long(*it);
             let written = schema.get(keyword).filter(|it| it.is_f64());
-            if let Some(bound) = written.and_then(Value::as_f64).filter(is_unsure) {
+            if let Some(bound) = written.and_then(Value::as_f64).filter(is_coarse) {
                 schema[keyword] = json!(inward * (inward * bound).next_up());
             }
         }
+        let excluded = schema.get(exclusive).and_then(Value::as_f64);
+        let Some(bound) = excluded.filter(|it| it.abs() <= EXACT as f64) else { continue };
         // If the bound that is nearer to zero is a whole number, and the range is shorter than one,
         // llguidance allows that number even if it is excluded.
-        let is_missed = |bound: &f64| inward * bound >= 0.0 && bound.fract() == 0.0;
-        if let Some(bound) = schema.get(exclusive).and_then(Value::as_f64).filter(is_missed) {
-            schema[exclusive] = json!(bound + inward * small_step(schema, bound, inward));
+        let stepped = bound + inward * small_step(schema, bound, inward);
+        if inward * bound >= 0.0 && bound.fract() == 0.0 && stepped != bound {
+            schema[exclusive] = json!(stepped);
+        } else if allows_any_fraction(schema) {
+            stop_at_the_next_double(schema, inclusive, bound, inward);
         }
     }
     let is_all_large = bounds(schema).any(|(_, bound, inward)| inward * bound >= EXACT as f64);
@@ -97,11 +105,42 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
     }
 }
 
-/// Whether a bound has nearly as many digits as a double holds. A shorter one is not moved, since llguidance
-/// would then lose ordinary numbers: below 0.9999999999999999, it does not allow 0.9.
-fn is_long(bound: f64) -> bool {
-    let digits = bound.abs().to_string().replace('.', "");
-    bound.abs() < COARSE && digits.trim_start_matches('0').len() >= LONG_DIGITS
+fn allows_any_fraction(schema: &Map<String, Value>) -> bool {
+    let is_number = |it: &Value| *it == "number";
+    let has_numbers = match schema.get("type") {
+        Some(Value::Array(types)) => types.iter().any(is_number),
+        only => only.is_none_or(is_number),
+    };
+    has_numbers && !schema.contains_key("const") && !schema.contains_key("enum")
+}
+
+/// Ends the range at the double before an `excluded` bound. A number between the two, such as
+/// 0.99999999999999999 below 1, would become the bound itself when a client read it.
+fn stop_at_the_next_double(
+    schema: &mut Map<String, Value>,
+    inclusive: &str,
+    excluded: f64,
+    inward: f64,
+) {
+    let last = inward * (inward * excluded).next_up();
+    let is_looser = |it: &Value| it.as_f64().is_some_and(|it| inward * it < inward * last);
+    if !schema.get(inclusive).is_none_or(is_looser) {
+        return;
+    }
+    let spelling = last.to_string();
+    let point = spelling.find('.').filter(|_| inward * last < 0.0);
+    let Some(point) = point else { return drop(schema.insert(inclusive.into(), json!(last))) };
+    // Up to 0.9999999999999999, llguidance allows 0.90 but not 0.9, so such numbers are listed.
+    let shortest = excluded.to_string().len().max(point + 2);
+    let lengths = (shortest..spelling.len()).take(SHORT_SPELLINGS);
+    let short: Vec<f64> = lengths.filter_map(|length| spelling[..length].parse().ok()).collect();
+    let limit = match short.is_empty() {
+        true => json!({inclusive: last}),
+        false => json!({"anyOf": [{inclusive: last}, {"enum": short}]}),
+    };
+    if let Value::Array(parts) = schema.entry("allOf").or_insert(json!([])) {
+        parts.push(limit);
+    }
 }
 
 /// How far an excluded whole number is moved into its range. A range from zero can be very short.

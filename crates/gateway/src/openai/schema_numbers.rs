@@ -1,0 +1,197 @@
+//! The numbers in a request's schemas that have more digits than a double holds.
+//!
+//! Parsing a body rounds them, and a reply that fits the rounded schema may not fit the one that was sent.
+//! So they are found in the body's text. A bound is rounded into its range, and any other is refused.
+
+use std::cmp::Ordering;
+
+use axum::http::StatusCode;
+
+use crate::ApiError;
+
+/// A grammar deals with numbers from this one on by itself, however they were rounded.
+const LARGE: f64 = (1_u64 << 53) as f64;
+
+/// The member of the body that holds some schemas, and the code of an error in them.
+type Field = (&'static str, &'static str);
+
+/// What a value in the body is.
+#[derive(Clone, Copy)]
+enum Place {
+    Body,
+    Elsewhere,
+    /// A schema, or something that may hold one.
+    Schema(Field),
+    /// An object whose keys are names, and not keywords.
+    Names(Field),
+    /// A bound, whose range lies in this direction from it.
+    Bound(Ordering),
+    /// A value of this keyword, which must be kept to its last digit.
+    Exact(Field, &'static str),
+}
+
+impl Place {
+    fn member(self, key: &str) -> Self {
+        match (self, key) {
+            (Self::Body, "tools") => Self::Schema(("tools", "invalid_function_parameters")),
+            (Self::Body, "response_format") => {
+                Self::Schema(("response_format", "invalid_json_schema"))
+            }
+            (Self::Body, "text") => Self::Schema(("text.format", "invalid_json_schema")),
+            (Self::Schema(_), "minimum" | "exclusiveMinimum") => Self::Bound(Ordering::Greater),
+            (Self::Schema(_), "maximum" | "exclusiveMaximum") => Self::Bound(Ordering::Less),
+            (Self::Schema(field), "const") => Self::Exact(field, "const"),
+            (Self::Schema(field), "enum") => Self::Exact(field, "enum"),
+            (Self::Schema(field), "multipleOf") => Self::Exact(field, "multipleOf"),
+            (Self::Schema(field), "properties" | "patternProperties" | "$defs" | "definitions") => {
+                Self::Names(field)
+            }
+            (Self::Schema(_), "default" | "examples") => Self::Elsewhere,
+            (Self::Schema(field) | Self::Names(field), _) => Self::Schema(field),
+            (Self::Exact(..), _) => self,
+            (Self::Body | Self::Elsewhere | Self::Bound(_), _) => Self::Elsewhere,
+        }
+    }
+}
+
+/// `body` with its bounds changed so that parsing widens no range. `None` if it needs no change.
+pub(super) fn round_inward(body: &[u8]) -> Result<Option<Vec<u8>>, ApiError> {
+    let (mut changed, mut copied) = (Vec::new(), 0);
+    let (mut containers, mut place, mut string) = (Vec::new(), Place::Body, &body[..0]);
+    let mut at = 0;
+    while at < body.len() {
+        let token = &body[at..at + token_length(&body[at..])];
+        match (token[0], containers.last().copied().unwrap_or(Place::Elsewhere)) {
+            (b'{' | b'[', _) => containers.push(place),
+            (b'}' | b']', _) => _ = containers.pop(),
+            (b'"', _) => string = token,
+            (b',', container) => place = container,
+            (b':', Place::Elsewhere) => {}
+            (b':', object) => {
+                place = object.member(&serde_json::from_slice::<String>(string).unwrap_or_default())
+            }
+            (b'-' | b'0'..=b'9', _) => {
+                if let Some(bound) = replacement(token, place)? {
+                    changed.extend_from_slice(&body[copied..at]);
+                    changed.extend_from_slice(format!("{bound:e}").as_bytes());
+                    copied = at + token.len();
+                }
+            }
+            _ => {}
+        }
+        at += token.len();
+        if containers.is_empty() && !token[0].is_ascii_whitespace() {
+            break;
+        }
+    }
+    Ok((copied > 0).then(|| [&changed, &body[copied..]].concat()))
+}
+
+/// The length of the string or number that `text` begins with, or else one.
+fn token_length(text: &[u8]) -> usize {
+    match text[0] {
+        b'"' => {
+            let mut end = 1;
+            while text.get(end).is_some_and(|it| *it != b'"') {
+                end += if text[end] == b'\\' { 2 } else { 1 };
+            }
+            text.len().min(end + 1)
+        }
+        b'-' | b'0'..=b'9' => {
+            text.iter().take_while(|it| it.is_ascii_digit() || b"+-.eE".contains(it)).count()
+        }
+        _ => 1,
+    }
+}
+
+/// The double that must stand for this number, if that is not the nearest one.
+fn replacement(number: &[u8], place: Place) -> Result<Option<f64>, ApiError> {
+    match place {
+        Place::Bound(inward) => {
+            Ok(rounding(number).filter(|it| it.1 == inward).map(|(double, _)| {
+                if inward.is_gt() { double.next_up() } else { double.next_down() }
+            }))
+        }
+        Place::Exact((field, code), keyword) if rounding(number).is_some() => {
+            let message = format!(
+                "a number in `{keyword}` has more digits than a double holds; shorten it, or write it as a string"
+            );
+            Err(ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field))
+        }
+        _ => Ok(None),
+    }
+}
+
+/// If a number differs from the shortest spelling of its double, which is what a grammar goes by: that
+/// double, and the side of it on which the number lies.
+fn rounding(number: &[u8]) -> Option<(f64, Ordering)> {
+    let number = str::from_utf8(number).ok()?;
+    let double = number.parse().ok().filter(|it: &f64| it.abs() < LARGE)?;
+    let side = magnitude(number).cmp(&magnitude(&format!("{double:e}")));
+    side.is_ne().then(|| (double, if number.starts_with('-') { side.reverse() } else { side }))
+}
+
+/// A number's power of ten and its significant digits, which sort as its size does. `None` for zero.
+fn magnitude(number: &str) -> Option<(i64, String)> {
+    let number = number.trim_start_matches('-');
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let zeros = digits.find(|digit| digit != '0')?;
+    // An exponent that is this long is a negative one, since the number is not large.
+    let exponent = i64::from(exponent.parse().unwrap_or(i32::MIN));
+    Some((exponent + whole.len() as i64 - zeros as i64, digits.trim_matches('0').into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use crate::ApiError;
+    use crate::openai::json::parse;
+
+    fn read(schema: &str) -> Result<Value, ApiError> {
+        let body = format!(r#"{{"stop": "\\\" [", "response_format": {{"schema": {schema}}}}}"#);
+        Ok(parse(body.as_bytes())?["response_format"]["schema"].take())
+    }
+
+    #[test]
+    fn a_bound_with_more_digits_than_a_double_holds_is_rounded_into_its_range() {
+        for (keyword, written, expected) in [
+            ("maximum", "0.99999999999999999", 1_f64.next_down()),
+            ("minimum", "0.99999999999999999", 1.0),
+            ("minimum", "1.00000000000000001", 1_f64.next_up()),
+            ("maximum", "-100000000000000001E-17", -1_f64.next_up()),
+            ("minimum", "1e-99999999999", 0_f64.next_up()),
+            ("maximum", "-1e-400", 0_f64.next_down()),
+            ("minimum", "0.1000000000000000000000", 0.1),
+            ("maximum", "0.30000000000000004", 0.1 + 0.2),
+            ("minimum", "-0.0", 0.0),
+        ] {
+            let named = format!(r#"{{"enum": {{"anyOf": [{{}}, {{"{keyword}": {written}}}]}}}}"#);
+            let schema = read(&format!(r#"{{"properties": {named}}}"#)).unwrap();
+            assert_eq!(schema["properties"]["enum"]["anyOf"][1][keyword], expected, "{written}");
+        }
+        let escaped = read(r#"{"m\u0061ximum": 1.99999999999999999, "minimum": 1}"#).unwrap();
+        assert_eq!(escaped, json!({"maximum": 2_f64.next_down(), "minimum": 1}));
+    }
+
+    #[test]
+    fn a_listed_number_with_more_digits_than_a_double_holds_is_refused_by_its_keyword() {
+        let long = "3.14159265358979323846";
+        for (keyword, value) in [
+            ("const", long.to_owned()),
+            ("const", format!(r#"{{"a": 1, "maximum": {long}}}"#)),
+            ("enum", format!(r#"[{{"a": []}}, "b", {long}]"#)),
+            ("multipleOf", "0.10000000000000001".to_owned()),
+        ] {
+            let error = read(&format!(r#"{{"{keyword}": {value}}}"#)).unwrap_err();
+            assert!(format!("{error:?}").contains(&format!("`{keyword}`")), "{error:?}");
+        }
+        read(&format!(r#"{{"enum": [0.1, 1.50, 2e3, 9007199254740991], "default": {long}}}"#))
+            .unwrap();
+        parse(br#"{} "\"#).unwrap_err();
+        parse(format!(r#"{{"top_p": {long}, "metadata": {{"const": {long}}}}}"#).as_bytes())
+            .unwrap();
+    }
+}
