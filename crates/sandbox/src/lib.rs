@@ -76,6 +76,8 @@ pub struct Limits {
     /// For work that can be refused instead of done. Once past its `priority_time`, such a call runs
     /// only on idle processors, and is stopped when it has lasted this long by the clock.
     pub timeout: Option<Duration>,
+    /// On Unix, a worker that gets under 5 ms of a processor in this long is taken to have hung.
+    pub silence: Duration,
     /// How far the heap may grow during the call, its response included. A service that keeps memory
     /// from call to call needs a caller that adds up [`Usage::heap_growth`].
     pub heap_bytes: usize,
@@ -84,9 +86,19 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// The usual [`silence`](Self::silence).
+    pub const SILENCE: Duration = Duration::from_secs(10);
+
     /// Limits under which a call keeps its priority until it is stopped, and may do any amount of work.
     pub const fn new(cpu_time: Duration, heap_bytes: usize) -> Self {
-        Self { cpu_time, priority_time: cpu_time, timeout: None, heap_bytes, work: u64::MAX }
+        Self {
+            cpu_time,
+            priority_time: cpu_time,
+            timeout: None,
+            silence: Self::SILENCE,
+            heap_bytes,
+            work: u64::MAX,
+        }
     }
 }
 

@@ -34,7 +34,7 @@ use rustix::stdio::{dup2_stdin, stdin};
 
 use crate::child::{self, CHECK_PERIOD};
 use crate::frame::tag;
-use crate::stack;
+use crate::{Limits, stack};
 
 /// What a worker costs besides its heap: its page tables, the start of its stack, and its copies of the
 /// template's pages that it has written to.
@@ -46,8 +46,6 @@ pub(crate) const REUSED_BYTES: usize = 2 << 20;
 const NICE: i32 = 5;
 const LOWERED_NICE: i32 = 15;
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
-/// A process that gets less than a [`CHECK_PERIOD`] of CPU time in this long is taken to have hung.
-const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
 static LOWERED_PRIORITY: OnceLock<i32> = OnceLock::new();
 
@@ -87,6 +85,11 @@ impl Connection {
         &self.socket
     }
 
+    /// Makes reading fail once the process has been silent for this long.
+    pub(crate) fn allow_silence(&self, silence: Duration) -> io::Result<()> {
+        self.socket.set_read_timeout(Some(silence))
+    }
+
     /// Ends the process: at once if it is idle, and within a [`CHECK_PERIOD`] of CPU time if not.
     pub(crate) fn hang_up(&self) {
         _ = self.socket.shutdown(Shutdown::Both);
@@ -119,8 +122,7 @@ impl Drop for Connection {
 /// The parent's end of a new socket, and the other process's.
 fn socket_pair() -> io::Result<(UnixStream, UnixStream)> {
     let (ours, theirs) = UnixStream::pair()?;
-    ours.set_read_timeout(Some(LONGEST_SILENCE))?;
-    ours.set_write_timeout(Some(LONGEST_SILENCE))?;
+    ours.set_write_timeout(Some(Limits::SILENCE))?;
     Ok((ours, theirs))
 }
 

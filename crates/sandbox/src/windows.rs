@@ -10,6 +10,7 @@ use std::os::windows::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::thread;
+use std::time::Duration;
 
 use crate::child::{self, CHECK_PERIOD};
 
@@ -49,6 +50,11 @@ impl Connection {
 
     pub(crate) fn output(&self) -> impl Read {
         &self.output
+    }
+
+    /// Does nothing, since a worker sends no heartbeats here.
+    pub(crate) fn allow_silence(&self, _silence: Duration) -> io::Result<()> {
+        Ok(())
     }
 
     /// Ends the process.

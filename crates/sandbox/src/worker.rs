@@ -98,6 +98,7 @@ pub(crate) fn call<Response: DeserializeOwned>(
 ) -> Result<(Response, Usage), Stopped> {
     let mut has_spoken = false;
     let mut exchange = || -> io::Result<_> {
+        process.allow_silence(limits.silence)?;
         let (mut input, mut output) = (process.input(), BufReader::new(process.output()));
         input.write_all(&frame::append(Vec::new(), &(limits, request))?)?;
         loop {

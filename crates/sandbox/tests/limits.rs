@@ -295,6 +295,12 @@ fn a_long_call_is_not_taken_for_a_hang() {
 }
 
 #[test]
+fn a_worker_may_be_silent_for_as_long_as_its_call_allows() {
+    let limits = Limits { silence: Duration::from_secs(600), ..LIMITS };
+    worker().call(Order::Sleep(Limits::SILENCE + Duration::from_secs(2)), limits).unwrap();
+}
+
+#[test]
 fn time_away_from_the_processor_is_not_counted() {
     let (_, usage) = worker().call(Order::Sleep(2 * LIMITS.cpu_time), LIMITS).unwrap();
     assert!(usage.cpu_time < LIMITS.cpu_time);

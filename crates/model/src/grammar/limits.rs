@@ -130,6 +130,7 @@ impl Allowance {
             cpu_time: if is_fresh { lifetime } else { lifetime.min(running) },
             priority_time: self.ordinary.earn(steps),
             timeout: None,
+            silence: Limits::SILENCE,
             heap_bytes: self.heap_bytes,
             work: work.as_nanos() as u64 / WORK_NANOS,
         }

@@ -50,6 +50,9 @@ const FRESH_ATTEMPTS: u32 = 2;
 
 /// The pause before a reply that could not get a worker asks again. It grows to ten times this.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A worker that has hung and one that waits for a processor are both silent. So each that a reply loses
+/// doubles the silence that the next is allowed, up to this many times, until the reply has its mask.
+const MOST_SILENCE_DOUBLINGS: u32 = 8;
 /// A peer gives up once its worker has been unavailable this many times in a row.
 const PEER_START_ATTEMPTS: u32 = 10;
 
@@ -76,6 +79,8 @@ pub(super) struct Session {
     room: Option<usize>,
     /// How many times in a row it could not get a worker, or its worker died.
     failed_starts: u32,
+    /// How many of its workers have died or fallen silent since its last mask.
+    lost_workers: u32,
     overruns: usize,
     /// How many fresh workers have run out of time, at any token. They do not count as having overrun.
     extensions: u32,
@@ -148,6 +153,7 @@ impl Session {
             cursor: None,
             room: None,
             failed_starts: 0,
+            lost_workers: 0,
             overruns: 0,
             extensions: 0,
             drafts_from: 0,
@@ -261,9 +267,10 @@ impl Session {
         let any_or_fresh = if is_fresh { Start::Fresh } else { Start::Any };
         let start = self.room.map_or(any_or_fresh, Start::WithRoom);
         let gives_way = self.is_extended() || is_fresh && self.overruns > ORDINARY_OVERRUNS;
+        let silence = Limits::SILENCE * (1 << self.lost_workers.min(MOST_SILENCE_DOUBLINGS));
         let call = |limits: Limits, paths| {
             let priority_time = if gives_way { Duration::ZERO } else { limits.priority_time };
-            Call { limits: Limits { priority_time, ..limits }, start, position, paths }
+            Call { limits: Limits { priority_time, silence, ..limits }, start, position, paths }
         };
         if !self.has_call() {
             return None;
@@ -306,7 +313,10 @@ impl Session {
                     return true;
                 }
             }
-            Err(Stopped::Unavailable(_)) => self.settle_failed_start(),
+            Err(Stopped::Unavailable(_)) => {
+                self.lost_workers = self.lost_workers.saturating_add(u32::from(!self.is_optional));
+                self.settle_failed_start();
+            }
             Err(Stopped::Evicted) if self.cursor_age() >= TOKENS_PER_EVICTION => {}
             // Asking for twice as much bounds how often a growing grammar starts again. A peer must
             // not wait for memory, since its other jobs may hold it, and they share its thread.
@@ -360,8 +370,11 @@ impl Session {
             };
             self.answers.insert(path.to_vec(), answer);
         }
-        if self.is_in_doubt() && !call.paths.is_empty() {
-            self.standing = Standing::Good;
+        if !call.paths.is_empty() {
+            self.lost_workers = 0;
+            if self.is_in_doubt() {
+                self.standing = Standing::Good;
+            }
         }
         self.waker.take().inspect(|waker| waker.wake_by_ref());
         true

@@ -75,3 +75,26 @@ fn a_reply_that_has_needed_an_extension_is_not_taken_for_one_that_only_rebuilds(
     let outcomes = [late(), late(), Ok(Response::Done), Ok(Response::Answers(vec![mask])), late()];
     assert_eq!(outcomes.map(&mut settle), [false, true, true, false, true]);
 }
+
+#[test]
+fn a_reply_gets_its_mask_although_every_worker_waits_a_minute_for_a_processor() {
+    let mut session = Session::new("start: /a+/", GrammarLimits::new(2));
+    session.consume(&[Token(1); 2 * STEPS_PER_CALL]);
+    session.ask([Vec::new()]);
+    let mask = || serde_json::from_str(r#"{"mask": [2], "forced": []}"#).unwrap();
+    for _ in 0..100 {
+        let Some((request, call)) = session.next_call() else { break };
+        let outcome = match request {
+            Request::Advance { paths, .. } if paths.is_empty() => Ok(Response::Answers(Vec::new())),
+            Request::Advance { .. } if call.limits.silence < Duration::from_secs(60) => {
+                Err(Stopped::Unavailable("it is silent".into()))
+            }
+            Request::Advance { .. } => Ok(Response::Answers(vec![mask()])),
+            _ => Ok(Response::Done),
+        };
+        session.settle(call, outcome.map(|response| (response, Usage::default())), 0);
+    }
+    assert!(session.answer(&[]).is_some(), "every worker is taken to have hung");
+    session.ask([vec![Token(1)]]);
+    assert_eq!(session.next_call().unwrap().1.limits.silence, Limits::SILENCE);
+}
