@@ -403,7 +403,7 @@ impl State {
             if stream.placement.owner == anchor && !stream.orphaned {
                 stream.crashes.note_loss(anchor, self.now);
             } else if was_alive {
-                stream.crashes.note_other_loss(has_a_suspect);
+                stream.crashes.note_other_loss(anchor, has_a_suspect);
             }
         });
         self.end_session(anchor);

@@ -18,8 +18,9 @@
 //!
 //! The wait before a trial is twice as long as the cluster had gone without a crash when the stream's
 //! last owner crashed. If the crashes have another cause, they continue during the wait, so the
-//! stream is not blamed. It then goes to an anchor that has stayed up meanwhile, if there is one,
-//! and a crash there proves nothing.
+//! stream is not blamed. It then goes to an anchor that has stayed up meanwhile, if there is one.
+//! One crash there proves nothing, but eight do if those anchors have never been lost without it since.
+//! Otherwise one anchor that keeps restarting would let a deadly stream crash the others for ever.
 //!
 //! Crashes that come at random leave short lulls, and the stream may then fail its trials by chance.
 //! So if an anchor has also been lost while it was not running the stream, the trials go on, with
@@ -44,6 +45,8 @@ const RECENT_TRIALS_TO_END: usize = 2;
 const CRASHES_FOR_TRIAL: usize = 31;
 const SHARED_TRIALS: usize = 2;
 const TRIALS_TO_END: usize = 3;
+/// The same, for trials on anchors that stayed up while others were crashing.
+const TRIALS_WITHOUT_CALM_TO_END: usize = 8;
 /// A stream avoids an anchor that it has lost this many times since its last token, for any cause.
 const RECENT_LOSSES_TO_AVOID: usize = 2;
 /// Unless it has to move, it also avoids one that it has lost this many times in all.
@@ -73,7 +76,10 @@ pub(super) fn is_deadly(stream: &Running) -> bool {
         && has_failed(&mut recent(), RECENT_TRIALS_TO_END);
     // Earlier trials do not count. Each began with a short wait, and a token has since refuted it.
     let mut late = stream.crashes.confirmed().skip(CRASHES_FOR_TRIAL);
-    without_a_token || has_failed(&mut late, TRIALS_TO_END)
+    let had_no_calm = |loss: &&Loss| loss.trial.is_some_and(|it| !it.after_calm && it.is_isolated);
+    without_a_token
+        || has_failed(&mut late, TRIALS_TO_END)
+        || stream.crashes.confirmed().filter(had_no_calm).count() >= TRIALS_WITHOUT_CALM_TO_END
 }
 
 /// How often the stream has lost `anchor` since its last token, or zero if that is too seldom to
@@ -102,8 +108,14 @@ fn is_suspect(stream: &Running) -> bool {
 /// Whether the stream's next trial can count towards ending it.
 fn needs_isolated_trial(stream: &Running) -> bool {
     let was_shared = |loss: &Loss| loss.trial.is_some_and(|it| it.after_calm && !it.is_isolated);
+    let has_shared_enough = possible_crashes(stream, was_shared) >= SHARED_TRIALS
+        || trials_without_calm(stream) >= MOST_DOUBLINGS;
     possible_crashes(stream, |loss| loss.is_recent) >= RECENT_CRASHES_FOR_TRIAL
-        || (has_crashed_often(stream) && possible_crashes(stream, was_shared) >= SHARED_TRIALS)
+        || (has_crashed_often(stream) && has_shared_enough)
+}
+
+fn trials_without_calm(stream: &Running) -> usize {
+    possible_crashes(stream, |loss| loss.trial.is_some_and(|it| !it.after_calm))
 }
 
 /// Whether two streams must not share an anchor, since either could be blamed for the other's crash.
@@ -146,8 +158,7 @@ impl Plan<'_> {
     fn has_outlasted_others(&self, stream: &Running, anchor: AnchorId) -> bool {
         let (state, held_since) = (self.state, stream.crashes.latest);
         let returned = state.anchors().get(anchor).and_then(|it| it.returned).unwrap_or_default();
-        let attempts = possible_crashes(stream, |loss| loss.trial.is_some_and(|it| !it.after_calm));
-        let needed = SOUND_UPTIME * (1 << attempts.min(MOST_DOUBLINGS));
+        let needed = SOUND_UPTIME * (1 << trials_without_calm(stream).min(MOST_DOUBLINGS));
         // Deadly streams would otherwise be let go in turn, each ending the calm that the others await.
         !stream.crashes.has_just_failed_alone()
             && state.last_crash() > held_since

@@ -57,6 +57,7 @@ pub(crate) struct Trial {
     /// The cluster had stayed up while the stream was held back.
     pub after_calm: bool,
     /// Its owner runs no other suspect, and no anchor has been lost for an unknown cause since it began.
+    /// For a trial that did not follow a calm, only the loss of that same anchor counts.
     pub is_isolated: bool,
     /// If the stream makes tokens for this long, it is cleared of all its losses.
     pub length: Duration,
@@ -72,9 +73,10 @@ impl Crashes {
         self.losses.iter().filter(|loss| is_counted(loss)).count()
     }
 
-    /// Whether it lost its last owner in an isolated trial, and other such trials explain every loss since.
+    /// Whether it lost its last owner in an isolated trial after a calm, and other such trials explain every loss since.
     pub(crate) fn has_just_failed_alone(&self) -> bool {
-        self.losses.back().and_then(|loss| loss.trial).is_some_and(|trial| trial.is_isolated)
+        let trial = self.losses.back().and_then(|loss| loss.trial);
+        trial.is_some_and(|it| it.after_calm && it.is_isolated)
     }
 
     /// Notes that the stream has a new owner. `last_crash` is the cluster's.
@@ -100,11 +102,14 @@ impl Crashes {
 
     /// Notes the loss of an anchor that was not running the stream. Unless that anchor `had_a_suspect` on
     /// trial, some other cause is still at work, and it may have decided this stream's trials so far.
-    pub(super) fn note_other_loss(&mut self, had_a_suspect: bool) {
+    pub(super) fn note_other_loss(&mut self, anchor: AnchorId, had_a_suspect: bool) {
         self.has_seen_other_losses = true;
         if !had_a_suspect {
-            let earlier = self.losses.iter_mut().filter_map(|loss| loss.trial.as_mut());
-            earlier.chain(&mut self.trial).for_each(|trial| trial.is_isolated = false);
+            let earlier = self.losses.iter_mut().filter_map(|loss| {
+                loss.trial.as_mut().filter(|it| it.after_calm || loss.anchor == anchor)
+            });
+            let running = self.trial.as_mut().filter(|it| it.after_calm);
+            earlier.chain(running).for_each(|trial| trial.is_isolated = false);
         }
     }
 

@@ -316,3 +316,50 @@ fn three_streams_that_kill_their_owners_are_all_ended_after_a_spell_of_other_cra
     }
     assert!(!(0..3).any(|stream| matches!(cluster.progress(stream), Some((_, None)))));
 }
+
+/// Runs `guilty` streams that each kill every owner, after a token if `makes_tokens`. `other` says which
+/// anchor crashes in a given second for another cause. Returns whether all were ended within two hours.
+fn are_ended(guilty: u128, makes_tokens: bool, other: impl Fn(u32) -> Option<u32>) -> bool {
+    let mut cluster = Cluster::measured();
+    let background = |stream| request(&OpenStream { background: true, ..opening(stream) });
+    cluster.submit_all((0..guilty).map(background));
+    (0..7200).any(|second| {
+        if let Some(anchor) = other(second) {
+            cluster.join(anchor);
+        }
+        cluster.run(SECOND, &[0, 1, 2]);
+        if let Some(owner) = (0..guilty).find_map(|stream| runner(&cluster, stream)) {
+            if makes_tokens {
+                cluster.advance(false);
+            }
+            cluster.join(owner);
+        }
+        !(0..guilty).any(|stream| matches!(cluster.progress(stream), Some((_, None))))
+    })
+}
+
+#[test]
+fn streams_that_kill_their_owners_are_ended_although_one_anchor_keeps_restarting() {
+    for (guilty, makes_tokens, period) in
+        [(1, false, 5), (1, true, 5), (1, true, 60), (3, false, 30)]
+    {
+        let is_ended =
+            are_ended(guilty, makes_tokens, |second| (second % period == 0).then_some(2));
+        assert!(is_ended, "{guilty} beside a restart every {period} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the deadly stream is never ended")]
+fn a_stream_that_kills_its_owners_is_ended_although_all_anchors_keep_restarting_in_turn() {
+    let in_turn = |second| (second % 60 == 0).then_some(second / 60 % 3);
+    assert!(are_ended(1, true, in_turn), "the deadly stream is never ended");
+}
+
+#[test]
+#[should_panic(expected = "the harmless stream was ended")]
+fn a_harmless_stream_goes_on_although_six_crashes_with_another_cause_strike_only_its_owners() {
+    let mut cluster = busy();
+    assert_eq!(crash_owners(&mut cluster, 0, 6), 6);
+    assert!(next_runner(&mut cluster, 0).is_some(), "the harmless stream was ended");
+}
