@@ -249,6 +249,29 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it waits for the new costly replies")]
+    fn a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time() {
+        let [costly, cheap] = [(); 2].map(|()| Grammar::new("start: /a+/", &OneLetter::default()));
+        let (mut state, now) = (State::default(), Instant::now());
+        for grammar in [&costly; 30].into_iter().chain([&cheap]) {
+            let reply = grammar.reply.clone();
+            state.turns.push_back(Turn {
+                reply,
+                is_costly: true,
+                is_extended: false,
+                not_before: now,
+            });
+        }
+        // In each round, every call that has begun runs until its time is up.
+        let rounds = (0..).position(|_| {
+            (state.costly_calls, state.extended_calls) = (0, 0);
+            let mut begun = std::iter::from_fn(|| state.take_turn(now));
+            begun.any(|turn| Arc::ptr_eq(&turn.reply, &cheap.reply))
+        });
+        assert!(rounds <= Some(1), "it waits for the new costly replies, for {rounds:?} rounds");
+    }
+
+    #[test]
     fn a_reply_for_which_no_thread_could_start_is_served_once_one_can() {
         let queue = Arc::<AccountQueue>::default();
         let mut grammar = Grammar::new("start: /a+/", &OneLetter::default());
