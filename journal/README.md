@@ -235,6 +235,10 @@ since changed; [a table below](#old-words) translates them.
 - [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delay everyone's tokenizing.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
 - [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
+- [183](bug-183-numbers-that-doubles-round.md): a reply's number could miss its schema by less than a double.
+- [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
+- [185](bug-185-new-costly-replies-delay-a-rebuild.md): a key's new costly replies delay its replies that rebuild.
+- [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md): crashes with another cause can mimic a deadly stream, or hide one.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

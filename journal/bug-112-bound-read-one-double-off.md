@@ -23,4 +23,4 @@ A bound such as `1e15` is itself never written, and a range that holds nothing e
 ## Independent check
 The numbers around the bounds of 4,000 random schemas were tried, and the 32,511 that the grammars allowed were judged both exactly and as doubles. No inclusive bound was broken
 as a double, and none from 10^15 on was broken exactly. But a long exclusive bound could itself be written, which is [bug 171](bug-171-excluded-bound-is-written.md).
-A number in `const` or `enum` with more digits than a double holds is written as the nearest double, which only an exact validator can tell.
+A number in `const` or `enum` with more digits than a double holds was written as the nearest double. That, and the rounding of smaller bounds, is [bug 183](bug-183-numbers-that-doubles-round.md).

@@ -21,4 +21,5 @@ failed without the timeout. `a_long_call_is_not_taken_for_a_hang` guards the oth
 A worker that gets under 5 ms of a processor in 10 s is replaced, and its work is done again. A stopped worker keeps its memory, outside the pool's budget, until it runs again or is killed.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+The three tests failed with the timeout switched off. A call survived a pause of 14 s of the parent alone, and one of the parent with all its workers. The sandbox passes clippy for Windows, but was not run there.
+A healthy worker on a very busy core was given up, and its successors would have been too. That is [bug 184](bug-184-starved-worker-taken-for-hung.md).

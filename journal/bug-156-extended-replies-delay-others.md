@@ -15,7 +15,7 @@ A reply keeps its extensions, so all its later fresh workers run on that one thr
 The same reply then took 1.7 s beside the flood, and no worker was left 5 s after the clients had gone.
 
 A reply cannot be known to be that costly until it has had its first 1.2 s. While all 30 were taking theirs, on a very busy machine, the reply that rebuilds took 122 s before the
-fix and 104 s after it. That is the price of the two threads that an account's costly replies have shared since [bug 15](bug-15-drafts-end-a-reply.md). The key's ordinary replies,
+fix and 104 s after it. That is [bug 185](bug-185-new-costly-replies-delay-a-rebuild.md), and is open. The key's ordinary replies,
 with or without a schema, never paused for 0.2 s, and nor did another key's reply that rebuilds.
 
 ## Test
@@ -25,4 +25,5 @@ with or without a schema, never paused for 0.2 s, and nor did another key's repl
 A reply that has needed an extension once has all its later overruns judged at the lowest priority, behind its account's other such replies.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+The first test failed with its part of the fix switched off. The orders in which a reply can end before, during and after a call were read through, and in none is a cancelled worker used again.
+The flood was not run again.

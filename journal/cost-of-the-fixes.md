@@ -36,7 +36,7 @@ Some costs show only under other loads:
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.
 - A gateway that cannot reach a quorum gives 503 for the lists of models and keys, the page's settings, and keys that it has never heard of.
 - The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.
-- A stream that crashes its anchors is ended after nine crashes, not six, if another anchor has been lost meanwhile. While such losses go on, it is [only held back](bug-170-lulls-between-bursts-end-a-stream.md).
+- A stream that crashes its anchors is ended after nine crashes, not six, if another anchor has been lost meanwhile. While one anchor keeps restarting, it [takes 20 minutes or more](bug-170-lulls-between-bursts-end-a-stream.md), and while all do, it is only held back.
 - Two voters that differ [serve nothing](bug-163-two-voters-that-differ-both-serve.md), and a key that keeps up over 145 streams a second [is refused](bug-165-full-records-lose-tombstones.md) unless the storage is raised.
 - The responses of a gateway whose machine is lost [stay in progress](bug-150-lost-gateway-leaves-responses-in-progress.md) until their retention ends.
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
@@ -45,7 +45,7 @@ Some costs show only under other loads:
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 5% of the storage for replies. Their time was not measured.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh.
 - A gateway serves about 5,400 requests at once, down from 7,168.
-- A few schemas that were served wrongly, or only by luck rightly, now get 400.
+- A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md).
 
 ## Formats and protocols
 The link's version is 10, the ledger's 16, and the disk's format 6. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.

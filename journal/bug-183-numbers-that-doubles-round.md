@@ -1,0 +1,37 @@
+# Bug 183: a reply's number could miss its schema by less than a double
+
+This is what was left of [bug 171](bug-171-excluded-bound-is-written.md).
+
+## How it showed
+Under `"exclusiveMaximum": 1`, a reply could be 0.99999999999999999, which a client that uses doubles reads as 1. Under `"maximum": 0.99999999999999999`, a reply could be 1.
+Under `"const": 3.14159265358979323846`, it was 3.141592653589793. A validator that reads numbers exactly rejects the last two.
+
+## Cause
+llguidance compares a reply with a bound digit by digit, however many digits the reply has. And the gateway rounded each of a schema's numbers to the nearest double when it parsed the body.
+
+## Fix
+A reply must now fit whether its numbers are read exactly or as doubles.
+
+- A range with an exclusive bound ends at the double before that bound. llguidance then no longer allows the first digits of that double alone, such as 0.9, so the six shortest are listed beside the range.
+  This replaces the rule for long bounds that bug 171 added.
+- The gateway looks at the text of each number in a schema. A bound that a double does not hold is rounded into its range.
+- Such a number in `const`, `enum` or `multipleOf` gets 400, which names the keyword. llguidance takes only doubles, so it cannot enforce one.
+
+## Test
+Each of these failed without the fix.
+
+- `no_number_is_written_that_a_client_would_read_as_an_excluded_bound`
+- `numbers_beside_random_excluded_bounds_are_written_only_if_their_doubles_fit`
+- `a_bound_with_more_digits_than_a_double_holds_is_rounded_into_its_range`
+- `a_listed_number_with_more_digits_than_a_double_holds_is_refused_by_its_keyword`
+- `what_cannot_be_enforced_is_refused_by_its_keyword`, which has a new case for `multipleOf`
+
+## Cost
+A client that prints 0.1 as 0.10000000000000001 gets 400 if that is in a `const`, `enum` or `multipleOf`, even of a tool that `tool_choice` rules out. If it is a `minimum`, the reply is never 0.1.
+A rounded bound is also what a prompt shows of a tool, and what a response repeats.
+
+An exclusive bound on a number that need not be whole adds up to about 150 bytes to a grammar, which may have 64 KiB. Some such schemas give other text for the same seed. Below 1, a number of seven or more
+nines needs a further digit, as in 0.99999990. Each body is scanned once more, which was not measured.
+
+## Independent check
+Nobody else has tried to break the fix yet.
