@@ -58,13 +58,15 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    /// See [`replication::Machine::is_from_client`]. Changes of keys do not count, because an anchor
-    /// keeps them in its secrets folder and commits them again to whichever ledger it follows.
+    /// See [`replication::Machine::is_from_client`]. Grants that come from a secrets folder do not
+    /// count, because they stay there and are committed again to whichever ledger the anchor follows.
+    /// An operator's change of keys does, because it reaches the folder only after it is confirmed.
     pub(crate) fn is_from_client(&self) -> bool {
         match self {
             Self::Submit(_)
             | Self::Resume(..)
             | Self::Act(..)
+            | Self::ChangeKeys(_)
             | Self::ChangeModel(..)
             | Self::ChangePage(_) => true,
             Self::Join(_)
@@ -72,7 +74,6 @@ impl Command {
             | Self::Decide(_)
             | Self::ChangeAnchor(..)
             | Self::RecordGrants(_)
-            | Self::ChangeKeys(_)
             | Self::ClaimTerminals(..)
             | Self::Invite(..)
             | Self::NoteRemoval(..)
