@@ -233,6 +233,8 @@ since changed; [a table below](#old-words) translates them.
 - [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
 - [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delay everyone's tokenizing.
+- [177](bug-177-gateways-follow-a-restored-pilot.md): the intact servers' gateways followed a restored pilot, and then shut out their own anchors.
+- [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
 - [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
 - [183](bug-183-numbers-that-doubles-round.md): a reply's number could miss its schema by less than a double.

@@ -10,10 +10,10 @@ and confirms replies, erasures and changes of keys. When the others called, it c
 The image says that there is no other anchor to ask, so the server cannot know that it is old. The fix of [bug 6](bug-06-restored-pilot.md) had it yield to the others, whatever it had logged.
 
 ## Fix
-A log records the runs in which it took a client's command: a new or resumed stream, a cancellation, an erasure, or a change of the page or the model. When the server meets the others, it stops serving for good.
+A log records the runs in which it took a client's command: a new or resumed stream, a cancellation, an erasure, or a change of the page, the model or [the keys](bug-178-restored-pilot-loses-a-revocation.md). When the server meets the others, it stops serving for good.
 If its last such run is not one that their ledger descends from, it keeps its disk and says that [the ledger has split](../docs/runbooks.md#the-ledger-has-split). The others go on if they have a quorum, and the operator chooses.
 
-Otherwise it clears its log and rejoins by itself, as before. Changes of keys do not make it wait, because its secrets folder carries them to the others' ledger.
+Otherwise it clears its log and rejoins by itself, as before. Changes by `draftmesh secrets` do not make it wait, because its secrets folder carries them to the others' ledger.
 
 Any anchor that is about to drop commands for another branch's sake first makes a durable copy of its log and snapshot, in `given-up-*` files that only its user can read.
 A warning and the alert `DraftmeshLedgerGivenUp` tell the operator, who can [put the copy back](../docs/runbooks.md#draftmeshledgergivenup). An anchor keeps at most three copies.

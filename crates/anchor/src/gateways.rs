@@ -12,6 +12,7 @@ use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Links, Sender};
 use model::Tokenizer;
+use protocol::cluster::Membership;
 use protocol::keys::Grants;
 use protocol::page::Page;
 use protocol::report::Report;
@@ -81,6 +82,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         sender,
         gateway: GatewayId::default(),
         review_holds: Instant::now(),
+        said_lone: false,
         follower,
         backups,
         window: Window::new(),
@@ -102,6 +104,8 @@ struct Connection {
     /// As in its `Hello`.
     gateway: GatewayId,
     review_holds: Instant,
+    /// [`Membership::is_lone`], as the gateway last heard it.
+    said_lone: bool,
     follower: Follower,
     /// The streams that the gateway follows on another anchor.
     backups: Follower,
@@ -149,6 +153,9 @@ impl Connection {
                 // be out of date.
                 Ok(()) = listings.changed(), if is_serving => {
                     let listings = listings.borrow_and_update().clone();
+                    if self.said_lone != self.service.ledger.is_lone() {
+                        self.send_status(is_serving).await?;
+                    }
                     let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
                     self.send(ToGateway::Anchors(anchors.collect())).await?;
                 }
@@ -397,7 +404,11 @@ impl Connection {
         let (ledger, awaited) =
             (self.service.ledger.id(), self.service.ledger.awaited().borrow().clone());
         let full = *self.service.ledger.full().borrow();
-        self.send(ToGateway::Status(Status { anchor, model, serving, full, ledger, awaited })).await
+        self.said_lone = self.service.ledger.is_lone();
+        let membership = self.service.ledger.membership();
+        let membership = membership.map(|id| Membership { id, is_lone: self.said_lone });
+        let status = Status { anchor, model, serving, full, ledger, membership, awaited };
+        self.send(ToGateway::Status(status)).await
     }
 
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {

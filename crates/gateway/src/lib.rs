@@ -35,6 +35,7 @@ use std::time::Duration;
 
 use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
+use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 use secrets::{Keyring, Kind};
 use tokio::runtime::Handle;
@@ -64,6 +65,9 @@ pub struct Settings {
     /// The cluster that those anchors must belong to. If none is given, the gateway adopts the
     /// first cluster that serves it.
     pub cluster: Option<ClusterId>,
+    /// A membership that the cluster is known to have reached. An anchor that serves alone under an
+    /// earlier one is an old copy, and is not used.
+    pub last_membership: Option<MembershipId>,
     /// The API keys and the operator's key.
     pub keys: Keyring,
     /// Whether the chat page may be used with no API key.
@@ -100,6 +104,7 @@ impl Settings {
             listen,
             anchors,
             cluster: None,
+            last_membership: None,
             keys,
             patrons: false,
             page: PageOptions::default(),

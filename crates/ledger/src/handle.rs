@@ -151,6 +151,11 @@ impl Ledger {
         self.replica.ledger()
     }
 
+    /// See [`Replica::is_lone`].
+    pub fn is_lone(&self) -> bool {
+        self.replica.is_lone()
+    }
+
     /// See [`Replica::has_been_member`].
     pub fn has_been_member(&self) -> bool {
         self.replica.has_been_member()

@@ -33,6 +33,22 @@ pub struct MembershipId {
     pub index: u64,
 }
 
+impl MembershipId {
+    /// Whether `other` is a later list in the same ledger.
+    pub fn precedes(self, other: Self) -> bool {
+        self.ledger == other.ledger && (self.term, self.index) < (other.term, other.index)
+    }
+}
+
+/// The list of members under which an anchor serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Which list it is.
+    pub id: MembershipId,
+    /// The anchor has no other to ask, so it cannot know whether it is an old copy.
+    pub is_lone: bool,
+}
+
 /// What an anchor is waiting for before it can serve. When anchors give different answers, the
 /// later variant is closer to the root cause.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

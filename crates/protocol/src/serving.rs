@@ -12,7 +12,7 @@ use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeCount;
-use crate::cluster::{Awaited, LedgerId};
+use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
@@ -311,6 +311,8 @@ pub struct Status {
     pub full: bool,
     /// The ledger that it holds, if any.
     pub ledger: Option<LedgerId>,
+    /// Its list of members, while its replica serves.
+    pub membership: Option<Membership>,
     /// What its replica is waiting for, if anything.
     pub awaited: Option<Awaited>,
 }

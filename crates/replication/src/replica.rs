@@ -114,6 +114,11 @@ impl<M: Machine> Replica<M> {
         Some(MembershipId { ledger, term: entry.leader_id.term, index: entry.index })
     }
 
+    /// Whether this replica is the only voter, and has no other to ask when it starts.
+    pub fn is_lone(&self) -> bool {
+        self.node.log.summary().is_of_lone(self.node.settings.id)
+    }
+
     /// Watches the set of replicas whose process is dead, as shown by their ports refusing
     /// connections. A replica that is merely silent is not included, since it may only be stalled.
     /// The leader knows this of every replica. A follower can be relied on only for its leader.

@@ -100,6 +100,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         listen: flags.listen.to_string(),
         anchors: crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?,
         cluster: secrets.cluster().context("cannot use --secrets")?,
+        last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),
         keys: secrets.keyring().context("cannot use --secrets")?,
         patrons: flags.patrons,
         seed: rand::random(),

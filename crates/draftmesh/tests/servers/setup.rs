@@ -212,3 +212,53 @@ async fn a_pilot_grows_to_three_under_load_and_outlives_its_first_server() {
     let _terminal = pilot.terminal(&token, "");
     until(async || sum(&servers[1..], "draftmesh_peers").await == 1.0).await;
 }
+
+#[tokio::test]
+async fn the_other_servers_gateways_use_their_own_anchors_and_never_a_restored_pilot() {
+    let (mut pilot, mut others) = (Server::bare(), [(); 2].map(|()| Server::bare()));
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    let (operator, image) = (pilot.read("operator-key"), tempfile::tempdir().unwrap());
+    let copy = |from: &Path, to: &Path| {
+        for folder in ["etc", "var"] {
+            _ = fs::remove_dir_all(to.join(folder));
+            let copied = Command::new("cp").arg("-a").arg(from.join(folder)).arg(to).status();
+            assert!(copied.unwrap().success());
+        }
+    };
+    let serving = async |server: &Server| {
+        server.http("GET /health", "", "").await.1["anchors_serving"].as_u64()
+    };
+    pilot.stop().await;
+    copy(pilot.root.path(), image.path());
+    pilot.start();
+    until(async || serving(&pilot).await == Some(1)).await;
+    for other in &mut others {
+        pilot.invite(&format!("invite {}", other.name), std::slice::from_mut(other)).await;
+        pilot.run(&format!("secrets rotate DIR --host {}", other.name)).await;
+    }
+    until(async || !pilot.run("anchors list").await.contains("learner")).await;
+    for other in &others {
+        until(async || serving(other).await == Some(3)).await;
+        until(async || other.secrets().membership().is_some()).await;
+    }
+
+    // One gateway runs throughout, and the other starts while only the pilot serves.
+    pilot.stop().await;
+    others[0].anchor.take().unwrap().kill().await.unwrap();
+    others[1].stop().await;
+    copy(image.path(), pilot.root.path());
+    pilot.start();
+    others[1].gateway = others[1].command("gateway").spawn().ok();
+    let page = json!({"name": {"": "Ask Tallwater"}}).to_string();
+    until(async || pilot.http("PUT /operator/page", &operator, &page).await.0 == 204).await;
+    for other in &mut others {
+        until(async || other.http("GET /health", "", "").await.0 != 0).await;
+        assert_eq!(other.http("GET /operator/page", &operator, "").await.0, 503);
+    }
+    for other in &mut others {
+        other.anchor = other.command("anchor").spawn().ok();
+    }
+    for other in &others {
+        until(async || serving(other).await == Some(2)).await;
+    }
+}

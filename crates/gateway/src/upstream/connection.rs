@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
-use protocol::cluster::LedgerId;
+use protocol::cluster::{LedgerId, MembershipId};
 use protocol::page::Page;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
@@ -63,6 +63,20 @@ impl AnchorConnection {
             tracing::warn!(%anchor, "ignoring an anchor that serves another cluster's ledger");
         }
         self.disowned = Some(status);
+    }
+
+    /// Does the same if this anchor serves alone, from before the membership `latest`. It is then a
+    /// pilot that was restored from an old image, and its list of anchors would shut out the others.
+    pub(super) fn disown_if_outgrown(&mut self, latest: MembershipId) {
+        let is_outgrown = |status: &mut Status| {
+            status.serving
+                && status.membership.is_some_and(|its| its.is_lone && its.id.precedes(latest))
+        };
+        if let Some(status) = self.status.take_if(is_outgrown) {
+            let anchor = status.anchor;
+            tracing::warn!(%anchor, "ignoring an anchor that serves from before the cluster grew");
+            self.disowned = Some(status);
+        }
     }
 
     /// Queues a message without waiting. If the queue is full the link is closed, and its requests

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use protocol::cluster::{Awaited, LedgerId};
+use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
 use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, Status, ToGateway};
@@ -27,6 +27,9 @@ pub(super) struct AnchorRouter {
     /// The ledger that this gateway serves. Anchors of any other cluster, or from before a forced
     /// recovery, are ignored.
     ledger: Option<LedgerId>,
+    /// The latest membership that this gateway's server has recorded, or that an anchor has served
+    /// under beside others.
+    membership: Option<MembershipId>,
     /// Places in `connections` that are not in use.
     vacant: Vec<ConnectionId>,
     /// The addresses in the settings, which are always dialled.
@@ -79,6 +82,7 @@ impl AnchorRouter {
         let anchors = settings.anchors.len();
         Self {
             ledger: settings.cluster.map(|cluster| LedgerId { cluster, generation: 0 }),
+            membership: settings.last_membership,
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),
@@ -375,10 +379,23 @@ impl AnchorRouter {
             self.last_addresses.retain(|id, _| self.listed.contains_key(id));
             self.ledger = Some(newer);
         }
+        let is_news = |its: &Membership| {
+            let is_later =
+                |known: MembershipId| known.ledger != its.id.ledger || known.precedes(its.id);
+            !its.is_lone
+                && Some(its.id.ledger) == self.ledger
+                && self.membership.is_none_or(is_later)
+        };
+        if let Some(later) = status.membership.filter(is_news) {
+            self.membership = Some(later.id);
+        }
         self.connections[connection.0].status = Some(status);
         self.connections[connection.0].disowned = None;
         for connection in &mut self.connections {
             connection.disown_unless_of(self.ledger);
+            if let Some(latest) = self.membership {
+                connection.disown_if_outgrown(latest);
+            }
         }
         if let Some(status) = &self.connections[connection.0].status {
             if status.serving || self.model.borrow().is_none() {
@@ -407,7 +424,7 @@ impl AnchorRouter {
         };
         let disowned = self.connections.iter().filter_map(|it| it.disowned.as_ref());
         let serving = disowned.filter(|it| it.serving && rivals.contains(&it.anchor));
-        let mut ledgers = serving.filter_map(|status| status.ledger);
+        let mut ledgers = serving.filter_map(|status| status.ledger).filter(|its| *its != ours);
         let Some(other) = ledgers.find(|its| its.cluster == ours.cluster) else { return };
         self.ledger = Some(other);
         for index in 0..self.connections.len() {

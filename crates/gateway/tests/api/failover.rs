@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::cluster::{Awaited, LedgerId};
+use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
 use protocol::serving::{End, FromGateway, Opened, Refusal, Status, ToGateway};
 use protocol::{AnchorId, ClusterId, Epoch, Position};
 use serde_json::json;
@@ -64,7 +64,15 @@ async fn a_request_for_any_model_that_waits_through_a_change_names_the_new_one()
     settle().await;
     let (anchor, model, ledger) =
         (AnchorId(OWNER as u32), "newer".into(), Some(LedgerId::default()));
-    let status = Status { anchor, model, serving: true, full: false, ledger, awaited: None };
+    let status = Status {
+        anchor,
+        model,
+        serving: true,
+        full: false,
+        ledger,
+        membership: None,
+        awaited: None,
+    };
     rig.say(OWNER, ToGateway::Status(status));
     let (_, FromGateway::Open { request_id, opening }) = rig.hear().await else { panic!() };
     let outcome = Ok(Opened { model: "newer".into(), ..opened() });
@@ -184,6 +192,7 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
             serving: true,
             full: false,
             ledger,
+            membership: None,
             awaited: None,
         })
     };
@@ -208,7 +217,15 @@ async fn when_the_ledger_has_split_the_side_that_serves_is_followed() {
         let (anchor, model) = (AnchorId(anchor), "stand-in".into());
         let ledger = Some(LedgerId { generation, ..LedgerId::default() });
         let serving = awaited.is_none();
-        ToGateway::Status(Status { anchor, model, serving, full: false, ledger, awaited })
+        ToGateway::Status(Status {
+            anchor,
+            model,
+            serving,
+            full: false,
+            ledger,
+            membership: None,
+            awaited,
+        })
     };
     let mut rig = Rig::start().await;
     let (stream, mut response) = rig.stream(&[]).await;
@@ -244,6 +261,66 @@ async fn a_removed_anchor_that_serves_again_from_an_old_disk_is_not_believed() {
     assert_eq!(tokens(&response.events().await), [(1, "ours")]);
 }
 
+fn membership(index: u64) -> MembershipId {
+    MembershipId { ledger: LedgerId::default(), term: 1, index }
+}
+
+/// Has `anchor` say that it serves, and that it has had these `members` since the entry at `index`.
+async fn serve_with(rig: &Rig, anchor: usize, members: &[u32], index: u64) {
+    let status = Status {
+        anchor: AnchorId(anchor as u32),
+        model: "stand-in".into(),
+        serving: true,
+        full: false,
+        ledger: Some(LedgerId::default()),
+        membership: Some(Membership { id: membership(index), is_lone: members.len() == 1 }),
+        awaited: None,
+    };
+    rig.say(anchor, ToGateway::Status(status));
+    let listing = members.iter().map(|&id| (AnchorId(id), format!("anchor-{id}")));
+    rig.say(anchor, ToGateway::Anchors(listing.collect()));
+    settle().await;
+}
+
+async fn anchors_serving(rig: &Rig) -> u64 {
+    rig.get("/health").await.json().await["anchors_serving"].as_u64().unwrap_or(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_pilot_is_not_believed_and_does_not_shut_out_the_anchors_that_joined_it() {
+    let rig = Rig::start().await;
+    serve_with(&rig, 1, &[0, 1, 2], 9).await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    serve_with(&rig, 0, &[0], 0).await;
+    let while_alone = anchors_serving(&rig).await;
+
+    rig.set_serving(0, false);
+    serve_with(&rig, 1, &[0, 1, 2], 9).await;
+    serve_with(&rig, 2, &[0, 1, 2], 9).await;
+    assert_eq!((while_alone, anchors_serving(&rig).await), (0, 2));
+    serve_with(&rig, 0, &[0, 1, 2], 9).await;
+    assert_eq!(anchors_serving(&rig).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_starts_uses_no_pilot_from_before_the_membership_that_its_server_recorded() {
+    let rig = Rig::with(|settings| settings.last_membership = Some(membership(9))).await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    for (index, serving) in [(0, 0), (9, 1)] {
+        serve_with(&rig, 0, &[0], index).await;
+        assert_eq!(anchors_serving(&rig).await, serving);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pilot_that_never_grew_is_used_again_when_it_is_restored() {
+    let rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    serve_with(&rig, 0, &[0], 9).await;
+    serve_with(&rig, 0, &[0], 0).await;
+    assert_eq!(anchors_serving(&rig).await, 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_number() {
     // The gateway's settings name the old server. Its replacement is found through the listing.
@@ -257,6 +334,7 @@ async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_
         serving: false,
         full: false,
         ledger: Some(LedgerId::default()),
+        membership: None,
         awaited: None,
     };
     rig.say(old_server, ToGateway::Status(booting));
@@ -349,6 +427,7 @@ async fn health_fails_while_no_anchor_has_room_for_a_new_request() {
             serving: true,
             full: true,
             ledger,
+            membership: None,
             awaited: None,
         };
         rig.say(anchor as usize, ToGateway::Status(status));

@@ -287,6 +287,7 @@ fn status(anchor: usize, serving: bool) -> ToGateway {
         serving,
         full: false,
         ledger: Some(Default::default()),
+        membership: None,
         awaited: None,
     })
 }
