@@ -26,6 +26,8 @@ Each of these failed without the fix.
 - `a_listed_number_with_more_digits_than_a_double_holds_is_refused_by_its_keyword`
 - `what_cannot_be_enforced_is_refused_by_its_keyword`, which has a new case for `multipleOf`
 
+The three schemas above were also sent to real processes, with biases towards the worst digits. They gave 0.9999999999999999, a number below 1, and a 400.
+
 ## Cost
 A client that prints 0.1 as 0.10000000000000001 gets 400 if that is in a `const`, `enum` or `multipleOf`, even of a tool that `tool_choice` rules out. If it is a `minimum`, the reply is never 0.1.
 A rounded bound is also what a prompt shows of a tool, and what a response repeats.
