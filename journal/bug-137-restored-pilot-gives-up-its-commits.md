@@ -26,6 +26,7 @@ The letters below name promises in [the list](../docs/verdicts.md).
 
 - **The server answers from its old image until it meets the others,** against O2 and D7. Its disk and its network are then exactly those of a pilot that has only restarted, so the two must act alike.
   A pilot that never served after a restart would keep O2, but then no pilot could survive a crash.
+  So an operator key that was revoked after the image works there meanwhile. A key that is added with it reaches the other servers, as all grants do, and stays in force whichever side is chosen.
 - **Clients of one side do not see what the other confirmed,** against O3 and B3. Both sides can accept one `Idempotency-Key` with different seeds, or replace one revision of the page, so no single ledger can
   show both. Nothing is discarded until the operator chooses which to keep.
 - **The server that waits does not come back by itself,** against D4, and [keeps its text meanwhile](bug-166-stopped-anchor-keeps-text.md), against P6. To keep those two it would have to destroy the only
@@ -50,5 +51,13 @@ The open part is `a_restored_first_anchor_that_is_cut_off_does_not_answer_from_i
 The first fix made only the copy, which was deleted after minutes, and argued that the server could not wait because every run logs something. The check showed that a client's commands can be told from
 the rest, and wrote the present rule. It also found [bug 143](bug-143-copy-brought-back-stays.md) and [bug 144](bug-144-restored-pilot-serves-within-reach.md). With real processes, the copy's files had the mode 600 and its runbook worked.
 
-The present rule has had no check by anyone but its author. With real processes, a response that the server had stored while alone got 200 on all three once the operator chose that side, and the others' response
+Its author tried the present rule with real processes. A response that the server had stored while alone got 200 on all three once the operator chose that side, and the others' response
 did once the operator chose theirs. A key that it had revoked got 401 on all three even before the choice. The scripts of bugs 3 to 6 hold, and the seeded search passed 300 more seeds.
+
+A second check, by someone else, found [bug 177](bug-177-gateways-follow-a-restored-pilot.md), which this fix had turned into a lasting outage, and [bug 178](bug-178-restored-pilot-loses-a-revocation.md).
+It also added a key with a revoked operator key, as above, which worked before this fix too. With real processes, a pilot whose image was taken in the middle of three replies, and that only health checks and gateways called, rejoined by itself.
+So did one in simulated time, after 60 seeds of restarts and partitions. A command that raced with the meeting was kept in each of 60 timings, if it had been applied. One request that ends in 503 can be enough to make the server wait.
+The scripts of bugs 3 to 6 hold together with the rule of [bug 138](bug-138-retired-anchors-with-no-record.md). Without the rule, five tests fail.
+
+That check also judged the changed tests. The old ones required a confirmed commit to be given up, which was this bug, and the new ones make the same checks of the copy. The test that was expected to fail
+accepted a copy, and now requires the commit in the log itself.

@@ -17,4 +17,5 @@ An anchor that serves starts to count the age of any copy that has none.
 An operator cannot keep a copy in the data folder under its own name.
 
 ## Independent check
-There has been none of this fix yet.
+The test fails without the fix. The code was read, and nothing else was run. An anchor with no copies looks only when it first serves, so files that are returned while it runs are counted from its next start.
+The runbook has the anchors stopped at that point.

@@ -17,4 +17,5 @@ A lone anchor that can grow listens for 0.9 s before it starts Raft. A leader ca
 A pilot takes 0.9 s longer to start. If the others' calls take longer than that to arrive, the server counts as cut off, which is bug 137.
 
 ## Independent check
-There has been none of this fix yet.
+Three tests fail without the fix. In 36 seeds, with clusters of two and three, the server had been silent for up to 20 s, and sometimes another had restarted meanwhile. It never served from its image.
+With real processes and clients on all three gateways, none got 404 if the others were running, or started from 2 s before it to 0.5 s after it. Before the fix some did. If they started 1 s after it or later, it could serve, which is bug 137.
