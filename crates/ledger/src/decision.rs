@@ -55,6 +55,8 @@ pub(crate) enum Decision {
     Expire { records: Records, expired: Expired },
     /// Has the cluster serve the model that the operator ordered, unless a stream is running.
     CompleteModelChange { to: Fingerprint },
+    /// Lists an orphan that no anchor can run under `at`, so that its last owner can be drained.
+    Park { stream: StreamId, epoch: Epoch, at: AnchorId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ mod holders;
 mod revival;
 mod roster;
 mod running;
+mod stranded;
 mod stream;
 mod target;
 mod terminals;

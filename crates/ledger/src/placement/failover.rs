@@ -13,14 +13,12 @@ use super::Plan;
 use super::crashing_streams::is_deadly;
 use super::migration::is_closing_down;
 use crate::decision::Decision;
-use crate::state::{Running, State};
+use crate::state::Running;
 
 /// When only one anchor is left, the orphans of a dead anchor wait this long for it to return.
 /// Anchors that went down together usually return moments apart, and the first should not get every
 /// stream.
 const RETURN_TIME: Duration = Duration::from_secs(2);
-/// How long a stream that is too large for every working anchor keeps its reservation.
-const STRANDED_AFTER: Duration = Duration::from_secs(30);
 
 impl Plan<'_> {
     /// Gives owners to the streams of anchors that have died, left or restarted.
@@ -41,6 +39,7 @@ impl Plan<'_> {
                 _ if is_deadly(stream) => self.abort(stream, End::Deadly),
                 Some(owner) if self.may_have_gone_down_too(owner) => {}
                 Some(owner) => self.migrate(stream, owner),
+                None if state.is_stranded(stream) => self.park(stream),
                 None => self.wait_for_room(stream),
             }
         }
@@ -66,18 +65,18 @@ impl Plan<'_> {
         }
     }
 
+    /// Takes a stranded stream off an anchor whose drain or removal would otherwise never finish.
+    fn park(&mut self, stream: &Running) {
+        if self.state.anchors().is_draining(stream.placement.owner)
+            && let Some((at, _)) = self.loads.available().next()
+        {
+            let (stream, epoch) = (stream.request.stream, stream.epoch);
+            self.decisions.push(Decision::Park { stream, epoch, at });
+        }
+    }
+
     fn abort(&mut self, stream: &Running, end: End) {
         let (stream, epoch) = (stream.request.stream, stream.epoch);
         self.decisions.push(Decision::Abort { stream, epoch, end });
     }
-}
-
-/// Whether an orphan has long waited for an anchor that is large enough to hold it. It waits on, but
-/// its reservation no longer counts, or it would keep out every new stream. A drained anchor counts
-/// as large enough, since it may be resumed. Time during an outage does not count as waiting.
-pub(super) fn is_stranded(stream: &Running, state: &State) -> bool {
-    let (now, room) = (state.now(), stream.request.reservation(state.totals().block_tokens));
-    stream.orphaned
-        && stream.waited(now).min(now - state.last_outage()) >= STRANDED_AFTER
-        && !state.anchors().iter().any(|it| it.member.alive && it.cache_tokens >= room)
 }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use protocol::{AccountId, AnchorId, LoadReport, PeerSupply, Privacy};
 
-use super::failover::is_stranded;
 use super::prefix_index::PrefixIndex;
 use crate::StreamRequest;
 use crate::decision::Destination;
@@ -129,16 +128,17 @@ impl Loads {
         loads
     }
 
+    /// The reservation of a stream that fits on no anchor would keep out every new stream.
     fn leave_out_stranded(&mut self, state: &State) {
         let orphans = state.totals().orphans.iter().map(|id| &state.running()[id]);
-        let stranded = Vec::from_iter(orphans.filter(|stream| is_stranded(stream, state)));
+        let stranded = Vec::from_iter(orphans.filter(|stream| state.is_stranded(stream)));
         for stream in &stranded {
             let Holding { context, reserved, .. } = self.holding(stream);
             let sum = self.accounts.entry(stream.request.account).or_default();
             (sum.context, sum.reserved) = (sum.context - context, sum.reserved - reserved);
         }
         if !stranded.is_empty() {
-            let others = state.running().values().filter(|stream| !is_stranded(stream, state));
+            let others = state.running().values().filter(|stream| !state.is_stranded(stream));
             self.largest = others.map(|stream| self.holding(stream).reserved).max().unwrap_or(0);
         }
     }

@@ -70,6 +70,7 @@ impl State {
                 self.end(stream, end);
                 events.push(Event::Aborted(stream));
             }
+            Decision::Park { stream, epoch, at } => self.park(stream, epoch, at)?,
             Decision::CompleteModelChange { to } => self.complete_change(to)?,
             Decision::Expire { records, expired } => match records {
                 Records::EndedStreams => self.expire_streams(expired),

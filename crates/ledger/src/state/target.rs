@@ -94,10 +94,13 @@ impl Target {
 
 impl State {
     /// Whether new streams may be admitted, as far as a change of model is concerned. A silent gateway
-    /// can hold a change up for a whole retention, so the old model goes on serving meanwhile.
+    /// can hold a change up for a whole retention, and a stream that fits on no anchor for ever, so the
+    /// old model goes on serving meanwhile.
     pub(crate) fn admits_streams(&self) -> bool {
         !self.target.is_on_probation
-            && (self.target.change.is_none() || self.awaits_a_silent_gateway())
+            && (self.target.change.is_none()
+                || self.awaits_a_silent_gateway()
+                || self.awaits_a_larger_anchor())
     }
 
     /// Records an order to change the model. Returns whether the cluster serves `change.to`, or is

@@ -5,7 +5,9 @@ use imbl::Vector;
 use model::Logprobs;
 
 use super::*;
-use crate::Committed;
+use crate::local::Local;
+use crate::metrics::Metrics;
+use crate::{Committed, OwnershipChanges};
 
 type Harm = fn(&mut [Token], &mut Vector<Logprobs>, &mut Bytes);
 
@@ -70,4 +72,26 @@ fn a_description_that_has_gone_bad_is_given_to_no_lookup_and_no_repeat() {
     assert_is_withheld(harm, |state| {
         state.find(request(&opening(1)).lookup()) != Err(Refusal::Unavailable)
     });
+}
+
+#[test]
+fn an_anchor_does_not_go_on_from_a_reply_that_has_gone_bad_in_its_memory() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.append(detailed(0..70));
+    cluster.crash(cluster.owner(1));
+    let id = AnchorId(cluster.owner(1));
+    let is_taken = |state: &State| {
+        let settings = Settings { id, ..cluster.settings.clone() };
+        let metrics = Metrics::new(&mut Default::default());
+        let local =
+            std::sync::Arc::new(Local::new(&settings, model::Fingerprint([0; 16]), metrics));
+        let mut changes = OwnershipChanges::new(local.clone());
+        *local.state() = state.clone();
+        local.begin_session(state.anchors().session(id).unwrap());
+        changes.try_recv().is_some()
+    };
+    assert!(is_taken(&cluster.state));
+    cluster.state.damage(STREAM, |reply, _, _| reply[3].0 ^= 1);
+    assert!(!is_taken(&cluster.state), "its next tokens would follow a wrong one");
 }

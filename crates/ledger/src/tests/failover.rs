@@ -196,6 +196,49 @@ fn an_accepted_stream_outlasts_a_spell_in_which_every_cache_is_too_small_for_it(
 }
 
 #[test]
+fn a_stream_that_fits_nowhere_holds_up_neither_the_drain_nor_the_removal_of_its_last_owner() {
+    for is_dead in [false, true] {
+        let mut cluster = with_shrunken_caches(request(&huge(0, 300_000)));
+        let owner = cluster.owner(0);
+        let others = Vec::from_iter((0..3).filter(|&anchor| anchor != owner));
+        if is_dead {
+            cluster.crash(owner);
+        }
+        cluster.finish(1);
+        cluster.change(owner, AnchorChange::Drain);
+        cluster.run(2 * TICK, &others);
+        assert_eq!(cluster.loads()[owner as usize], 0, "the drain never finishes");
+        assert_eq!(cluster.change(owner, AnchorChange::Forget), Outcome::AnchorChanged(Ok(())));
+        assert!(cluster.running(0).orphaned);
+
+        cluster.join(others[1]);
+        cluster.run(SECOND, &others);
+        cluster.finish(0);
+        assert_eq!(cluster.progress(0), Some((1, finished(Finish::Stop))));
+    }
+}
+
+/// Bug 193.
+#[test]
+#[should_panic(expected = "its client has waited for 90 s")]
+fn a_stream_that_fits_nowhere_gets_a_token_within_90_s() {
+    let mut cluster = with_shrunken_caches(request(&huge(0, 300_000)));
+    cluster.run(50 * SECOND, &[0, 1, 2]);
+    assert!(!cluster.running(0).orphaned, "its client has waited for 90 s");
+}
+
+#[test]
+fn no_stream_is_admitted_that_only_one_anchor_could_hold() {
+    let mut cluster = Cluster::new();
+    for anchor in 0..2 {
+        cluster.apply(Command::Join(Join { cache_tokens: 100_000, ..join(anchor) }));
+    }
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert!(cluster.open(&huge(0, 110_000)).is_err());
+    assert!(cluster.open(&huge(1, 50_000)).is_ok());
+}
+
+#[test]
 fn a_stream_that_fits_nowhere_waits_only_until_its_client_leaves_or_cancels_it() {
     let left = with_shrunken_caches(request(&OpenStream { background: false, ..huge(0, 300_000) }));
     assert_eq!(left.progress(0), Some((0, Some(End::Abandoned))));

@@ -87,6 +87,18 @@ fn assert_everything_fits(state: &State) {
     assert!(total <= 2 * CACHE_TOKENS);
 }
 
+fn assert_is_sound_and_charged(state: &State) {
+    let held = Vec::from_iter((0..STREAMS).map(StreamId).filter(|&it| state.reply(it).is_some()));
+    for &stream in &held {
+        let read = crate::Committed::read(state, stream, Position(0), usize::MAX, None);
+        assert!(
+            read.is_some() && state.describe(stream).is_ok(),
+            "a checksum raised a false alarm"
+        );
+    }
+    assert_eq!(state.tombstones_to_come().total(), held.len() as u64 * crate::state::ENTRY_BYTES);
+}
+
 proptest! {
     #[test]
     fn under_any_commands_replies_only_grow_and_a_restored_replica_agrees(
@@ -115,6 +127,7 @@ proptest! {
             assert_eq!(cluster.state.totals(), cluster.state.clone().counted_in_blocks(0).totals());
             assert_only_grew(&before, &cluster.state);
             assert_everything_fits(&cluster.state);
+            assert_is_sound_and_charged(&restored);
         }
     }
 }

@@ -230,6 +230,26 @@ fn new_vocabulary() -> LoadedModel {
     LoadedModel { vocabulary: NEW, ..loaded(NEW) }
 }
 
+#[test]
+fn the_old_model_goes_on_serving_while_a_change_waits_for_a_stream_that_fits_nowhere() {
+    let mut cluster = Cluster::new();
+    (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
+    let mut large = opening(0);
+    large.chat.max_tokens = Some(300_000);
+    cluster.submit(StreamRequest { model: Some(OLD), ..request(&large) }).unwrap();
+    for anchor in 0..3 {
+        let model = Some(loaded(OLD));
+        cluster.apply(Command::Join(Join { cache_tokens: 100_000, model, ..join(anchor) }));
+    }
+    assert!(cluster.order(OLD, NEW, true));
+    cluster.run(40 * SECOND, &[0, 1, 2]);
+    assert!(cluster.open_with(1, OLD).is_ok(), "every request is refused");
+    cluster.finish(1);
+    cluster.act(0, StreamAction::Cancel).unwrap();
+    cluster.run(3 * SECOND, &[0, 1, 2]);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+}
+
 /// Bug 140.
 #[test]
 fn no_reply_is_stored_in_a_new_vocabulary_while_the_cluster_may_still_go_back() {

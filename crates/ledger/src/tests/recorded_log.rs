@@ -174,6 +174,7 @@ fn history() -> Vec<Command> {
 
     let (stream, epoch) = (StreamId(22), cluster.running(22).epoch);
     let Command::Decide(mut round) = cluster.plan(TICK) else { unreachable!() };
+    round.decisions.push(Decision::Park { stream, epoch, at: AnchorId(1) });
     round.decisions.push(Decision::Abort { stream, epoch, end: End::Deadly });
     let expired = Expired::OldestOf { account: AccountId(0), bytes: 1, written_by: Duration::MAX };
     round.decisions.push(Decision::Expire { records: Records::EndedStreams, expired });
