@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use crate::error::FatalError;
 use crate::machine::{Encoder, ErasedMachine};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
-use crate::storage::Snapshots;
+use crate::storage::{Snapshots, Source};
 use crate::{Error, IoMode, lock};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
@@ -37,8 +37,6 @@ struct Applied {
     /// The state at the latest checkpoint, until it is taken to be digested.
     checkpoint: Option<(u64, Encoder)>,
     changed_since_checkpoint: bool,
-    /// How many entries the leader's state had when it was copied, until it is found to be sound.
-    copied_at: Option<u64>,
 }
 
 impl Applier {
@@ -53,7 +51,6 @@ impl Applier {
             meta: SnapshotMeta::default(),
             checkpoint: None,
             changed_since_checkpoint: false,
-            copied_at: None,
         }));
         Self {
             applied,
@@ -92,16 +89,6 @@ impl Applier {
 
     pub(crate) fn has_changed_since_checkpoint(&self) -> bool {
         lock(&self.applied).changed_since_checkpoint
-    }
-
-    /// Whether the state is a copy of a leader's, and may share a fault that no one has noticed yet.
-    pub(crate) fn is_copy(&self) -> bool {
-        lock(&self.applied).copied_at.is_some()
-    }
-
-    /// Notes that the state was sound at the checkpoint with this index.
-    pub(crate) fn confirm(&self, index: u64) {
-        lock(&self.applied).copied_at.take_if(|count| *count <= index);
     }
 
     /// The index of the latest checkpoint that has not been taken, and the state there.
@@ -159,8 +146,14 @@ impl Applier {
         Ok(outcome)
     }
 
-    async fn store(&self, meta: &SnapshotMeta, snapshot: Encoder) -> io::Result<()> {
-        self.snapshots.store(meta.clone(), snapshot).await.map_err(|error| self.fatal.raise(error))
+    async fn store(
+        &self,
+        meta: &SnapshotMeta,
+        snapshot: Encoder,
+        source: Source,
+    ) -> io::Result<()> {
+        let stored = self.snapshots.store(meta.clone(), snapshot, source).await;
+        stored.map_err(|error| self.fatal.raise(error))
     }
 }
 
@@ -206,11 +199,10 @@ impl RaftStateMachine<Types> for Applier {
         let SnapshotData::Received(snapshot) = snapshot else {
             unreachable!("a replica's own snapshot is never ahead of its machine");
         };
-        lock(&self.applied).copied_at = Some(meta.last_log_id.next_index());
         self.restore(meta.clone(), snapshot.clone())
             .await
             .map_err(|error| self.fatal.raise(error))?;
-        self.store(meta, Box::new(move |sink| sink.write_all(&snapshot))).await
+        self.store(meta, Box::new(move |sink| sink.write_all(&snapshot)), Source::Leader).await
     }
 
     /// Offers the live state machine as the snapshot to send to a follower. It is newer than the
@@ -232,7 +224,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (meta, snapshot) = lock(&self.taken).take().expect("Raft uses a builder once");
-        self.applier.store(&meta, snapshot).await?;
+        self.applier.store(&meta, snapshot, Source::Own).await?;
         Ok(Snapshot { meta, snapshot: SnapshotData::Live })
     }
 }

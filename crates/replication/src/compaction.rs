@@ -22,7 +22,10 @@ pub(crate) async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> I
         let wait = node.settings.compact_every.mul_f64(random.random_range(share));
         let is_large = timeout(wait, node.applier.has_logged(node.settings.compact_after_bytes));
         let is_large = is_large.await.is_ok();
-        _ = raft.trigger().snapshot().await;
+        // A voter that is away during a dispute must be able to catch up without copying this state.
+        if !node.is_disputed() {
+            _ = raft.trigger().snapshot().await;
+        }
         if is_large {
             // Raft ignores the trigger while it writes an earlier snapshot, so it may need repeating.
             sleep(raft::HEARTBEAT).await;

@@ -12,7 +12,9 @@
 //! either state may give wrong answers.
 //!
 //! A replica that has just copied the leader's state has copied any fault in it too. So it does not
-//! count towards a majority against another until its state has been found to be sound.
+//! count towards a majority against another until its state has been found to be sound. Its disk
+//! records that it is a copy. For the same reason, a dispute does not end because the voter that
+//! differs has gone away, and that voter keeps its vote.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
@@ -23,11 +25,11 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
 use crate::applier::Raft;
 use crate::node::{Checkpoint, Node};
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Digest, Reply, Request};
+use crate::{Error, lock};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// The time between checkpoints, as a multiple of the time that a digest takes. Digests then cost
@@ -65,47 +67,61 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
         let Some(leader) = raft.server_metrics().borrow_watched().current_leader else { continue };
         let voters = raft.server_metrics().borrow_watched().membership_config.clone();
         let voters = Vec::from_iter(voters.voter_ids());
-        let is_copy = node.applier.is_copy();
+        let is_copy = node.log.is_copy();
         // Ask the leader first. Agreeing with it is enough, and needs no new links.
+        let is_witness = |answer: &Answer| answer.digest == digest && !answer.is_copy;
         if leader != node.settings.id
             && !is_copy
-            && ask(node, &[leader], index).await.iter().any(|answer| answer.digest == digest)
+            && ask(node, &[leader], index).await.iter().any(is_witness)
         {
             note_agreement(node);
             continue;
         }
         let answers = ask(node, &voters, index).await;
         let is_contradicted = answers.iter().any(|answer| answer.digest != digest);
+        let dissenters = Vec::from_iter(voters.iter().copied().filter(|voter| {
+            let answer = answers.iter().find(|answer| answer.from == *voter);
+            answer.map_or(lock(&node.dissenters).contains(voter), |it| it.digest != digest)
+        }));
         let have_all_answered = answers.len() == voters.len();
         let witnessed = majority(answers.iter().filter(|it| !it.is_copy), voters.len());
         // A copy has nothing of its own to lose, so it gives way to any majority.
         match if is_copy { majority(answers.iter(), voters.len()) } else { witnessed } {
             Some(majority) if majority != digest => return Error::Diverged { index },
             _ if witnessed.is_some() || (have_all_answered && !is_contradicted) => {
-                node.applier.confirm(index);
+                node.log.confirm(index);
                 note_agreement(node);
             }
-            _ if !is_contradicted && 2 * answers.len() > voters.len() => note_agreement(node),
+            _ if dissenters.is_empty() && 2 * answers.len() > voters.len() => note_agreement(node),
             // Replaying the disk is worth trying only if this replica has agreed with the others since
-            // it last did so. A copy has no history of its own, and would forget that it is one.
-            _ if have_all_answered && node.has_agreed.load(Ordering::Relaxed) && !is_copy => {
+            // it last did so.
+            _ if have_all_answered && node.has_agreed.load(Ordering::Relaxed) => {
                 return Error::Disputed { index };
             }
-            _ => _ = node.is_disputed.fetch_or(is_contradicted, Ordering::Relaxed),
+            _ if dissenters.is_empty() => {}
+            _ => *lock(&node.dissenters) = dissenters.into_iter().collect(),
         }
         if is_contradicted {
             tracing::error!(index, "the anchors' copies of the ledger differ at this entry");
+        }
+        // A copy that led would pass its state on to each voter that the operator empties.
+        if is_copy && leader == node.settings.id && node.is_disputed() {
+            let originals = answers.iter().filter(|answer| !answer.is_copy);
+            if let Some(successor) = originals.max_by_key(|answer| answer.digest == digest) {
+                _ = raft.trigger().transfer_leader(successor.from).await;
+            }
         }
     }
 }
 
 fn note_agreement(node: &Node) {
     node.has_agreed.store(true, Ordering::Relaxed);
-    node.is_disputed.store(false, Ordering::Relaxed);
+    lock(&node.dissenters).clear();
 }
 
 /// What one replica says of a checkpoint.
 struct Answer {
+    from: AnchorId,
     digest: Digest,
     is_copy: bool,
 }
@@ -121,7 +137,9 @@ async fn ask(node: &Node, replicas: &[AnchorId], index: u64) -> Vec<Answer> {
     let calls = replicas.iter().map(async |&id| {
         let call = ask_member(node, id, Request::Digest(index));
         match timeout(ANSWER_TIMEOUT, call).await {
-            Ok(Some(Reply::Digest { digest, is_copy })) => Some(Answer { digest, is_copy }),
+            Ok(Some(Reply::Digest { digest, is_copy })) => {
+                Some(Answer { from: id, digest, is_copy })
+            }
             _ => None,
         }
     });

@@ -175,6 +175,13 @@ fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Resul
     Ok(())
 }
 
+/// Whose state a snapshot was taken of.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Source {
+    Own,
+    Leader,
+}
+
 /// Stores snapshots, one at a time, while the log goes on being written.
 #[derive(Clone)]
 pub(crate) struct Snapshots {
@@ -190,7 +197,12 @@ impl Snapshots {
     }
 
     /// Returns once the snapshot is durable, and nothing older than it is left on the disk.
-    pub(crate) async fn store(&self, meta: SnapshotMeta, data: Encoder) -> io::Result<()> {
+    pub(crate) async fn store(
+        &self,
+        meta: SnapshotMeta,
+        data: Encoder,
+        source: Source,
+    ) -> io::Result<()> {
         let _turn = self.turn.lock().await;
         if self.covers(&meta) {
             return Ok(());
@@ -199,7 +211,7 @@ impl Snapshots {
             io::Result::Ok((SnapshotFile::write(disk, meta, data)?, LogFile::create(disk)?))
         })
         .await?;
-        let old = self.log.move_to(fresh, snapshot.clone()).await?;
+        let old = self.log.move_to(fresh, snapshot.clone(), source).await?;
         // Freeing a large file's blocks is slow, so it is done here and not by the log's writer.
         on_disk(&self.disk, move |disk| {
             drop(old);

@@ -75,7 +75,7 @@ pub(crate) async fn ask_raft(
         }
         Request::Digest(index) => {
             let digest = timeout(REQUEST_TIMEOUT, node.digest_at(index)).await.ok()??;
-            Reply::Digest { digest, is_copy: node.applier.is_copy() }
+            Reply::Digest { digest, is_copy: node.log.is_copy() }
         }
         Request::Ping | Request::ReadIndex
             if node.stalled.load(Ordering::Relaxed) || node.is_disputed() =>

@@ -16,6 +16,7 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::writer::Writer;
+use super::Source;
 use super::disk::Disk;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
@@ -191,6 +192,19 @@ impl Log {
         self.summary().lineage.filter(|_| caught_up)
     }
 
+    /// Whether the state is a copy of a leader's, and may share a fault that no one has noticed yet.
+    pub(crate) fn is_copy(&self) -> bool {
+        lock(&self.0.memory).header.copied_at.is_some()
+    }
+
+    /// Notes that the state was sound at the checkpoint with this index.
+    pub(crate) fn confirm(&self, index: u64) {
+        self.change(|memory| {
+            let confirmed = memory.header.copied_at.take_if(|count| *count <= index);
+            memory.unwritten.header |= confirmed.is_some();
+        });
+    }
+
     pub(crate) fn joining_since(&self) -> Option<u64> {
         lock(&self.0.memory).header.joining_since
     }
@@ -270,6 +284,7 @@ impl Log {
         &self,
         fresh: LogFile,
         snapshot: SnapshotFile,
+        source: Source,
     ) -> io::Result<LogFile> {
         let (moved, old) = oneshot::channel();
         self.change(|memory| {
@@ -277,6 +292,9 @@ impl Log {
                 memory.finish_truncation();
             }
             snapshot.meta.last_log_id.inspect(|last| memory.complete_forks_before(*last));
+            if source == Source::Leader {
+                memory.header.copied_at = Some(snapshot.meta.last_log_id.next_index());
+            }
             memory.header.snapshot = Some(snapshot);
             memory.unwritten.header = true;
             memory.unwritten.fresh = Some((fresh, moved));

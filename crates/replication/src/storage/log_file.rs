@@ -45,6 +45,8 @@ pub(super) struct Header {
     pub(super) joining_since: Option<u64>,
     pub(super) ballot: Option<Ballot>,
     pub(super) snapshot: Option<SnapshotFile>,
+    /// How many entries a leader's state had when it was copied, until it is found to be sound.
+    pub(super) copied_at: Option<u64>,
 }
 
 impl Header {

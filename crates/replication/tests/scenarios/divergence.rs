@@ -167,6 +167,87 @@ fn a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_
     }
 }
 
+/// A follower has just copied a corrupt leader. Returns the leader, the copy and the sound voter.
+fn with_a_copy_of_a_corrupt_leader(seed: u64) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::serving(3, seed);
+    let roles @ [corrupt, copy, _] = cluster.roles();
+    cluster.corrupt_state(corrupt);
+    cluster.hold(copy);
+    cluster.run(ms(2_500));
+    cluster.heal();
+    cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
+    cluster.run(ms(100));
+    (cluster, roles)
+}
+
+#[test]
+fn a_voter_that_has_copied_a_corrupt_leader_does_not_outvote_the_sound_one_after_a_restart() {
+    for wait in [100, 800, 5_000] {
+        let (mut cluster, [_, copy, sound]) = with_a_copy_of_a_corrupt_leader(0);
+        cluster.run(ms(wait));
+        cluster.restart_after(copy, |_| {});
+        cluster.run(ms(10_000));
+        assert_is_kept(&cluster, sound);
+    }
+}
+
+fn stop_for(cluster: &mut Cluster, anchor: usize, absence: u64) {
+    cluster.kill(anchor);
+    cluster.run(ms(absence));
+    cluster.start(anchor);
+    cluster.run(ms(10_000));
+}
+
+#[test]
+fn a_sound_voter_that_is_stopped_during_a_dispute_is_not_overwritten_when_it_returns() {
+    for absence in [3_000, 15_000] {
+        let (mut cluster, [corrupt, copy, sound]) = with_a_copy_of_a_corrupt_leader(0);
+        cluster.run(ms(8_000));
+        stop_for(&mut cluster, sound, absence);
+        assert_is_kept(&cluster, sound);
+        for suspect in [corrupt, copy, corrupt] {
+            if !cluster.stored(suspect).kept.is_empty() {
+                assert!(none_serves(&cluster));
+                cluster.restart_after(suspect, MemoryDisk::wipe);
+                cluster.run(ms(10_000));
+            }
+        }
+        cluster.recovers();
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
+        assert_is_kept(&cluster, sound);
+    }
+}
+
+#[test]
+fn emptying_the_corrupt_voter_and_then_its_copy_ends_the_dispute_whoever_is_elected() {
+    for seed in 0..6 {
+        let (mut cluster, [corrupt, copy, sound]) = with_a_copy_of_a_corrupt_leader(seed);
+        cluster.run(ms(8_000));
+        for suspect in [corrupt, copy] {
+            cluster.restart_after(suspect, MemoryDisk::wipe);
+            cluster.run(ms(10_000));
+        }
+        cluster.recovers();
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
+        assert_is_kept(&cluster, sound);
+    }
+}
+
+/// Bug 181.
+#[test]
+#[should_panic(expected = "the sound copy was lost")]
+fn a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_keeps_its_state() {
+    let mut cluster = Cluster::serving(3, 0);
+    let [corrupt, copy, sound] = cluster.roles();
+    cluster.hold(copy);
+    cluster.run(ms(2_500));
+    cluster.corrupt_state(corrupt);
+    cluster.heal();
+    cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
+    stop_for(&mut cluster, sound, 3_000);
+    assert_is_kept(&cluster, sound);
+}
+
 /// Bug 164.
 #[test]
 #[should_panic(expected = "it serves from a corrupt state")]
