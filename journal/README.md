@@ -237,10 +237,13 @@ since changed; [a table below](#old-words) translates them.
 - [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
 - [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
+- [181](bug-181-sound-replica-is-overwritten.md) (open): a sound voter that falls behind a corrupt leader is overwritten.
+- [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
 - [183](bug-183-numbers-that-doubles-round.md): a reply's number could miss its schema by less than a double.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
 - [185](bug-185-new-costly-replies-delay-a-rebuild.md): a key's new costly replies delay its replies that rebuild.
 - [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md): crashes with another cause can mimic a deadly stream, or hide one.
+- [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream that fits on no anchor waits without limit.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

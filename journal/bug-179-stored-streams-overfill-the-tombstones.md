@@ -17,4 +17,5 @@ A stream is charged for its tombstone from its admission.
 A stream now counts for 45 minutes by default, and not 30. So the room is 192 MiB, where it was 128 MiB and up to 85 more, and one key can still keep up 145 streams a second.
 
 ## Independent check
-None yet.
+Every path by which a stream enters or leaves the ledger was read, and no charge is left behind or returned twice. The random histories now also check,
+after every command and across a snapshot, that the charges equal the streams held. Nothing was found.

@@ -15,16 +15,19 @@ Every voter's digest counted alike, although a copy is no second witness. And a 
 A replica that has installed a snapshot says so with its digest. It then counts towards no majority against a replica that has not, until a checkpoint at which
 all the voters agree with it, or a majority that are not copies. A leader gives no learner a vote until its own state has agreed with a majority's since it started.
 
-A replica forgets that it is a copy if it restarts. So one that already votes and restarts before the damage is cured still counts, and the majority wins, as D10 has it.
+The disk records that it is a copy, in the same commit as the snapshot. A copy that leads during a dispute hands over to a voter that is not one.
 
 ## Test
 - `a_third_anchor_that_returns_before_the_next_checkpoint_does_not_outvote_the_sound_voter`
 - `a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_one`
 - `restarts_during_a_dispute_give_no_vote_to_a_third_anchor_that_copied_the_corrupt_voter`
+- `a_voter_that_has_copied_a_corrupt_leader_does_not_outvote_the_sound_one_after_a_restart`
+- `emptying_the_corrupt_voter_and_then_its_copy_ends_the_dispute_whoever_is_elected`
 
 ## Cost
-If a replica goes bad just as another copies the leader, three voters have no majority. The two that are not copies replay their disks, and if the damage is on a disk,
-nothing is served until an operator empties it. A restarted leader promotes no one until it has digested its state. The answer to a request for a digest has one more field.
+If a replica goes bad just as another copies the leader, three voters have no majority. Each replays its disk, and if the damage is on a disk,
+nothing is served until an operator empties it. A restarted leader promotes no one until it has digested its state. The answer to a request for a digest and the log's header each have one more field.
 
 ## Independent check
-None yet.
+Each of the three voters was restarted or stopped at several times after the copy, in 60 runs. At first a copy forgot that it was one when it restarted, and the sound
+voter was then emptied. A copy that led could also pass the damage to each voter that the operator emptied. Both are fixed as above. Stopping the sound voter lost it too, which is [bug 181](bug-181-sound-replica-is-overwritten.md).

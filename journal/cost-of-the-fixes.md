@@ -40,9 +40,9 @@ Some costs show only under other loads:
 - Two voters that differ [serve nothing](bug-163-two-voters-that-differ-both-serve.md), and a key that keeps up over 145 streams a second [is refused](bug-165-full-records-lose-tombstones.md) unless the storage is raised.
 - The responses of a gateway whose machine is lost [stay in progress](bug-150-lost-gateway-leaves-responses-in-progress.md) until their retention ends.
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
-- Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader.
+- Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader. It [goes on](bug-181-sound-replica-is-overwritten.md) while a voter that differs is stopped.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
-- [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 5% of the storage for replies. Their time was not measured.
+- [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 5% of the storage for replies.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh.
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md).

@@ -234,7 +234,7 @@ fn new_vocabulary() -> LoadedModel {
 fn the_old_model_goes_on_serving_while_a_change_waits_for_a_stream_that_fits_nowhere() {
     let mut cluster = Cluster::new();
     (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
-    let mut large = opening(0);
+    let mut large = OpenStream { background: true, ..opening(0) };
     large.chat.max_tokens = Some(300_000);
     cluster.submit(StreamRequest { model: Some(OLD), ..request(&large) }).unwrap();
     for anchor in 0..3 {

@@ -3,6 +3,7 @@
 use draftmesh_replication::{Error, MemoryDisk};
 use protocol::cluster::Awaited;
 
+use crate::branches::force_recovery;
 use crate::cluster::{Cluster, ms};
 
 #[test]
@@ -230,6 +231,28 @@ fn emptying_the_corrupt_voter_and_then_its_copy_ends_the_dispute_whoever_is_elec
         cluster.recovers();
         assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
         assert_is_kept(&cluster, sound);
+    }
+}
+
+#[test]
+fn if_the_corrupt_voter_dies_during_a_dispute_a_recovery_has_the_sound_one_and_its_copy_serve() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::serving(3, seed);
+        let [sound, corrupt, copy] = cluster.roles();
+        cluster.corrupt_state(corrupt);
+        cluster.hold(copy);
+        cluster.run(ms(2_500));
+        cluster.heal();
+        cluster.run(ms(8_000));
+        cluster.cut_power(corrupt);
+        cluster.run(ms(15_000));
+        force_recovery(&mut cluster);
+        cluster.recovers_on(&[sound, copy]);
+        assert!(cluster.state(sound).kept.is_empty() && cluster.state(copy).kept.is_empty());
+        let restarts = cluster.take_restarts();
+        assert!(
+            restarts.iter().all(|(_, why)| !is_emptied(why) || matches!(why, Error::Recovering))
+        );
     }
 }
 
