@@ -20,7 +20,7 @@ was that of the first server to answer there, which was [bug 158](bug-158-thief-
 `--revoke-old` needs `--recipients` if a member was invited from another server, was added by hand, or was invited under an earlier release.
 
 ## Independent check
-An independent check got new certificates by joining at the address of an invited server before that server had started, and then fixed bug 158.
+The thief's test fails without the fix. An independent check got new certificates by joining at the address of an invited server before that server had started, and then fixed bug 158.
 With that fix it ran the plain command on real processes: on a pilot, on each server of a grown pilot, among founders, on a cluster that was set up by hand, after a
 rotation, after replacements under the same name and under another, and after a fresh start. The command succeeded, or changed nothing and gave advice that worked.
 The compose file was read and not run.

@@ -26,6 +26,6 @@ A thief who has both a server's key and a certificate that is not yet revoked ca
 An anchor makes one more connection to each anchor every two seconds. Operators' commands have one more request, and its answer has two more fields.
 
 ## Independent check
-An independent check emptied a server's data folder, and set another up again under its name. The plain command then changed nothing and named that address,
+Both tests fail without the fix. An independent check emptied a server's data folder, and set another up again under its name. The plain command then changed nothing and named that address,
 whether it ran on that server or on another. It worked with `--recipients`, and from then on without. Reading the challenge's code found no way for the holder of
 a revoked certificate to get an answer. Since the fix of [bug 158](bug-158-thief-at-the-first-meeting.md), `invite` also replaces the lost disk's pin at once.

@@ -10,7 +10,7 @@ requests that are already in the link's buffers. The window closed until they ca
 
 ## Fix
 A closed window lets one message through every 200 ms, as TCP's persist timer does (`anchor/src/gateways/window.rs`). For a slow gateway the interval is twice
-what it needed for its last message, so its backlog does not grow. The bound of 65,536 tokens and alternatives still holds.
+what it needed for its last message, up to a second, so its backlog does not grow unless it is slower than that. The bound of 65,536 tokens and alternatives still holds.
 The same runs then paused for under 0.6 s, on a machine that was very busy.
 
 ## Test
@@ -21,4 +21,10 @@ The link of a gateway that has stopped reading, but still sends, is closed only 
 are more than a link of a few Mbit/s carries. At 2 Mbit/s, beside one key's log probabilities, others' longest pause rose from 0.7 to 1.4 s in one run of each.
 
 ## Independent check
-None yet.
+The test fails without the fix. An independent check ran real processes over links of 0.6 to 100 Mbit/s, beside one key's large prompts, its log probabilities, or both.
+No link was closed, and no running reply broke or paused for over 0.5 s. Its proxy reproduced the first case only weakly: at 20 Mbit/s, the longest pause was
+0.24 to 0.51 s without the fix and 0.18 to 0.30 s with it.
+
+New requests still wait behind large ones. Beside eight prompts of 400 KB, others' first tokens took up to 0.24 s at 100 Mbit/s and 2.7 s at 20 Mbit/s, and at
+5 Mbit/s their requests got 503, with or without the fix. They also got 503 beside log probabilities at 0.6 Mbit/s. A gateway
+[should have 1 Gbit/s](../docs/capacity.md).

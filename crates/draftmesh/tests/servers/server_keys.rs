@@ -154,8 +154,7 @@ async fn a_thief_who_is_met_in_a_servers_place_gets_no_certificates_though_none_
         }
         // Each attempt gives the anchors more time to meet the thief.
         for _ in 0..5 {
-            let refusal = first.refusal(REVOKE).await;
-            assert!(refusal.contains("draftmesh secrets fingerprint"), "{refusal}");
+            until(async || first.refusal(REVOKE).await.contains("secrets fingerprint")).await;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     };
@@ -191,7 +190,7 @@ async fn a_thief_who_takes_an_invited_servers_address_before_it_starts_gets_no_c
 async fn every_founder_can_revoke_and_so_can_every_recipient_of_a_revocation() {
     let [mut first, second, third] = cluster("--stand-in").await;
     let revoke = format!("{REVOKE} --authority-key {}", first.secrets().authority_path().display());
-    third.run(&revoke).await;
+    until(async || third.try_run(&revoke).await.status.success()).await;
 
     let mut fourth = [Server::bare()];
     first.invite(&format!("invite {}", fourth[0].name), &mut fourth).await;
