@@ -52,7 +52,7 @@ impl State {
         self.revivable().any(|it| self.ended.written(it).is_some_and(|time| time <= asked_by))
     }
 
-    fn revivable(&self) -> impl Iterator<Item = StreamId> {
+    pub(super) fn revivable(&self) -> impl Iterator<Item = StreamId> {
         self.holders.keys().copied().filter(|&it| self.abandoned(it).is_some())
     }
 

@@ -18,7 +18,7 @@ use std::time::Duration;
 use model::Fingerprint;
 use protocol::AnchorId;
 use protocol::maintenance::ModelChange;
-use protocol::serving::{End, Refusal};
+use protocol::serving::Refusal;
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -196,8 +196,8 @@ impl State {
         let Target { model: previous, vocabulary, .. } = self.target;
         self.target = Target { model: Some(to), previous, vocabulary, ..Target::default() };
         self.pending.clear();
-        for stream in Vec::from_iter(self.running.keys().copied()) {
-            self.end(stream, End::Cancelled);
+        for stream in Vec::from_iter(self.running.keys().copied().chain(self.revivable())) {
+            self.cancel(stream);
         }
         self.end_sessions();
         if !same_vocabulary {

@@ -128,7 +128,6 @@ fn with_a_change_ordered() -> Cluster {
 fn a_stream_is_not_revived_for_another_model() {
     let mut cluster = with_a_change_ordered();
     (0..3).for_each(|anchor| _ = cluster.restart_with(anchor, loaded(NEW), Some(OLD)));
-    assert_eq!(cluster.progress(1), Some((0, Some(End::Abandoned))));
     ask_for_revival(&mut cluster);
     assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
 }
@@ -158,6 +157,16 @@ fn a_change_of_model_goes_ahead_once_an_abandoned_stream_is_released_or_has_expi
     released.run(3 * SECOND, &[0, 1, 2]);
     expired.run(RETENTION, &[0, 1, 2]);
     assert_eq!([released, expired].map(|it| it.state.target.model), [Some(NEW); 2]);
+}
+
+/// Bug 188.
+#[test]
+fn an_abandoned_stream_is_cancelled_with_its_model_and_holds_up_no_later_change() {
+    let mut cluster = with_a_change_ordered();
+    cluster.restart_with(0, loaded(NEW), Some(OLD));
+    assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
+    cluster.restart_with(0, loaded(OLD), None);
+    assert_eq!(cluster.state.target.model, Some(OLD));
 }
 
 /// Bug 151.
