@@ -20,7 +20,7 @@ use protocol::serving::{Delivery, FromGateway, Piece, Refusal, Status, ToGateway
 use protocol::{AnchorId, GatewayId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
@@ -58,8 +58,6 @@ pub struct GatewayService {
     pub tokenizer: Arc<RequestTokenizer>,
     /// Asks the pass loop what it is doing.
     pub status_client: StatusClient,
-    /// For finding out whether a gateway has died.
-    pub links: Links,
 }
 
 /// Why a gateway's link ended.
@@ -94,6 +92,23 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     };
     let Err(reason) = connection.run(receiver).await;
     tracing::info!(%reason, "a gateway's link ended");
+}
+
+/// A dead gateway releases nothing itself, so an anchor on its machine does that for it. This must not
+/// wait for another gateway to link, since an operator may have stopped them all.
+pub(crate) async fn release_for_exited(ledger: Ledger, links: Links) {
+    let mut serving = ledger.serving();
+    while serving.wait_for(|&is_serving| is_serving).await.is_ok() {
+        let exited = ledger.awaited_holders().into_iter().filter(|&it| links.has_exited(it));
+        exited.for_each(|gateway| release_all(&ledger, gateway));
+        sleep(REVIEW_HOLDS_EVERY).await;
+    }
+}
+
+fn release_all(ledger: &Ledger, exited: GatewayId) {
+    for (stream, epoch) in ledger.abandoned_by(exited, MAX_ABANDONED) {
+        ledger.release(exited, stream, epoch);
+    }
 }
 
 /// One gateway's link. No tokens are queued for it: while the gateway is slow, its positions in its
@@ -307,7 +322,7 @@ impl Connection {
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
             FromGateway::Hello(gateway) => self.gateway = gateway,
             FromGateway::Exited(gateways) => {
-                gateways.into_iter().for_each(|it| self.release_all(it))
+                gateways.into_iter().for_each(|it| release_all(&self.service.ledger, it))
             }
             FromGateway::Release(streams) => {
                 for (stream, epoch) in streams {
@@ -326,30 +341,17 @@ impl Connection {
         if !abandoned.is_empty() {
             self.send(ToGateway::Abandoned(abandoned)).await?;
         }
-        self.look_for_exits().await
+        self.ask_about_neighbours().await
     }
 
-    /// A dead gateway releases nothing itself. This anchor or this gateway may be on its machine, and
-    /// can then see that it has exited.
-    async fn look_for_exits(&mut self) -> Result<(), CloseReason> {
-        let mut neighbours = Vec::new();
-        for holder in self.service.ledger.awaited_holders() {
-            if self.service.links.has_exited(holder) {
-                self.release_all(holder);
-            } else if holder != self.gateway && holder.machine() == self.gateway.machine() {
-                neighbours.push(holder);
-            }
-        }
+    /// This gateway can see whether another on its machine has exited.
+    async fn ask_about_neighbours(&mut self) -> Result<(), CloseReason> {
+        let mut neighbours = Vec::from_iter(self.service.ledger.awaited_holders());
+        neighbours.retain(|&it| it != self.gateway && it.machine() == self.gateway.machine());
         if neighbours.is_empty() {
             Ok(())
         } else {
             self.send(ToGateway::Neighbours(neighbours)).await
-        }
-    }
-
-    fn release_all(&self, exited: GatewayId) {
-        for (stream, epoch) in self.service.ledger.abandoned_by(exited, MAX_ABANDONED) {
-            self.service.ledger.release(exited, stream, epoch);
         }
     }
 

@@ -141,8 +141,9 @@ pub enum Error {
     /// The anchors were restarted with another model's file while replies were running.
     #[error(
         "the previous model has replies to finish ({streams}), so nothing was changed; start every \
-         anchor with that model, let them finish, and then change it. If that model is gone, start \
-         the anchors with --cancel-replies-of {model}"
+         anchor with that model, and the gateways, let them finish, and then change it. A reply \
+         with no client ends after --grace, or after --retention if its gateway's machine has been \
+         lost or rebooted. To give them up instead, add --cancel-replies-of {model}"
     )]
     UnfinishedReplies {
         /// How many.
@@ -255,7 +256,6 @@ impl Anchor {
             ledger: ledger.clone(),
             tokenizer,
             status_client,
-            links: links.clone(),
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
         let join_rules = JoinRules {
@@ -271,6 +271,8 @@ impl Anchor {
 
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
+        let releasing = gateways::release_for_exited(ledger.clone(), links);
+        parts.spawn(releasing.then(|()| std::future::pending()));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             let watching = pins::watch(folder.clone(), ledger.clone(), network);

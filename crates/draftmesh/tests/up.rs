@@ -12,6 +12,7 @@ use lab::cluster::{Manifest, Node};
 use lab::scrape::Metrics;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use stand_in::Weights;
 
 /// A limit that is reached only if something hangs.
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -101,6 +102,28 @@ fn the_printed_curl_line_works_and_so_does_its_key_after_a_restart() {
     let again = Up::start(folder.path(), &[]);
     assert_eq!(again.manifest.api_keys, up.manifest.api_keys);
     assert!(again.curl_line_works());
+}
+
+/// Bug 187.
+#[test]
+fn the_flag_that_a_refusal_of_another_model_names_gets_the_cluster_started() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut up = Up::start(folder.path(), &["--fleet", "none"]);
+    let Manifest { url, api_key, .. } = &up.manifest;
+    let long = r#"{"model": "default", "input": "Hello.", "background": true,
+        "max_output_tokens": 8000, "ignore_eos": true}"#;
+    let mut curl = Command::new("curl");
+    curl.args(["-sf", "--data", long, "-H", &format!("Authorization: Bearer {api_key}")]);
+    assert!(curl.arg(format!("{url}/v1/responses")).output().unwrap().status.success());
+    signal(up.process.0.id(), Signal::SIGINT);
+    assert!(up.process.0.wait().unwrap().success());
+
+    fs::write(folder.path().join("other"), Weights::built_in().prose(1, 50_000)).unwrap();
+    let other = ["--fleet", "none", "--corpus", "other"];
+    let refusal = up_command(folder.path(), &other).args(["--listen", "127.0.0.1:0"]).output();
+    let refusal = String::from_utf8(refusal.unwrap().stderr).unwrap();
+    let advice = refusal.split_once(", add ").expect(&refusal).1.split_whitespace().take(2);
+    Up::start(folder.path(), &Vec::from_iter(other.into_iter().chain(advice)));
 }
 
 #[test]

@@ -116,8 +116,8 @@ pub(crate) struct Flags {
     /// then resumes service, without waiting for the rest or for `anchors recover`
     #[arg(long)]
     trust_disk: bool,
-    /// If the model that --model replaces is gone, cancel its unfinished replies. The error that
-    /// counts them gives its fingerprint
+    /// Cancel the unfinished replies of the model that --model replaces. The error that counts them
+    /// gives its fingerprint
     #[arg(long, value_name = "FINGERPRINT")]
     cancel_replies_of: Option<Fingerprint>,
     /// Which peers may see any stream: open (any), trusted, or private (none). Set it on every anchor

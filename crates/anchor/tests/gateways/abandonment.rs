@@ -5,9 +5,10 @@ use std::num::NonZeroU32;
 use link::{GatewayLock, Simulated};
 use protocol::serving::{End, FromGateway, StreamAction};
 use protocol::{GatewayId, Position, StreamId};
+use stand_in::Weights;
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, GRACE, Gateway, opening};
+use crate::cluster::{Cluster, GRACE, Gateway, host, opening};
 
 /// A gateway on a machine that has no anchor.
 fn elsewhere(run: u32) -> GatewayId {
@@ -75,6 +76,21 @@ fn an_abandoned_stream_ends_once_an_anchor_sees_that_its_gateway_has_exited() {
         sleep(GRACE + GRACE / 2).await;
         assert!(is_read_as_ended().await);
     });
+}
+
+/// Bug 187. The anchors would refuse another model if the stream were still unfinished.
+#[test]
+fn an_anchor_sees_that_a_gateway_has_exited_though_no_other_is_linked() {
+    let mut cluster = Cluster::start();
+    cluster.run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        drop((holding_a_stream(lock.gateway).await, lock));
+        sleep(GRACE + GRACE / 2).await;
+    });
+    (0..3).for_each(|anchor| cluster.cut_power(anchor));
+    cluster.weights.replace(Weights::from_corpus(&Weights::built_in().prose(1, 50_000)).unwrap());
+    (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+    cluster.with_gateway(0, async |gateway| gateway.open(opening(2)).await.unwrap());
 }
 
 #[test]

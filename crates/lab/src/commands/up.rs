@@ -54,6 +54,10 @@ pub(crate) struct Flags {
     /// How long a stream runs with no reader, such as 30s.
     #[arg(long, value_name = "DURATION")]
     grace: Option<String>,
+    /// Cancel the unfinished replies of the model that this data was last used with. The error that
+    /// counts them gives its fingerprint.
+    #[arg(long, value_name = "FINGERPRINT")]
+    cancel_replies_of: Option<String>,
     /// Which peers may see any stream: any, those with a trusted join token, or none.
     #[arg(long, value_parser = ["open", "trusted", "private"])]
     privacy: Option<String>,
@@ -90,6 +94,7 @@ impl Flags {
         let passed_on = [
             ("--retention", self.retention),
             ("--grace", self.grace),
+            ("--cancel-replies-of", self.cancel_replies_of),
             ("--privacy", self.privacy),
             ("--policy", self.policy),
             ("--slots", self.cache.slots.map(|slots| slots.to_string())),
