@@ -13,9 +13,14 @@ use serde_json::json;
 use stand_in::Weights;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
+use tokio::sync::RwLock;
 use tokio::time::{sleep, timeout};
 
 use crate::rig::{PROGRAM, Server, TIMEOUT, cluster, small_model, until};
+
+/// The test of `model` takes this for itself. Its three trials keep a core busy each, and with four more
+/// clusters on the same cores no leader could keep its lease, whatever the command did.
+static CORES: RwLock<()> = RwLock::const_new(());
 
 /// Clients that chat through one gateway without a pause.
 struct Patrons {
@@ -74,6 +79,7 @@ async fn until_serving(server: &Server, anchors: usize) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_model_that_is_killed_at_each_step_can_be_run_again() {
+    let _cores = CORES.write().await;
     let (servers, change) = (cluster("--stand-in").await, format!("model {}", small_model()));
     let mut patrons = Patrons::of(&servers[0]).await;
     let models = |server: &Server| server.path("/var/lib/draftmesh-models").read_dir().unwrap();
@@ -126,6 +132,7 @@ async fn kill_before_starting(join: &str, new: &Server) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_invitation_that_is_killed_on_either_side_can_be_run_again_and_undone() {
+    let _cores = CORES.read().await;
     let (servers, mut new) = (cluster("--stand-in").await, Server::bare());
     let (first, mut patrons) = (&servers[0], Patrons::of(&servers[1]).await);
     let (invite, root) = (format!("invite {}", new.name), new.root.path().display().to_string());
@@ -154,6 +161,7 @@ async fn an_invitation_that_is_killed_on_either_side_can_be_run_again_and_undone
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_removal_that_is_interrupted_can_be_undone_or_run_again() {
+    let _cores = CORES.read().await;
     let servers = cluster("--stand-in").await;
     let (first, mut patrons) = (&servers[0], Patrons::of(&servers[0]).await);
     until(async || servers[2].metric("vllm:num_requests_running").await > 0.0).await;
@@ -177,6 +185,7 @@ async fn a_removal_that_is_interrupted_can_be_undone_or_run_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_that_is_killed_before_or_after_its_order_can_be_run_again_and_loses_nothing() {
+    let _cores = CORES.read().await;
     let mut servers = cluster("--stand-in").await;
     let key = servers[0].run("secrets add DIR api-key catalogue").await;
     until(async || servers[0].answers(&key).await == 200).await;
@@ -212,6 +221,7 @@ async fn a_recovery_that_is_killed_before_or_after_its_order_can_be_run_again_an
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_that_is_killed_between_two_servers_can_be_run_again() {
+    let _cores = CORES.read().await;
     let servers = cluster("--stand-in").await;
     let (thief, mut patrons) = (servers[2].copy_of_secrets(), Patrons::of(&servers[2]).await);
     let rotate = "secrets rotate DIR --revoke-old";
