@@ -409,7 +409,8 @@ impl Connection {
         self.said_lone = self.service.ledger.is_lone();
         let membership = self.service.ledger.membership();
         let membership = membership.map(|id| Membership { id, is_lone: self.said_lone });
-        let status = Status { anchor, model, serving, full, ledger, membership, awaited };
+        let boot_id = self.service.ledger.boot_id();
+        let status = Status { anchor, boot_id, model, serving, full, ledger, membership, awaited };
         self.send(ToGateway::Status(status)).await
     }
 

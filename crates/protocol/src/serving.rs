@@ -303,6 +303,8 @@ pub enum ToGateway {
 pub struct Status {
     /// Which anchor this is.
     pub anchor: AnchorId,
+    /// A random number that changes whenever it restarts.
+    pub boot_id: u64,
     /// The name of the model that it serves.
     pub model: String,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.

@@ -47,6 +47,10 @@ impl AnchorConnection {
             .map(|status| status.anchor)
     }
 
+    pub(super) fn boot_id(&self) -> Option<u64> {
+        self.status.as_ref().map(|status| status.boot_id)
+    }
+
     /// Whether this anchor belongs to the gateway's cluster, so that its messages can be trusted.
     pub(super) fn is_ours(&self) -> bool {
         self.status.is_some() && !self.is_removed

@@ -2,8 +2,9 @@
 //!
 //! Every attempt names the same stream, so repeating one is harmless. But a request might be one
 //! that crashes any anchor that reads it. So it is never sent to a second anchor while the first
-//! says that it is working on it, and it is given up once two links have broken while it was
-//! outstanding, unless a rotation of certificates explains that.
+//! says that it is working on it, and it is held back once two links have broken while it was
+//! outstanding, unless a rotation of certificates explains that. A stall of half a second at either
+//! end breaks links too, so it goes on if one of those anchors is linked again and has not restarted.
 
 use std::time::Duration;
 
@@ -23,7 +24,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// The most attempts that may be outstanding at once. If it is the ledger that is slow, more
 /// attempts would only slow it further.
 pub(crate) const MAX_UNANSWERED: usize = 3;
-/// A request is given up after this many links have broken while it was outstanding. One anchor may
+/// A request is held back after this many links have broken while it was outstanding. One anchor may
 /// crash at any moment, but a second within seconds suggests that the request is the cause.
 const MAX_LOST: usize = 2;
 
@@ -32,8 +33,8 @@ pub(super) enum News {
     Answered(Result<Outcome, Refusal>),
     /// The anchor's tokenizer still has it.
     Working,
-    /// The link broke before the answer came.
-    Lost,
+    /// The link broke before the answer came. This was its anchor's `boot_id`.
+    Lost(Option<u64>),
 }
 
 /// What an anchor answered, to whichever kind of request.
@@ -47,6 +48,9 @@ pub(super) enum Outcome {
 
 /// The answer that one kind of request expects.
 pub(super) trait Expected: Sized {
+    /// Whether the request holds anything from a caller, and so might crash an anchor.
+    const IS_RISKY: bool = true;
+
     fn of(outcome: Outcome) -> Option<Self>;
 }
 
@@ -75,6 +79,8 @@ impl Expected for Result<(), PageRefusal> {
 }
 
 impl Expected for ChangeCount {
+    const IS_RISKY: bool = false;
+
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::CaughtUp(count) = outcome { Some(count) } else { None }
     }
@@ -87,7 +93,7 @@ pub(super) async fn ask<T: Expected>(
     request: impl Fn(u64) -> FromGateway,
     first: usize,
 ) -> Result<T, Refusal> {
-    let outcome = timeout(QUORUM_TIMEOUT, retry(upstream, request, first)).await;
+    let outcome = timeout(QUORUM_TIMEOUT, retry(upstream, request, first, T::IS_RISKY)).await;
     T::of(outcome.unwrap_or(Err(Refusal::Unavailable))?).ok_or(Refusal::Unavailable)
 }
 
@@ -95,12 +101,15 @@ async fn retry(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     mut next: usize,
+    is_risky: bool,
 ) -> Result<Outcome, Refusal> {
     let (sender, mut news) = mpsc::unbounded_channel();
-    let (began, mut unanswered, mut lost) = (Instant::now(), Vec::new(), 0);
+    let (began, mut unanswered, mut lost) = (Instant::now(), Vec::new(), Vec::new());
     loop {
         let mut next_attempt = Instant::now() + RETRY_AFTER;
+        lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
         if unanswered.len() < MAX_UNANSWERED
+            && lost.len() < MAX_LOST
             && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &sender)
         {
             unanswered.push(connection);
@@ -113,8 +122,7 @@ async fn retry(
                     next_attempt = Instant::now() + HEDGE_AFTER;
                     continue;
                 }
-                News::Lost if lost + 1 == MAX_LOST => return Err(Refusal::Unavailable),
-                News::Lost => lost += 1,
+                News::Lost(boot_id) => lost.push(boot_id),
                 News::Answered(Err(Refusal::Unavailable)) => {}
                 News::Answered(outcome) => return outcome,
             }

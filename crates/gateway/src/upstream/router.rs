@@ -113,6 +113,11 @@ impl AnchorRouter {
         self.connections.iter().filter_map(AnchorConnection::serving).collect::<BTreeSet<_>>().len()
     }
 
+    /// Whether that run of an anchor is linked, which shows that it has not crashed.
+    pub(super) fn is_linked_to(&self, boot_id: Option<u64>) -> bool {
+        boot_id.is_some() && self.connections.iter().any(|it| it.boot_id() == boot_id)
+    }
+
     pub(super) fn is_full(&self) -> bool {
         let serving = self.connections.iter().filter(|it| it.serving().is_some());
         serving.filter_map(|it| it.status.as_ref()).all(|status| status.full)
@@ -155,12 +160,15 @@ impl AnchorRouter {
 
     /// If the break `was_expected`, the requests that were outstanding are not suspected of causing it.
     pub(super) fn disconnected(&mut self, connection: ConnectionId, was_expected: bool) {
-        self.connections[connection.0] = AnchorConnection::default();
+        let boot_id = std::mem::take(&mut self.connections[connection.0]).boot_id();
         for (_, (_, answers)) in
             self.unanswered.extract_if(.., |_, (asked, _)| *asked == connection)
         {
-            let news =
-                if was_expected { News::Answered(Err(Refusal::Unavailable)) } else { News::Lost };
+            let news = if was_expected {
+                News::Answered(Err(Refusal::Unavailable))
+            } else {
+                News::Lost(boot_id)
+            };
             answers.send((connection, news)).ok();
         }
         self.surveys.retain(|_, (asked, _)| *asked != connection);

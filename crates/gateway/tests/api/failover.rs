@@ -8,7 +8,7 @@ use protocol::{AnchorId, ClusterId, Epoch, Position};
 use serde_json::json;
 use tokio::time::{Instant, advance, sleep};
 
-use crate::rig::{Event, FINISHED, Health, OWNER, Rig, opened, settle, tokens};
+use crate::rig::{Event, FINISHED, Health, OWNER, Rig, opened, settle, status, tokens};
 
 #[tokio::test(start_paused = true)]
 async fn a_follow_moves_within_400_ms_when_its_anchor_dies_or_hangs() {
@@ -65,6 +65,7 @@ async fn a_request_for_any_model_that_waits_through_a_change_names_the_new_one()
     let (anchor, model, ledger) =
         (AnchorId(OWNER as u32), "newer".into(), Some(LedgerId::default()));
     let status = Status {
+        boot_id: 0,
         anchor,
         model,
         serving: true,
@@ -187,6 +188,7 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
         let (anchor, model) = (AnchorId(anchor as u32), "stand-in".into());
         let ledger = Some(LedgerId { cluster: ClusterId(cluster), generation });
         ToGateway::Status(Status {
+            boot_id: 0,
             anchor,
             model,
             serving: true,
@@ -218,6 +220,7 @@ async fn when_the_ledger_has_split_the_side_that_serves_is_followed() {
         let ledger = Some(LedgerId { generation, ..LedgerId::default() });
         let serving = awaited.is_none();
         ToGateway::Status(Status {
+            boot_id: 0,
             anchor,
             model,
             serving,
@@ -268,6 +271,7 @@ fn membership(index: u64) -> MembershipId {
 /// Has `anchor` say that it serves, and that it has had these `members` since the entry at `index`.
 async fn serve_with(rig: &Rig, anchor: usize, members: &[u32], index: u64) {
     let status = Status {
+        boot_id: 0,
         anchor: AnchorId(anchor as u32),
         model: "stand-in".into(),
         serving: true,
@@ -329,6 +333,7 @@ async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_
     let listing = [0, 2].map(|id| (AnchorId(id), format!("anchor-{id}")));
     rig.say(0, ToGateway::Anchors(listing.into()));
     let booting = Status {
+        boot_id: 0,
         anchor: AnchorId(2),
         model: "stand-in".into(),
         serving: false,
@@ -407,6 +412,42 @@ async fn a_request_that_crashes_every_anchor_that_reads_it_reaches_only_two() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn such_a_request_reaches_no_more_though_the_anchors_restart_at_once() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[], json!({}));
+    for earlier_run in [10, 11] {
+        let anchor = rig.hear_open().await.anchor;
+        rig.say(anchor, ToGateway::Status(Status { boot_id: earlier_run, ..status(anchor, true) }));
+        settle().await;
+        rig.set_health(anchor, Health::Killed);
+        settle().await;
+        rig.set_health(anchor, Health::Up);
+    }
+    assert_eq!(response.await.unwrap().status, 503);
+    assert!(matches!(rig.all_heard().await[..], [(_, FromGateway::Cancel(_))]));
+}
+
+/// Bug 189.
+#[tokio::test(start_paused = true)]
+async fn a_request_outlasts_a_short_stall_that_breaks_every_link() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[], json!({}));
+    rig.hear_open().await;
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
+    sleep(Duration::from_millis(700)).await;
+    assert!(!response.is_finished(), "the request was refused");
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Up));
+    // The anchors may yet hear what was sent on the broken links.
+    while !response.is_finished() {
+        if let (anchor, FromGateway::Open { request_id, .. }) = rig.hear().await {
+            rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(opened()) });
+            settle().await;
+        }
+    }
+    assert_eq!(response.await.unwrap().status, 200);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stream_that_the_ledger_found_deadly_ends_with_an_error_that_clients_do_not_retry() {
     let mut rig = Rig::start().await;
     let (stream, response) = rig.open(&[], json!({"stream": false})).await;
@@ -422,6 +463,7 @@ async fn health_fails_while_no_anchor_has_room_for_a_new_request() {
     for (anchor, health) in [(0, 200), (1, 200), (2, 503)] {
         let (model, ledger) = ("stand-in".into(), Some(LedgerId::default()));
         let status = Status {
+            boot_id: 0,
             anchor: AnchorId(anchor),
             model,
             serving: true,

@@ -219,7 +219,7 @@ impl Rig {
     }
 
     pub(crate) fn set_serving(&self, anchor: usize, serving: bool) {
-        self.say(anchor, status(anchor, serving));
+        self.say(anchor, ToGateway::Status(status(anchor, serving)));
     }
 
     pub(crate) fn set_health(&self, anchor: usize, health: Health) {
@@ -279,17 +279,18 @@ fn address(anchor: usize) -> Address {
     format!("anchor-{anchor}")
 }
 
-fn status(anchor: usize, serving: bool) -> ToGateway {
+pub(crate) fn status(anchor: usize, serving: bool) -> Status {
     let (anchor, model) = (AnchorId(anchor as u32), "stand-in".into());
-    ToGateway::Status(Status {
+    Status {
         anchor,
+        boot_id: anchor.0.into(),
         model,
         serving,
         full: false,
         ledger: Some(Default::default()),
         membership: None,
         awaited: None,
-    })
+    }
 }
 
 async fn play_anchor(
@@ -302,7 +303,7 @@ async fn play_anchor(
 ) {
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
-        sender.send(&status(anchor, true)).await.ok();
+        sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),

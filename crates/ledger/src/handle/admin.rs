@@ -78,6 +78,11 @@ impl Ledger {
         self.local.state().target.intended()
     }
 
+    /// A random number that changes whenever this anchor restarts.
+    pub fn boot_id(&self) -> u64 {
+        self.settings.seed
+    }
+
     /// How many streams a change of model would have to wait for.
     pub fn unfinished_streams(&self) -> u32 {
         self.local.state().unfinished_streams() as u32
