@@ -15,7 +15,7 @@ And a gateway that found a stream awaiting revival did not become its holder unt
 
 ## Fix
 Nothing is presumed any more. Each gateway holds a lock, which is the name of an abstract Unix socket, and its id says on which running kernel (`link/src/locks.rs`).
-While a gateway holds an abandoned stream, and some gateway is linked, any anchor or other gateway on that machine looks at its lock. Only the end of the process frees the lock, and the anchors then
+While a gateway holds an abandoned stream, any anchor or other gateway on that machine looks at its lock. Only the end of the process frees the lock, and the anchors then
 release its streams for it. So a gateway that is killed is found dead by the anchor beside it, or by its successor, even if it was paused first.
 
 The ledger records the gateway in the entry that answers a resume, and accepts holders for a stream that awaits revival.

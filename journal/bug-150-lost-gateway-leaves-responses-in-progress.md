@@ -8,6 +8,7 @@ A gateway dies in the middle of a response that is not in the background, its cl
 
 The response stops, but reads as `in_progress` until `--retention` ends, and then gets 404. A reader of its events waits all that time, and so can a repeat that shares
 that reader's gateway. Any other repeat or resume gets `stream_cancelled`. The stream also keeps its storage, so an account that is at its share gets 429.
+A change of model waits for it too, while the old model serves.
 Cancelling the response ends it at once and keeps its text.
 
 ## Cause

@@ -21,7 +21,10 @@ for 5 s, the old model takes new requests again, until the gateway has answered 
 With real processes, the client now gets all 400 tokens, and the change follows.
 
 ## Cost
-If a gateway's machine falls silent while it has a reply, a change of model waits until that gateway is started again, or for up to `--retention`.
+If a gateway's machine falls silent while it has a reply, a change of model waits until that gateway is started again, or for up to `--retention`. If that machine has rebooted, starting the gateway
+does not help ([bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md)).
 
 ## Independent check
-None yet.
+An independent check followed what becomes of a reply whose client has hung up, and of one whose gateway was killed or stopped. Neither holds a change up beyond `--grace`, as long as some node
+on that gateway's machine can see its exit. But anchors did not look while no gateway was linked ([bug 187](bug-187-advice-for-unfinished-replies-fails.md)), and a forced change left abandoned streams
+unfinished ([bug 188](bug-188-abandoned-reply-outlives-its-model.md)). Both are fixed. The changed test was rightly changed, since it had relied on the loss, and the first two tests fail without the fix.

@@ -20,4 +20,4 @@ In the same trial with real processes, the earliest of 1,031 responses went afte
 The state has one more field. The rounding keeps text up to 0.2 s longer after a stall.
 
 ## Independent check
-None yet.
+An independent check ran 300 seeded orders of stalls of up to 3 s and changes of leader, each with a reply that ended in a stall. None was erased early. The two tests fail without the allowance.

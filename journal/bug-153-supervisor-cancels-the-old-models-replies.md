@@ -21,4 +21,5 @@ With real processes, on one anchor and on three, the response now outlasts such 
 A cluster that was started with the wrong file stays down until an operator acts. One whose old model is gone no longer has to wait. The ledger's `Join` command and its outcome have other fields.
 
 ## Independent check
-None yet.
+An independent check stopped real clusters in the middle of a reply, started them with another model, and followed each piece of the error's advice. It found [bug 187](bug-187-advice-for-unfinished-replies-fails.md)
+and [bug 188](bug-188-abandoned-reply-outlives-its-model.md), which are fixed. The test of the dates had asked for the very loss that this bug is, and its replacement is stricter. The other changed tests differ only in how they reach the new model.

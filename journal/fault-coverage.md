@@ -87,5 +87,6 @@ servers, and then runs them again or undoes them. Clients chat meanwhile, wherev
 | `anchors recover` | at its question, and 0, 10 and 100 ms after it has shown its plan | it is run again, and a stored response is still there |
 | `secrets rotate --revoke-old` | as each server gets new certificates, and as two of the three revoke the old | it is run again, and an old certificate is refused everywhere |
 
-They found no bug. On a busy machine, all five passed four runs on two cores. With all five at once on a single core, the test of `model` failed in two runs of eight, because one or two
-requests got 503. The cause was not traced beyond that crowding: alone on a single core, it passed all of 18 runs.
+They found no bug themselves. With all five at once on a single core of a busy machine, the test of `model` sometimes failed, because a request got 503. In the one such run that was traced, leaders in several
+of the clusters kept losing their leases, and the request had waited the full 4 s for a quorum, so that was the right answer. That test adds three trials of a model to the crowd, and it passed all of 18 runs alone on a core.
+So it no longer runs beside the other four, and asserts what it did before. The search for the cause also found [bug 189](bug-189-short-stall-refuses-requests.md).
