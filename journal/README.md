@@ -210,6 +210,7 @@ since changed; [a table below](#old-words) translates them.
 - [144](bug-144-restored-pilot-serves-within-reach.md): a restored pilot served from its old image although the others could reach it.
 - [145](bug-145-two-lost-disks-need-an-operator.md) (open): if most voters lose their disks at once, service waits for an operator.
 - [146](bug-146-death-while-a-vote-is-returned.md) (open): service stops if an anchor dies while one that has just restarted is getting its vote back.
+- [147](bug-147-interrupted-founding-needs-an-operator.md): a founding that was interrupted just after its first command waited for an operator.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
 - [149](bug-149-live-gateway-taken-for-dead.md): a gateway that was only cut off was taken for dead, and its client lost its reply.
 - [150](bug-150-lost-gateway-leaves-responses-in-progress.md) (open): the responses of a gateway whose machine is lost stay in progress.
@@ -231,6 +232,7 @@ since changed; [a table below](#old-words) translates them.
 - [169](bug-169-accepted-replies-give-way.md): an accepted stream was ended when no anchor was large enough for it.
 - [170](bug-170-lulls-between-bursts-end-a-stream.md): lulls between crashes with another cause still ended innocent streams.
 - [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
+- [172](bug-172-partial-copy-hides-a-lost-disk.md): a voter that had copied only part of the log hid the loss of its disk, and commits were silently lost.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
 - [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delay everyone's tokenizing.
 - [177](bug-177-gateways-follow-a-restored-pilot.md): the intact servers' gateways followed a restored pilot, and then shut out their own anchors.

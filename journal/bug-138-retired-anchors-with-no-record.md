@@ -58,7 +58,11 @@ The first fix let empty voters serve if their records were current and every lea
 and that D4 makes those serve. The first half holds. The second does not: the runbook has always said that two lost disks are more than the promises cover, and D3 tells them to wait for the latest log.
 
 The check found that they do not wait. With one anchor cut off for 2 s and the other two emptied, all three served without those 2 s of commits, and told no one. It also got a second history from a disk on which two
-voted and the third was about to, and from one that held an old recovery or founding. So it replaced the first fix with the present rule, which has had no independent check of its own.
+voted and the third was about to, and from one that held an old recovery or founding. So it replaced the first fix with the present rule.
 
 The first fix had made `two_empty_disks_wait_for_the_third_and_take_its_log` keep records, which hid that the test's own case now needed an operator. The 100 ms that it added to `retire_founders` only let anchor 0 write its record, and loosen nothing.
 The scripts of bugs 23 to 25 hold. So does that of bug 23 with the secrets folders restored, and real anchors that had lost two disks waited and then served on order.
+
+A second check attacked the present rule with seeded searches in simulated time: foundings of two to five anchors, pilots that grow, replacements, and recoveries on a majority, amid crashes, partitions and slow disks, with and without
+`--trust-disk`. Each run lost at most one disk, let it catch up, and then lost at most one more. The only runs that waited for an operator had lost a disk before the third founder had an entry, which the first fix often survived.
+That is now part of [bug 145](bug-145-two-lost-disks-need-an-operator.md). The check also found bugs [147](bug-147-interrupted-founding-needs-an-operator.md) and [172](bug-172-partial-copy-hides-a-lost-disk.md), which both fixes had.

@@ -5,7 +5,7 @@ An independent check removed anchor 0 while it was dead, replaced anchors 1 and 
 machines booted, they served from anchor 0's ledger, and gave out a reply that the real cluster had erased.
 
 ## Cause
-A voter with an empty disk takes the newest log that the other voters have. That is right when two disks have been lost, and nothing
+A voter with an empty disk took the newest log that the other voters had. That was meant for when two disks have been lost, and nothing
 outside the data folder told the two cases apart.
 
 ## Fix

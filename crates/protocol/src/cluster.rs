@@ -103,9 +103,9 @@ impl fmt::Display for Awaited {
             Self::Recovery => "waiting for `draftmesh anchors recover`, since every voter has \
                 lost its disk and another anchor still has a copy"
                 .into(),
-            Self::Consent => "most voters have lost their disks, so the copy of the ledger that \
-                is left may be out of date; if this machine was retired, switch it off, and \
-                otherwise run `draftmesh anchors recover`"
+            Self::Consent => "too many voters have lost their disks or have yet to copy the \
+                ledger, so the copy that is left may be out of date; if this machine was retired, \
+                switch it off, and otherwise run `draftmesh anchors recover`"
                 .into(),
             Self::Choice(rivals) => format!(
                 "the ledger has split: this anchor and {} may each have committed what the other \

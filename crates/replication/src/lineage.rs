@@ -135,7 +135,7 @@ pub(crate) struct LogSummary {
     pub(crate) members: Members,
     /// No command has been added to the log after this time.
     pub(crate) commands_until: WallTime,
-    /// The log has dropped entries of its branch, which may have been committed there.
+    /// The log has dropped or lost entries of its branch, which may have been committed there.
     pub(crate) is_cut_back: bool,
     /// When this summary was made.
     pub(crate) taken: WallTime,

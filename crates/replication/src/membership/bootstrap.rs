@@ -106,6 +106,13 @@ fn begin(
     node.log.begin(lineage, Entry { log_id, payload: EntryPayload::Membership(members) });
 }
 
+/// Returns once the ledger's first entry is known to have been committed.
+pub(crate) async fn complete_founding(node: &Node) {
+    if node.applier.count() == 0 && node.log.summary().commands_until.is_zero() {
+        node.applier.reaches(0).await;
+    }
+}
+
 /// Returns once no recovery is pending, which is when its first entry has been committed.
 pub(crate) async fn complete_recovery(node: &Node) {
     let Some(kept) = node.log.pending_fork() else { return };

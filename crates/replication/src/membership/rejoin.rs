@@ -50,7 +50,7 @@ const LINGER: Duration = Duration::from_secs(2);
 
 /// Returns once Raft may be started on this replica's log.
 pub(crate) async fn prepare(node: &Node) -> Result<(), Error> {
-    let Admission { lineage, ballot, floor } = tokio::select! {
+    let Admission { lineage, ballot, floor, has_lost_log } = tokio::select! {
         biased;
         () = bootstrap::wait_for_order(node) => return Ok(()),
         admission = seek_admission(node) => admission?,
@@ -61,6 +61,9 @@ pub(crate) async fn prepare(node: &Node) -> Result<(), Error> {
         node.log.set_lineage(Lineage { origin, ..lineage.clone() });
     }
     node.log.join(lineage);
+    if has_lost_log {
+        node.log.set_cut_back();
+    }
     node.log.raise_ballot(ballot);
     node.floor.set(floor);
     Ok(())
@@ -184,7 +187,8 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
         let Ok(Ok(Reply::Registered(registered))) = reply else { continue };
         return match registered {
             Registered::Learner { ballot, floor } => {
-                Ok(Some(Admission { lineage, ballot: Some(ballot), floor: Some(floor) }))
+                let (ballot, floor) = (Some(ballot), Some(floor));
+                Ok(Some(Admission { lineage, ballot, floor, has_lost_log: false }))
             }
             Registered::Unlisted { as_of } => {
                 record_joining(node, Some(as_of)).await;

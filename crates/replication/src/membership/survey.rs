@@ -26,11 +26,13 @@ pub(super) struct Admission {
     pub(super) lineage: Lineage,
     pub(super) ballot: Option<Ballot>,
     pub(super) floor: Option<LogId>,
+    /// The voter's log is empty, and the disk that it had before may have acknowledged commands.
+    pub(super) has_lost_log: bool,
 }
 
 impl Admission {
     pub(super) fn unconditional(lineage: Lineage) -> Self {
-        Self { lineage, ballot: None, floor: None }
+        Self { lineage, ballot: None, floor: None, has_lost_log: false }
     }
 }
 
@@ -292,7 +294,9 @@ impl<'a> Survey<'a> {
             it.lineage.as_ref().is_some_and(|its| lineage.leads_to(its) && its.completed <= forks)
         });
         let floor = ours.filter_map(|summary| summary.end_after(forks)).max();
-        Some(Admission { lineage, ballot, floor })
+        let is_in_use = !self.best.commands_until.is_zero() && !lineage.is_pending();
+        let has_lost_log = is_in_use && self.node.log.last().is_none();
+        Some(Admission { lineage, ballot, floor, has_lost_log })
     }
 
     /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.

@@ -58,8 +58,8 @@ impl Witnesses<'_> {
         (self.log.commands_until.is_zero() || is_recovering) && !self.reports.iter().any(has_served)
     }
 
-    /// A log that was cut back for a recovery vouches for this branch no more than an empty one
-    /// does, and nor does one from before the cluster grew.
+    /// A log that was cut back for a recovery, or is still being copied to an empty disk, vouches for
+    /// this branch no more than an empty one does. Nor does one from before the cluster grew.
     fn is_empty(&self, Report { summary, .. }: &Report) -> bool {
         summary.last.is_none() || summary.is_cut_back || summary.is_outgrown_by(self.log)
     }

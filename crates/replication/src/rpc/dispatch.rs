@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::bootstrap::complete_recovery;
+use crate::membership::bootstrap::{complete_founding, complete_recovery};
 use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
@@ -116,6 +116,8 @@ pub(crate) async fn ask_raft(
             Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
         }
         Request::Propose(command) => {
+            // After the first command, founders that are still empty count as having lost a disk.
+            timeout(WAIT_FOR_LEADER, complete_founding(node)).await.ok()?;
             // A pending recovery may still be cancelled, so it must hold no command.
             timeout(WAIT_FOR_LEADER, complete_recovery(node)).await.ok()?;
             node.log.note_use(|| (node.is_from_client)(&command.0));

@@ -176,6 +176,14 @@ impl Log {
         });
     }
 
+    /// Records that this log lacks entries which its replica may have acknowledged, until it reaches
+    /// its floor. The record is durable no later than the next entry.
+    pub(crate) fn set_cut_back(&self) {
+        self.change(|memory| {
+            memory.unwritten.header |= !std::mem::replace(&mut memory.header.is_cut_back, true);
+        });
+    }
+
     /// Records that this log has reached its floor. The record becomes durable no sooner than the
     /// entries that the log now holds.
     pub(crate) fn set_caught_up(&self) {

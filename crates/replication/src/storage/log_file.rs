@@ -39,7 +39,8 @@ pub(super) struct Header {
     pub(super) lead: Option<Address>,
     /// The log has reached a floor since it was last empty, and has lost nothing since.
     pub(super) caught_up: bool,
-    /// The log has dropped entries for a recovery's sake, and has not reached a floor since.
+    /// The log has dropped entries for a recovery's sake, or lost them with its disk, and has not
+    /// reached a floor since.
     pub(super) is_cut_back: bool,
     /// The index of the membership that was in force when this disk, still empty, first took part.
     pub(super) joining_since: Option<u64>,

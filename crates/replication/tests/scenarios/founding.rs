@@ -135,3 +135,33 @@ fn an_anchor_that_is_not_listed_is_told_so() {
     cluster.configure(0, |settings| settings.id = AnchorId(7));
     cluster.until(|cluster| cluster.failure(0) == Some(Error::Unlisted(AnchorId(7))));
 }
+
+#[test]
+fn a_power_cut_just_after_the_founder_has_logged_its_first_command_needs_no_operator() {
+    for size in [3, 4, 5] {
+        let mut cluster = Cluster::new(size, 8);
+        cluster.record_memberships();
+        cluster.others(0).for_each(|anchor| cluster.disk(anchor).set_delay(ms(100)));
+        cluster.until(|cluster| !cluster.stored(0).notes.is_empty());
+        cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+        cluster.recovers();
+    }
+}
+
+/// `journal/bug-145-two-lost-disks-need-an-operator.md` says what this cannot be told from.
+#[test]
+#[should_panic(expected = "they wait for an operator")]
+fn one_disk_that_is_lost_before_the_third_founder_has_had_an_entry_needs_no_operator() {
+    let mut cluster = Cluster::new(3, 8);
+    cluster.record_memberships();
+    cluster.until(|cluster| cluster.awaited(2).is_some());
+    cluster.disk(2).set_delay(ms(60_000));
+    cluster.recovers_on(&[0, 1]);
+    cluster.kill(2);
+    cluster.disk(2).set_delay(ms(2));
+    cluster.restart_after(1, MemoryDisk::wipe);
+    cluster.start(2);
+    cluster.run(ms(3_000));
+    assert_ne!(cluster.awaited(1), Some(Awaited::Consent), "they wait for an operator");
+    cluster.recovers();
+}

@@ -163,7 +163,7 @@ fn two_voters_that_lose_their_disks_wait_for_a_learner_and_then_for_a_forced_rec
     let plan = plan(&mut cluster).unwrap();
     carry_out(&mut cluster, plan);
     cluster.recovers();
-    cluster.take_restarts();
+    assert!(cluster.take_restarts().iter().all(|(_, why)| *why == Error::Recovering));
 }
 
 #[test]
@@ -351,6 +351,39 @@ fn two_voters_that_lose_their_disks_do_not_serve_from_the_log_of_a_third_that_wa
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
     cluster.heal();
     cluster.always(ms(5_000), |cluster| cluster.anchors().all(|it| !cluster.status(it).serving));
+}
+
+#[test]
+fn a_voter_that_has_copied_only_part_of_the_log_does_not_serve_when_a_second_disk_is_lost() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::new(3, 19);
+        (0..3).for_each(|anchor| cluster.configure(anchor, |it| it.compact_every = ms(600_000)));
+        cluster.recovers();
+        let [leader, behind, copying] = cluster.roles();
+        cluster.cut(leader, behind);
+        cluster.set_bulk(50_000);
+        cluster.run(ms(2_000));
+        cluster.set_idle(true);
+        cluster.restart_after(copying, MemoryDisk::wipe);
+        cluster.until(|cluster| !cluster.stored(copying).notes.is_empty());
+        cluster.restart_after(leader, MemoryDisk::wipe);
+        if restarts {
+            cluster.restart_after(copying, |_| {});
+        }
+        cluster.heal();
+        cluster.always(ms(5_000), |it| it.anchors().all(|anchor| !it.status(anchor).serving));
+        assert_eq!(cluster.awaited(leader), Some(Awaited::Consent));
+
+        let plan = plan(&mut cluster).unwrap();
+        let kept = cluster.stored(plan.source.0 as usize).notes.len();
+        assert!(cluster.acknowledged_since(ms(0)).iter().any(|ack| ack.place >= kept));
+        cluster.accept_loss(kept);
+        carry_out(&mut cluster, plan);
+        cluster.set_bulk(0);
+        cluster.set_idle(false);
+        cluster.recovers();
+        cluster.take_restarts();
+    }
 }
 
 /// At some of these moments `behind` dies with a log in which two vote and the third is about to. The

@@ -1,0 +1,21 @@
+# Bug 172: a voter that had copied only part of the log hid the loss of its disk
+
+## How it showed
+In simulated time, one voter of three fell 2 s behind. A second lost its disk and began to copy the leader's log, and the leader lost its disk before that was done. All three then served without those 2 s of commits, and told no one.
+That breaks D3 in [the list](../docs/verdicts.md).
+
+## Cause
+The fix of [bug 138](bug-138-retired-anchors-with-no-record.md) counted only logs with no entry as empty. After its first batch the second voter looked sound, so one disk seemed lost. It then lowered its floor to the longest log that was left.
+
+## Fix
+A voter that rejoins a ledger in use with an empty log marks that log as cut back, on its disk. The mark is removed when the log reaches its floor, and until then the voter counts as empty.
+So the anchors wait for `anchors recover`, which says that commits may be lost.
+
+## Test
+`a_voter_that_has_copied_only_part_of_the_log_does_not_serve_when_a_second_disk_is_lost`
+
+## Cost
+[Bug 145](bug-145-two-lost-disks-need-an-operator.md) now also covers a second disk that is lost while the first is being filled. No format has changed.
+
+## Independent check
+None yet.
