@@ -10,12 +10,14 @@ The fix of [bug 138](bug-138-retired-anchors-with-no-record.md) counted only log
 ## Fix
 A voter that rejoins a ledger in use with an empty log marks that log as cut back, on its disk. The mark is removed when the log reaches its floor, and until then the voter counts as empty.
 So the anchors wait for `anchors recover`, which says that commits may be lost.
+The voter answers no one until the removal of the mark is synced, so the next disk may be emptied as soon as it serves.
 
 ## Test
-`a_voter_that_has_copied_only_part_of_the_log_does_not_serve_when_a_second_disk_is_lost`
+- `a_voter_that_has_copied_only_part_of_the_log_does_not_serve_when_a_second_disk_is_lost`
+- `a_second_disk_may_be_lost_as_soon_as_the_anchor_that_lost_the_first_serves`
 
 ## Cost
-[Bug 145](bug-145-two-lost-disks-need-an-operator.md) now also covers a second disk that is lost while the first is being filled. No format has changed.
+[Bug 145](bug-145-two-lost-disks-need-an-operator.md) now also covers a second disk that is lost while the first is being filled. An anchor that has lost its disk serves one sync later. No format has changed.
 
 ## Independent check
 None yet.

@@ -86,6 +86,7 @@ pub(crate) async fn start(
         failure: FatalError::default(),
         raft: OnceLock::new(),
         floor: Floor::default(),
+        is_cut_back: Default::default(),
         status: watch::Sender::default(),
         members,
         listings: Default::default(),

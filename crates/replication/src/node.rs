@@ -52,6 +52,8 @@ pub(crate) struct Node {
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
+    /// Whether the log is marked as cut back, in memory or on the disk.
+    pub(crate) is_cut_back: watch::Sender<bool>,
     pub(crate) status: watch::Sender<Status>,
     /// The latest time as of which this replica is known to have all that the leader had applied.
     pub(crate) confirmed: Mutex<Option<TokioInstant>>,

@@ -64,6 +64,7 @@ pub(crate) async fn prepare(node: &Node) -> Result<(), Error> {
     if has_lost_log {
         node.log.set_cut_back();
     }
+    node.is_cut_back.send_replace(node.log.summary().is_cut_back);
     node.log.raise_ballot(ballot);
     node.floor.set(floor);
     Ok(())
@@ -82,6 +83,10 @@ pub(crate) async fn reach_floor(node: &Node) -> Result<(), Error> {
         refusal = lower_floor(node) => return Err(refusal),
     }
     node.log.set_caught_up();
+    if *node.is_cut_back.borrow() {
+        node.log.flush().await;
+        node.is_cut_back.send_replace(false);
+    }
     Ok(())
 }
 

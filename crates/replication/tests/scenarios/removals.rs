@@ -386,6 +386,20 @@ fn a_voter_that_has_copied_only_part_of_the_log_does_not_serve_when_a_second_dis
     }
 }
 
+#[test]
+fn a_second_disk_may_be_lost_as_soon_as_the_anchor_that_lost_the_first_serves() {
+    for delay in [2, 30, 100] {
+        let mut cluster = Cluster::serving(3, delay);
+        let [_, first, second] = cluster.roles();
+        cluster.disk(first).set_delay(ms(delay));
+        cluster.restart_after(first, MemoryDisk::wipe);
+        cluster.until(|cluster| cluster.status(first).serving);
+        cluster.restart_after(first, |_| {});
+        cluster.restart_after(second, MemoryDisk::wipe);
+        cluster.recovers();
+    }
+}
+
 /// At some of these moments `behind` dies with a log in which two vote and the third is about to. The
 /// other two then commit that promotion without it.
 #[test]
