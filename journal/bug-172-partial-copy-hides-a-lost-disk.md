@@ -10,7 +10,7 @@ The fix of [bug 138](bug-138-retired-anchors-with-no-record.md) counted only log
 ## Fix
 A voter that rejoins a ledger in use with an empty log marks that log as cut back, on its disk. The mark is removed when the log reaches its floor, and until then the voter counts as empty.
 So the anchors wait for `anchors recover`, which says that commits may be lost.
-The voter answers no one until the removal of the mark is synced, so the next disk may be emptied as soon as it serves.
+The voter neither answers nor gives a digest of its state until the removal of the mark is synced, so the next disk may be emptied as soon as it serves.
 
 ## Test
 - `a_voter_that_has_copied_only_part_of_the_log_does_not_serve_when_a_second_disk_is_lost`

@@ -61,7 +61,10 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             Ok(digest) => digest,
             Err(error) => return Error::Unreadable(error.to_string()),
         };
-        node.checkpoint.send_replace(Some(Checkpoint { index, digest, took: started.elapsed() }));
+        let took = started.elapsed();
+        // This digest may make another replica empty its disk.
+        node.until_whole().await;
+        node.checkpoint.send_replace(Some(Checkpoint { index, digest, took }));
 
         // A new leader's first entry is a checkpoint, and can be applied before the status names it.
         let Some(leader) = raft.server_metrics().borrow_watched().current_leader else { continue };

@@ -111,6 +111,11 @@ impl Node {
         (latest.index == index).then_some(latest.digest)
     }
 
+    /// Returns once the log would not count as lost after a restart.
+    pub(crate) async fn until_whole(&self) {
+        _ = self.is_cut_back.subscribe().wait_for(|is_cut_back| !is_cut_back).await;
+    }
+
     pub(crate) fn is_disputed(&self) -> bool {
         !lock(&self.dissenters).is_empty()
     }

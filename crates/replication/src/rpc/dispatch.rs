@@ -42,7 +42,7 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
         };
         node.applier.reaches(index).await;
         // An operator who sees this replica answer may go on to empty another's disk.
-        _ = node.is_cut_back.subscribe().wait_for(|is_cut_back| !is_cut_back).await;
+        node.until_whole().await;
         Ok(outcome)
     };
     tokio::select! {
