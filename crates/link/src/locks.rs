@@ -59,7 +59,7 @@ mod linux {
     use std::num::NonZeroU32;
     use std::os::linux::net::SocketAddrExt;
     use std::os::unix::net::{SocketAddr, UnixDatagram};
-    use std::sync::LazyLock;
+    use std::sync::OnceLock;
 
     use protocol::GatewayId;
 
@@ -68,9 +68,17 @@ mod linux {
     struct AbstractSockets(NonZeroU32);
 
     pub(crate) fn of_this_machine() -> Option<&'static dyn Locks> {
-        static LOCKS: LazyLock<Option<AbstractSockets>> =
-            LazyLock::new(|| machine().map(AbstractSockets));
-        LOCKS.as_ref().map(|locks| locks as _)
+        static LOCKS: OnceLock<AbstractSockets> = OnceLock::new();
+        identify(&LOCKS, machine)
+    }
+
+    /// A failure is not remembered, since it may only be for lack of a file descriptor.
+    fn identify(
+        locks: &OnceLock<AbstractSockets>,
+        machine: fn() -> Option<NonZeroU32>,
+    ) -> Option<&dyn Locks> {
+        let machine = locks.get().map(Locks::machine).or_else(machine)?;
+        Some(locks.get_or_init(|| AbstractSockets(machine)))
     }
 
     /// Each network namespace has sockets of its own. The host's name tells apart copies of a running
@@ -101,6 +109,14 @@ mod linux {
             let connect = || UnixDatagram::unbound()?.connect_addr(&address(gateway)?);
             connect().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
         }
+    }
+
+    #[test]
+    fn a_machine_that_could_not_be_identified_is_identified_later_and_for_good() {
+        let locks = OnceLock::new();
+        assert!(identify(&locks, || None).is_none());
+        assert!(identify(&locks, machine).is_some());
+        assert!(identify(&locks, || None).is_some());
     }
 
     #[test]
