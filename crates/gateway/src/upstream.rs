@@ -292,6 +292,11 @@ impl Upstream {
         retry::ask(self, request, self.round_robin()).await
     }
 
+    /// The action that finds a stream whose tokens a client is going to read.
+    pub(crate) fn hold(&self) -> StreamAction {
+        StreamAction::Hold(self.lock.gateway)
+    }
+
     /// Has any anchor run its tokenizer.
     pub(crate) async fn tokenize(
         &self,

@@ -172,6 +172,9 @@ pub enum StreamAction {
         /// If so, the stream is erased at once. Otherwise the client has the grace period to return.
         was_sent: bool,
     },
+    /// Note that a client of this gateway is about to read its tokens. If it is unfinished, it is then not
+    /// given up before that gateway has been asked.
+    Hold(GatewayId),
 }
 
 /// A caller's request for a stream.

@@ -106,6 +106,42 @@ fn an_abandoned_stream_ends_once_a_neighbour_sees_that_its_gateway_has_exited() 
     });
 }
 
+/// Bug 200. The reader's gateway is cut off as soon as it has been told that the stream is running.
+#[test]
+fn a_stream_is_revived_for_a_reader_that_came_after_its_first_gateway_had_exited() {
+    Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let _bystander = linked(elsewhere(9)).await;
+        drop((holding_a_stream(lock.gateway).await, lock));
+        let (mut reader, stream) = (linked(elsewhere(8)).await, StreamId(1));
+        let action = StreamAction::Hold(elsewhere(8));
+        reader.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+        assert!(!reader.answer().await.unwrap().abandoned);
+        drop(reader);
+        sleep(2 * GRACE).await;
+
+        let mut reader = linked(elsewhere(8)).await;
+        reader.replies.insert(1, Default::default());
+        reader.send(FromGateway::Revive { stream, from: Position(0) }).await;
+        reader.until_all_end().await;
+        assert!(matches!(reader.replies[&1].end, Some(End::Finished(..))));
+    });
+}
+
+/// Bug 201. The gateway's machine has the same number as the anchors', but its lock is not among theirs.
+#[test]
+#[should_panic(expected = "a gateway on a twin machine was taken for dead")]
+fn a_gateway_on_a_copy_of_the_anchors_virtual_machine_is_not_taken_for_dead() {
+    let has_ended = Cluster::start().run(async {
+        let twin = GatewayId::new(GatewayLock::take(&Simulated, 7).gateway.machine(), 8);
+        let _reader = linked(elsewhere(9)).await;
+        drop(holding_a_stream(twin).await);
+        sleep(GRACE + GRACE / 2).await;
+        is_read_as_ended().await
+    });
+    assert!(!has_ended, "a gateway on a twin machine was taken for dead");
+}
+
 /// Bug 150.
 #[test]
 #[should_panic(expected = "it is still in progress")]

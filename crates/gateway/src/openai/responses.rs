@@ -135,10 +135,10 @@ pub(crate) async fn retrieve(
         let field = if message.contains("starting_after") { "starting_after" } else { "stream" };
         ApiError::invalid(field, message)
     })?;
-    let head = stored.act(StreamAction::Find).await?;
     if !query.stream {
-        return stored.describe(head).await;
+        return stored.describe(stored.act(StreamAction::Find).await?).await;
     }
+    let head = stored.hold().await?;
     let seen = query.starting_after.map_or(0, |last| u64::from(last) + 1);
     let beyond_the_end = |total: u64| {
         let message = format!("this response's latest event is number {}", total - 1);

@@ -1,7 +1,7 @@
 //! What a gateway says and does about streams that the anchors have abandoned.
 
 use link::{GatewayLock, Tcp};
-use protocol::serving::{End, FromGateway, Opened, ToGateway};
+use protocol::serving::{End, FromGateway, Opened, StreamAction, ToGateway};
 use protocol::{Epoch, GatewayId, Position, StreamId};
 use serde_json::{Value, json};
 
@@ -94,4 +94,16 @@ async fn a_repeat_of_an_abandoned_response_gets_an_error_and_not_a_status_that_m
     let (_, _, opened) = abandoned_response(&mut rig).await;
     let repeat = call(&mut rig, CREATE, request().to_string().into_bytes(), opened).await;
     assert_eq!(repeat.json().await["error"]["code"], "stream_cancelled");
+}
+
+/// Bug 200.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_asks_to_hold_a_response_whose_events_are_read_but_not_one_that_is_polled() {
+    for (query, is_held) in [("?stream=true", true), ("", false)] {
+        let mut rig = Rig::start().await;
+        let (id, ..) = abandoned_response(&mut rig).await;
+        let _response = rig.send(&format!("GET /v1/responses/{id}{query}"), &KEY, Vec::new());
+        let (_, FromGateway::Act { action, .. }) = rig.hear().await else { panic!("no lookup") };
+        assert_eq!(matches!(action, StreamAction::Hold(_)), is_held);
+    }
 }

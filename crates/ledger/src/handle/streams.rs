@@ -116,10 +116,14 @@ impl Ledger {
         account: Option<AccountId>,
     ) -> Result<Opened, Refusal> {
         self.while_serving(async {
-            if action == StreamAction::Find {
+            if matches!(action, StreamAction::Find | StreamAction::Hold(_)) {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
                 let state = self.local.state();
-                return state.check_key(account).and_then(|()| state.describe(stream));
+                let opened = state.check_key(account).and_then(|()| state.describe(stream))?;
+                // Only a new holder has to be logged.
+                if !matches!(action, StreamAction::Hold(it) if state.lacks_holder(stream, it)) {
+                    return Ok(opened);
+                }
             }
             if action == StreamAction::Erase {
                 Tombstones::of(&self.local.state(), &self.settings)

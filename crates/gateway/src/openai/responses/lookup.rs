@@ -64,6 +64,11 @@ impl StoredResponse {
         self.head(action).await?.filter(|head| head.label.store).ok_or_else(not_found)
     }
 
+    /// Finds the response for a client that will read it to its end.
+    pub(super) async fn hold(&self) -> Result<ResponseHead, ApiError> {
+        self.act(self.gateway.upstream.hold()).await
+    }
+
     /// The response and a reader of it, if it exists, for a request that repeats its idempotency key.
     pub(super) async fn repeat(
         &self,
@@ -71,7 +76,7 @@ impl StoredResponse {
         model: Option<String>,
         streamed: bool,
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
-        let Some(head) = self.head(StreamAction::Find).await? else { return Ok(None) };
+        let Some(head) = self.head(self.gateway.upstream.hold()).await? else { return Ok(None) };
         if head.label.digest != request.digest || model.is_some_and(|it| it != head.opened.model) {
             return Err(Refusal::Conflict.into());
         }
