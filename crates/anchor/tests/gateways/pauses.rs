@@ -86,6 +86,13 @@ fn on_gigabit_ethernet_one_anchors_crash_pauses_replies_for_under_a_second() {
     assert!(pause < Duration::from_secs(1), "replies paused for {pause:?}");
 }
 
+async fn recover_two() {
+    let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+    let anchors = [0, 1].map(address);
+    let plan = operator::plan_recovery(&links, &anchors).await.unwrap();
+    operator::recover(&links, &anchors, &plan, Duration::from_secs(30)).await.unwrap();
+}
+
 /// The longest pause from when the anchors serve again, if all lost power and only two have returned.
 fn pause_after_a_forced_recovery(prompt_tokens: usize) -> Duration {
     let mut cluster = Cluster::start();
@@ -94,12 +101,7 @@ fn pause_after_a_forced_recovery(prompt_tokens: usize) -> Duration {
     (0..2).for_each(|anchor| cluster.sim.bounce(host(anchor)));
     cluster.run(async move {
         sleep(Duration::from_secs(5)).await;
-        tokio::spawn(async {
-            let links = Links::new(Arc::new(Simulated), Identity::unchecked());
-            let anchors = [0, 1].map(address);
-            let plan = operator::plan_recovery(&links, &anchors).await.unwrap();
-            operator::recover(&links, &anchors, &plan, Duration::from_secs(30)).await.unwrap();
-        });
+        tokio::spawn(recover_two());
         let mut gateway = Gateway::served_by(0).await;
         longest_pause(&mut gateway, begun, Instant::now()).await
     })
@@ -117,6 +119,40 @@ fn after_a_forced_recovery_replies_go_on_in_time() {
 fn after_a_forced_recovery_replies_with_more_text_than_usual_go_on_in_time() {
     let pause = pause_after_a_forced_recovery(520);
     assert!(pause < AFTER_RECOVERY, "replies paused for {pause:?}");
+}
+
+/// The outage ends early in the prefill, in the middle of it, or after it. Anchor 1 has an older disk than anchor 0.
+#[test]
+fn prefilling_during_an_outage_changes_no_token_and_leaves_no_room_reserved() {
+    for (outage_ms, is_forced) in [(1300, true), (1300, false), (2500, true), (8000, false)] {
+        let mut cluster = Cluster::start();
+        let begun = begin(&mut cluster, 30, 1500, 10);
+        cluster.cut_power(1);
+        cluster.run(async { sleep(Duration::from_millis(400)).await });
+        [0, 2].into_iter().for_each(|anchor| cluster.cut_power(anchor));
+        (0..2).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+        let metrics = cluster.metrics.clone();
+        let usage = move |anchor| metrics.read(anchor, "vllm:kv_cache_usage_perc");
+        cluster.run(async move { sleep(Duration::from_millis(outage_ms)).await });
+        assert_eq!(usage(1) > 0.0, outage_ms < 8000, "whether it is in the middle of the prefill");
+        if !is_forced {
+            cluster.sim.bounce(host(2));
+        }
+        cluster.run(async move {
+            if is_forced {
+                tokio::spawn(recover_two());
+            }
+            let mut gateway = Gateway::served_by(0).await;
+            gateway.replies = begun;
+            gateway.follow_unfinished().await;
+            gateway.until_all_end().await;
+            for (&stream, reply) in &gateway.replies {
+                assert_eq!(reply.tokens, truth_of(&long(stream, 1500)));
+            }
+            sleep(PROMPTLY).await;
+            assert_eq!([0, 1].map(usage), [0.0; 2]);
+        });
+    }
 }
 
 #[test]
