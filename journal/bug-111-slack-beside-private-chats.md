@@ -1,4 +1,4 @@
-# Bug 111: beside private chats, short replies took over 1.14 times as long as with no drafts
+# Bug 111 (open): beside private chats, short replies can take over 1.14 times as long as with no drafts
 
 It is what was left of [bug 70](bug-70-private-chats-and-selective-peers.md), and stayed within the 1.2 of promise 4.
 
@@ -10,14 +10,15 @@ that with no drafts, where the scheduler promises 1.14. It was 1.19 and 1.20 at 
 Placement sent more prompts to the anchors that had no private stream, as in [bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md). A stream's slack compares with its own anchor's passes, so it did not see that.
 
 ## Fix
-That of bug 121, which mends this load with no change to the scheduler. The test's seed and eleven others now give 1.07 to 1.11 at p99.
+That of bug 121, which nearly mends this load with no change to the scheduler. The test's seed and eleven others now give 1.07 to 1.11 at p99.
 The slowest of a run's 1,500 replies took 1.03 to 1.19 times as long as the slowest with no drafts. Those are different replies among different neighbours, so that figure does not isolate what drafts cost.
 
 ## Test
-`short_replies_beside_private_chats_stay_within_their_slack`
+`short_replies_beside_private_chats_stay_within_their_slack`. The same test `..._with_another_seed_too` is expected to fail.
 
 ## Cost
 That of bug 121.
 
 ## Independent check
-It has not had one yet.
+Of 27 more seeds, 26 gave 1.04 to 1.11 at p99, and one gave 1.143. So the bug is rarer and smaller, but still open. Placement allows an anchor 5% more prefill on top of a stream's slack of 14%,
+so it cannot guarantee the lower figure.

@@ -1,4 +1,6 @@
-# Bug 121: a few private chats crowded the streams that peers failed onto the other anchors
+# Bug 121 (open): a few private chats crowd the streams that peers fail onto the other anchors
+
+This is fixed for the load that first showed it, and still open for a heavier one.
 
 ## How it showed
 An independent check of [bug 70](bug-70-private-chats-and-selective-peers.md) rehearsed 96 clients with replies of 48 tokens and `selective` peers. TPOT at p99 was 1.04 times that with no peers,
@@ -23,6 +25,7 @@ The test's two seeds and ten others now give 1.04 to 1.12 at p99. That is a meas
 - `a_few_private_chats_do_not_crowd_the_streams_that_peers_fail_onto_the_other_anchors`
 - `a_few_private_chats_crowd_no_stream_with_another_seed_either`
 - `peers_draw_only_a_little_more_than_their_anchors_share_of_the_prompts`
+- `a_few_private_chats_crowd_no_stream_among_200_clients`, which is expected to fail
 
 `scripts/attacks` has this load too.
 
@@ -31,4 +34,7 @@ Where honest peers help much, private streams share their anchor with more strea
 An anchor that has most of the good peers gets less of a burst of prompts than it did.
 
 ## Independent check
-The fix above has not had one yet.
+Three more seeds of the first load gave 1.06 to 1.10. Other loads stayed under 1.1 too: two and five anchors, a fast model, 24 clients, and tiny or mixed lengths.
+But with 200 clients and 5% of the chats private, two seeds of fifteen gave 1.22 and 1.24, which breaks promise 4. One of them gave 1.02 with no private chats, and 1.08 over a run three times as long.
+So the slow replies seem to come in a short spell. Its cause has not been traced, and no fix has been tried.
+A build from before this fix gave up to 1.19 for the same fifteen seeds, and both builds averaged 1.08.

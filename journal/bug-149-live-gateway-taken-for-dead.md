@@ -20,7 +20,7 @@ release its streams for it. So a gateway that is killed is found dead by the anc
 
 The ledger records the gateway in the entry that answers a resume, and accepts holders for a stream that awaits revival.
 
-Copies of one running virtual machine have the same boot id. They are told apart by their host names, so each copy needs a name of its own before draftmesh starts on it.
+Copies of one running virtual machine have the same boot id. They are told apart by their host names, so each copy needs a name of its own before draftmesh starts on it ([bug 201](bug-201-twin-machines.md)).
 
 ## Test
 - With whole anchors, `a_stream_is_revived_though_its_gateway_looked_dead_and_it_was_read_meanwhile`, and the two tests of exits beside it.
@@ -34,4 +34,11 @@ A gateway's death goes unnoticed if nothing is left on its machine to see it, wh
 a machine that reboots and a container that is made anew. The link has two more messages, and the ledger's entry for a resume has another field. Anchors no longer connect to gateways.
 
 ## Independent check
-None yet.
+The lock is no file, so permissions, symbolic links, cleaners and a private `/tmp` do not affect it, and a child does not inherit it past `exec`. By reading, the systemd units allow its socket, and the containers share the host's network.
+A local user who takes a dead gateway's name can only keep its responses in progress. So can a system other than Linux, which has no locks. Those were not run.
+
+With real processes, clients that had left a killed gateway got what they got before the fix, once the grace had passed: `cancelled` from a read, from the events and from a repeat of a response, and `stream_cancelled` from a chat's resume.
+But a client that resumed a response by its id could lose the rest ([bug 200](bug-200-reader-is-not-a-holder.md)). The check also found [bug 202](bug-202-machine-never-identified.md).
+
+The tests that are gone tested the presumption itself. An exit now takes the path of a release, which the remaining half of the test of storage covers.
+`a_stream_is_not_revived_for_another_model` reaches its state another way, and asserts more than it did.

@@ -64,4 +64,9 @@ With the fix switched off, the first test still passed, because it did not time 
 
 A second check found the mended `a_very_short_reply_borrows_no_slack_beyond_its_max_tokens` stricter than before. It fails without the bound by `max_tokens`, and without the fix of bug 120, which its old form does not notice.
 
-The limit on peers' drafts to what has been earned has not had an independent check yet.
+A third check rehearsed replies of 4 tokens under `selective` peers, and of 16 under the `nasty` fleet, with three seeds each. TPOT at p99 was no higher than with no peers, and timed from the request it was at most 1.11 times that.
+The old `a_reply_that_ends_early_stays_within_promise_4` spent the loan without asking the scheduler, so it could not pass while the anchor's own drafts may borrow. Promise 4 compares with no peers, where they borrow too.
+The new test keeps the limit, and checks it after each of eight tokens where the old one checked after the fourth.
+
+The rehearsal of the peak, whose 1.41 is close to its test's 1.4, gave the same nine digits in five runs on a crowded machine, one of them with the C library's FMA routines switched off.
+Three other seeds gave 1.395 to 1.42, so any change to scheduling may fail that test.

@@ -57,5 +57,9 @@ An anchor that waits for a quorum now runs its model, and about half of that wor
 Text that the others erased while it was down can be in its KV cache until it joins, as it is [on its disk](bug-166-stopped-anchor-keeps-text.md).
 
 ## Independent check
-Before the prefill during the outage, which has not had such a check yet, the first test gave 7.27 s in each of three runs, and between 7.26 and 7.27 s with nine other seeds. By reading, the longer passes come only when
+Before the prefill during the outage, the first test gave 7.27 s in each of three runs, and between 7.26 and 7.27 s with nine other seeds. By reading, the longer passes come only when
 some reply pauses for over 2 s anyway.
+
+A second check read the prefill during the outage. Its token is dropped before anything is appended, and a stream that the anchor is given replaces the prefill of the same id.
+No test had compared the tokens afterwards, so `prefilling_during_an_outage_changes_no_token_and_leaves_no_room_reserved` now does. It ends outages during and after the prefill, with a forced recovery or the third anchor's return,
+while one anchor has an older disk. Every reply equalled the oracle's, and no KV room stayed reserved.

@@ -100,14 +100,25 @@ fn peers_that_rush_short_replies_hardly_slow_the_others_beside_private_chats() {
 }
 
 /// The scheduler's own limit of 1.14 is stricter than promise 4.
-#[test]
-fn short_replies_beside_private_chats_stay_within_their_slack() {
+fn assert_within_slack_beside_private_chats(seed: u64) {
     let requests =
         Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
-    let plain = Rehearsal { requests, seed: 81_020, ..alone(36, 1_500) };
+    let plain = Rehearsal { requests, seed, ..alone(36, 1_500) };
     let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
     let [_, p99] = speed_ups(&plain.run(), &attacked.run());
     assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
+}
+
+#[test]
+fn short_replies_beside_private_chats_stay_within_their_slack() {
+    assert_within_slack_beside_private_chats(81_020);
+}
+
+/// Bug 111, which is still open for a few seeds.
+#[test]
+#[should_panic(expected = "slower than the slack allows")]
+fn short_replies_beside_private_chats_stay_within_their_slack_with_another_seed_too() {
+    assert_within_slack_beside_private_chats(502);
 }
 
 #[test]
@@ -149,6 +160,18 @@ fn a_few_private_chats_crowd_no_stream_with_another_seed_either() {
         "at {:.3} times, the streams that peers failed were crowded",
         1.0 / p99
     );
+}
+
+/// Bug 121, which is still open for some seeds at this load.
+#[test]
+#[should_panic(expected = "the streams that peers failed were crowded")]
+fn a_few_private_chats_crowd_no_stream_among_200_clients() {
+    let requests =
+        Requests { max_reply_tokens: Some(48), private_share: 0.05, ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed: 514, ..alone(200, 1_500) };
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+    let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
+    assert!(slowdown <= 1.2, "at {slowdown:.3} times, the streams that peers failed were crowded");
 }
 
 #[test]
