@@ -191,11 +191,11 @@ since changed; [a table below](#old-words) translates them.
 - [97](bug-97-sdk-test-races-the-grace.md): a test of the resuming transports failed on a busy machine.
 - [101](bug-101-tokens-swamp-a-gateway.md): one key's log probabilities swamped a gateway's links.
 - [110](bug-110-cancelled-response-goes-on.md): a response that was read as cancelled went on.
-- [111](bug-111-slack-beside-private-chats.md): beside private chats, short replies took over 1.14 times as long as with no drafts.
+- [111](bug-111-slack-beside-private-chats.md) (open): beside private chats, short replies took over 1.14 times as long as with no drafts.
 - [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.
 - [113](bug-113-short-replies-slower-with-peers.md) (open): at peak, the shortest replies are slower with peers than with none.
 - [120](bug-120-drafts-in-the-prefill-pass.md): drafts in the pass that ended a prefill were outside every stream's slack.
-- [121](bug-121-a-few-private-chats-crowd-other-anchors.md): a few private chats crowded the streams that peers failed onto the other anchors.
+- [121](bug-121-a-few-private-chats-crowd-other-anchors.md) (open): a few private chats crowded the streams that peers failed onto the other anchors.
 - [125](bug-125-random-crashes-end-an-innocent-stream.md): frequent crashes with another cause could end an innocent stream.
 - [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
 - [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
@@ -249,6 +249,9 @@ since changed; [a table below](#old-words) translates them.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
 - [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.
 - [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream that fits on no anchor waits without limit.
+- [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
+- [201](bug-201-twin-machines.md) (open): a gateway on a copy of a running virtual machine can be taken for dead.
+- [202](bug-202-machine-never-identified.md): an anchor that was once short of descriptors never saw a gateway exit again.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -26,6 +26,7 @@ Some costs show only under other loads:
 - Below about 5.5 Gbit/s between anchors, standbys prefill ahead. At 0.8 Gbit/s that slowed replies by about 30% in a simulation.
 - An anchor that has lost power [prefills while it waits for a quorum](bug-75-long-pause-after-forced-recovery.md), and about half of that work is wasted.
 - With `--trust-disk`, each commit is synced twice. That was not timed.
+- A gateway's first read of an unfinished response's events [waits for a commit](bug-200-reader-is-not-a-holder.md).
 - A chat with the operator's system prompt, and a use of the tokenizer, first wait for a round trip to the leader.
 
 ## Availability
