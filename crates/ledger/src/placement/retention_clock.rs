@@ -12,7 +12,7 @@ use crate::state::State;
 
 /// An anchor stops serving when nothing has been committed for this long. The rest of a longer round
 /// may therefore have been an outage.
-const LONGEST_ROUND: Duration = Duration::from_secs(3);
+pub(super) const LONGEST_ROUND: Duration = Duration::from_secs(3);
 
 /// How much further this round moves the retention clock than the ledger's clock.
 pub(super) fn overrun(state: &State, round: Round<'_>) -> Duration {

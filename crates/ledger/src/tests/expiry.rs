@@ -259,3 +259,43 @@ fn a_reply_that_ended_in_a_stall_is_not_erased_early_once_a_longer_stall_is_forg
     finish_in_a_stall(&mut cluster, 2 * SECOND);
     assert_kept_for_the_retention(&mut cluster, &[0, 1, 2]);
 }
+
+/// Bug 194.
+#[test]
+fn slow_commits_neither_stretch_nor_shorten_the_grace() {
+    for round in [SECOND / 8, SECOND / 2, SECOND, 5 * SECOND / 2] {
+        let mut cluster = Cluster::new();
+        cluster.open_many(0, 1..3);
+        let mut ran_for = Duration::ZERO;
+        while cluster.progress(1).unwrap().1.is_none() {
+            cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(2)]);
+            slow_round(&mut cluster, round);
+            ran_for += round;
+        }
+        let latest = GRACE + (5 * SECOND).max(4 * round);
+        assert!((GRACE..=latest).contains(&ran_for), "it ran for {ran_for:?}");
+        assert_eq!(cluster.progress(2), Some((0, None)));
+    }
+}
+
+#[test]
+fn outages_with_a_moment_of_service_between_them_use_up_no_grace() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    for _ in 0..40 {
+        slow_round(&mut cluster, 5 * SECOND);
+        cluster.run(TICK, &[0, 1, 2]);
+    }
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}
+
+#[test]
+fn a_stall_before_a_client_leaves_uses_up_none_of_its_grace() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    // The leader learns how long the stall took only when it plans the next round.
+    cluster.decide(TICK);
+    slow_round(&mut cluster, 5 * SECOND / 2);
+    cluster.run(GRACE - 4 * TICK, &[0, 1, 2]);
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}
