@@ -76,3 +76,63 @@ The data folders of efa2275 were refused with a message that names both formats,
 ## What was not done
 The check did not run the project's Rust tests, apart from those that it added for bugs 111 and 112, or the cases that first showed the 79 bugs. It used no second machine, GPU or Windows terminal, and no rolling upgrade. It did not starve
 the anchors of CPU time on purpose, or slow their links. Its traffic did not reach bugs 71, 86, 89, 90, 93 and 101, whose verdicts come from their own pages.
+
+## A third check
+After the later fixes, someone who had written none of the code ran the same checker against the same list, with fresh seeds. The machine's load average was between 50 and 580, and its disk often stalled.
+Apart from the control, which failed as it must, there were 25 runs, with 69,627 streams, 16.4 million tokens and 670 faults. In 14 of them nothing broke. No run had a token that was wrong, lost or repeated.
+
+Three scenarios were new, and aimed at those fixes:
+
+- In `long_gateways`, a gateway is paused, cut off, killed, or paused and then killed, for about 45 s. Meanwhile anchors fail, keys are added and revoked, and its responses are read through other gateways.
+- In `staggered`, the anchors are stopped and started one after another, up to 3 s apart, while a gateway fails.
+- In `other_model`, one, two or all of the anchors are restarted with another model while replies run, once with a gateway paused for longer than the grace.
+
+The build of 511b566 also had a first version of the fix for bug 194, and the two later builds had the final one.
+
+| commit | scenario | seed | streams | tokens | faults | breaches |
+|---|---|---|---|---|---|---|
+| bd1b61d | `control` | 94001 | 850 | 80,146 | 2 | 1,417 |
+| bd1b61d | `requests` | 94004 | 0 | 0 | 1 | 2 |
+| bd1b61d | `overlap` | 94005 | 3,000 | 304,209 | 30 | 0 |
+| bd1b61d | `overlap`, with recoveries and replacements | 94006 | 3,168 | 322,158 | 20 | 0 |
+| bd1b61d | `storm` | 94003 | 2,769 | 271,699 | 150 | 0 |
+| bd1b61d | `storm`, with a retention of 25 s | 94009 | 2,991 | 279,135 | 109 | 0 |
+| bd1b61d | `long_faults` | 94010 | 2,113 | 675,088 | 7 | 0 |
+| bd1b61d | `second_failure` | 94011 | 1,926 | 193,600 | 4 | 1 |
+| bd1b61d | `two_return` | 94012 | 2,076 | 1,007,348 | 2 | 2 |
+| bd1b61d | `solo` | 94013 | 2,361 | 232,511 | 11 | 3 |
+| bd1b61d | `long_gateways` | 94002 | 1,084 | 825,915 | 7 | 10 |
+| bd1b61d | `staggered` | 94007 | 2,725 | 262,881 | 20 | 0 |
+| bd1b61d | `other_model` | 94008 | 513 | 344,871 | 5 | 3 |
+| 511b566 | `requests` | 94024 | 0 | 0 | 1 | 2 |
+| 511b566 | `long_gateways` | 94022 | 826 | 800,595 | 7 | 8 |
+| 511b566 | `storm`, with recoveries and old disks | 94025 | 2,221 | 211,614 | 83 | 0 |
+| 511b566 | `partial_failures` | 94026 | 840 | 419,999 | 7 | 0 |
+| ced9dcf | `requests` | 94031 | 0 | 0 | 1 | 0 |
+| ced9dcf | `brief_overlap` | 94032 | 5,522 | 986,834 | 30 | 0 |
+| ced9dcf | `overload` | 94033 | 1,805 | 1,354,649 | 3 | 0 |
+| ced9dcf | `brief` | 94034 | 4,683 | 2,260,096 | 4 | 0 |
+| ced9dcf | `bad_peers` | 94035 | 10,934 | 2,242,430 | 0 | 1 |
+| ced9dcf | `solo` | 94036 | 3,231 | 310,314 | 12 | 0 |
+| 234996f | `long_gateways` | 94041 | 737 | 567,172 | 5 | 10 |
+| 234996f | `storm` | 94042 | 3,525 | 335,509 | 151 | 0 |
+| 234996f | `bad_peers` | 94043 | 10,577 | 2,166,179 | 0 | 2 |
+
+| seeds | breaches | promise | what happened | judgement |
+|---|---|---|---|---|
+| 94004 | 2 | R7, P7 | A stream ran on for over 35 s after its client had left, and copies of KV blocks did not fall back after an erasure. | [Bug 194](bug-194-slow-disks-stretch-the-grace.md), which is new and has been fixed. The copies were probably that stream's, since the count is of all streams. |
+| 94022 | 2 | R7, B8, O1 | Clients that had waited on a paused gateway got `stream_cancelled` just after it was killed. | [Bug 195](bug-195-hung-gateway-is-killed.md), which is new and open. |
+| 94011 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md). |
+| 94012 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bug-79-restart-after-a-death.md). After the recovery, replies went on within 1.6 s. |
+| 94035, 94043 | 2 | B9 | At p99, replies took 1.08 and 1.02 times as long with the 600 peers as with none. | Not settled. This is how [bug 113](bug-113-short-replies-slower-with-peers.md) first showed, but the load varied between 53 and 132 from one phase to another. |
+| 94043 | 1 | B7 | At p99, replies took 1.22 times as long with liars as with no peers. | Not settled. The load was 96, and the other run gave 0.82. Both promises need a run on an idle machine. |
+| 94024 | 2 | R7 | Two streams stopped late. | The machine, at a load of up to 580. Another cluster then took 3 to 10 s to serve one token. |
+| 94013 | 3 | A3, A11 | Replies paused for 2.4 and 1.7 s when one anchor was lost, and requests were refused the first time. | The machine. Two other clusters slowed from 0.1 to over 5 s a request during the first fault, and one to 1 s during the second. |
+| 94008 | 3 | A13 | The peers exited twice when anchors with another vocabulary refused them. The one anchor with the right model exited when the other two had the wrong one. | These refusals are by design, and the package's units start the nodes again. That anchor's message does blame the wrong side. |
+| 94002 | 10 | A15 | Streams on killed gateways were never seen to finish. | A mistake in the new client, which polled them in a way that the checker did not count. It was corrected for the later runs. |
+| 94022, 94041 | 16 | A15 | Unstreamed replies took 95 to 148 s. | The new workload. They had over 5,400 tokens each, and the checker's 90 s are meant for shorter ones. |
+
+In the runs of `long_gateways` and `other_model`, 54 clients kept a stream open on a gateway that was paused or cut off and then returned. All got their whole responses, and no response changed once it had been read as ended.
+Four short trials with no load timed the grace for bug 194. The cases that first showed bugs 8, 17, 22, 27, 31, 32, 62 and 63 were run again on 511b566, and all held.
+
+This check did not run `jumbo_frames`, `--trust-disk` or a real model under load. It completed a change of model only in those cases of single bugs.

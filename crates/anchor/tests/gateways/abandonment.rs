@@ -154,3 +154,18 @@ fn a_stream_ends_soon_after_the_grace_when_its_gateways_machine_is_lost() {
     });
     assert!(has_ended, "it is still in progress");
 }
+
+/// Bug 195. The client never left, and repeats its request as soon as its connection breaks.
+#[test]
+#[should_panic(expected = "its repeat found the stream stopped")]
+fn a_client_that_waited_on_a_hung_gateway_can_resume_when_that_is_killed() {
+    let repeat = Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let mut other = linked(elsewhere(8)).await;
+        drop(holding_a_stream(lock.gateway).await);
+        sleep(GRACE + GRACE / 2).await;
+        drop(lock);
+        other.open(opening(1)).await.unwrap()
+    });
+    assert!(!repeat.abandoned && !repeat.ended, "its repeat found the stream stopped");
+}
