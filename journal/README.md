@@ -252,7 +252,7 @@ since changed; [a table below](#old-words) translates them.
 - [194](bug-194-slow-disks-stretch-the-grace.md): on slow disks, a stream that no one read ran on long after its grace.
 - [195](bug-195-hung-gateway-is-killed.md) (open): a client that waited on a hung gateway loses its reply when that gateway is killed.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
-- [201](bug-201-twin-machines.md) (open): a gateway on a copy of a running virtual machine can be taken for dead.
+- [201](bug-201-twin-machines.md): a gateway on a copy of a running virtual machine could be taken for dead.
 - [202](bug-202-machine-never-identified.md): an anchor that was once short of descriptors never saw a gateway exit again.
 
 ## Old words

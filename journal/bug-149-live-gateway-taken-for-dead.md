@@ -20,7 +20,7 @@ release its streams for it. So a gateway that is killed is found dead by the anc
 
 The ledger records the gateway in the entry that answers a resume, and accepts holders for a stream that awaits revival.
 
-Copies of one running virtual machine have the same boot id. They are told apart by their host names, so each copy needs a name of its own before draftmesh starts on it ([bug 201](bug-201-twin-machines.md)).
+Copies of one running virtual machine have the same boot id, which was [bug 201](bug-201-twin-machines.md).
 
 ## Test
 - With whole anchors, `a_stream_is_revived_though_its_gateway_looked_dead_and_it_was_read_meanwhile`, and the two tests of exits beside it.

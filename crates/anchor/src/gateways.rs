@@ -58,6 +58,8 @@ pub struct GatewayService {
     pub tokenizer: Arc<RequestTokenizer>,
     /// Asks the pass loop what it is doing.
     pub status_client: StatusClient,
+    /// For watching the gateways on this machine.
+    pub links: Links,
 }
 
 /// Why a gateway's link ended.
@@ -320,7 +322,10 @@ impl Connection {
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
-            FromGateway::Hello(gateway) => self.gateway = gateway,
+            FromGateway::Hello(gateway) => {
+                self.gateway = gateway;
+                self.service.links.watch_for_exit(gateway);
+            }
             FromGateway::Exited(gateways) => {
                 gateways.into_iter().for_each(|it| release_all(&self.service.ledger, it))
             }

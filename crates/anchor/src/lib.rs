@@ -256,6 +256,7 @@ impl Anchor {
             ledger: ledger.clone(),
             tokenizer,
             status_client,
+            links: links.clone(),
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
         let join_rules = JoinRules {

@@ -72,6 +72,11 @@ impl Links {
         matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
+    /// If that gateway runs on this machine, makes sure that its exit will be seen.
+    pub fn watch_for_exit(&self, gateway: GatewayId) {
+        self.network.locks().inspect(|locks| locks.witness(gateway));
+    }
+
     /// Whether that gateway ran on this machine, and its process has ended.
     pub fn has_exited(&self, gateway: GatewayId) -> bool {
         let locks = self.network.locks();

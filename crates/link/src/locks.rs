@@ -19,7 +19,11 @@ pub trait Locks: Send + Sync {
     /// Takes a gateway's lock, until the result is dropped or the process ends.
     fn take(&self, gateway: GatewayId) -> Option<Box<dyn Any + Send + Sync>>;
 
-    /// Whether it is certain that no process holds a gateway's lock.
+    /// Remembers that a gateway's lock was taken on this machine, if it is held here now. The gateway
+    /// does that too, but its record may be out of reach, as it is between containers.
+    fn witness(&self, _gateway: GatewayId) {}
+
+    /// Whether it is certain that a gateway's lock was taken on this machine, and is no longer held.
     fn is_free(&self, gateway: GatewayId) -> bool;
 }
 
@@ -49,21 +53,28 @@ pub(crate) fn of_this_machine() -> Option<&'static dyn Locks> {
     None
 }
 
-/// A lock is the name of an abstract Unix socket, which needs no folder and passes no firewall.
+/// A lock is the name of an abstract Unix socket, which passes no firewall. An empty file in shared memory
+/// stays behind to show that it was taken here, and not on a copy of this running virtual machine.
 #[cfg(target_os = "linux")]
 mod linux {
     use std::any::Any;
-    use std::fs::{read, read_link};
+    use std::fs::{DirEntry, File, read, read_dir, read_link, remove_file};
     use std::hash::{DefaultHasher, Hash, Hasher};
     use std::io::{self, ErrorKind};
     use std::num::NonZeroU32;
     use std::os::linux::net::SocketAddrExt;
     use std::os::unix::net::{SocketAddr, UnixDatagram};
+    use std::path::Path;
     use std::sync::OnceLock;
 
     use protocol::GatewayId;
 
     use super::Locks;
+
+    const MARKERS: &str = "/dev/shm";
+    const MARKER_SUFFIX: &str = ".draftmesh-gateway";
+    /// How many markers of gateways that have exited are kept.
+    const MARKERS_KEPT: usize = 1024;
 
     struct AbstractSockets(NonZeroU32);
 
@@ -81,8 +92,7 @@ mod linux {
         Some(locks.get_or_init(|| AbstractSockets(machine)))
     }
 
-    /// Each network namespace has sockets of its own. The host's name tells apart copies of a running
-    /// virtual machine, which have one boot id.
+    /// Each network namespace has sockets of its own.
     fn machine() -> Option<NonZeroU32> {
         let mut hasher = DefaultHasher::new();
         read("/proc/sys/kernel/random/boot_id").ok()?.hash(&mut hasher);
@@ -95,20 +105,91 @@ mod linux {
         SocketAddr::from_abstract_name(format!("draftmesh-gateway-{gateway}"))
     }
 
+    /// Connecting a datagram socket sends nothing, so a stopped process has no queue to fill.
+    fn connect(gateway: GatewayId) -> io::Result<()> {
+        UnixDatagram::unbound()?.connect_addr(&address(gateway)?)
+    }
+
+    fn is_unbound(gateway: GatewayId) -> bool {
+        connect(gateway).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    }
+
+    fn marker(gateway: GatewayId) -> String {
+        format!("{}{MARKER_SUFFIX}", gateway.0)
+    }
+
+    /// Deletes the markers of this machine's gateways that have exited, except for the latest to start.
+    fn prune_markers(folder: &Path, machine: NonZeroU32, kept: usize) {
+        let of_exited = |entry: DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            let gateway = GatewayId(name.strip_suffix(MARKER_SUFFIX)?.parse().ok()?);
+            let started = entry.metadata().ok()?.modified().ok()?;
+            (gateway.machine() == Some(machine) && is_unbound(gateway)).then_some((started, name))
+        };
+        let entries = read_dir(folder).into_iter().flatten().flatten();
+        let mut exited = Vec::from_iter(entries.filter_map(of_exited));
+        exited.sort();
+        exited.iter().rev().skip(kept).for_each(|(_, name)| _ = remove_file(folder.join(name)));
+    }
+
     impl Locks for AbstractSockets {
         fn machine(&self) -> NonZeroU32 {
             self.0
         }
 
         fn take(&self, gateway: GatewayId) -> Option<Box<dyn Any + Send + Sync>> {
-            Some(Box::new(UnixDatagram::bind_addr(&address(gateway).ok()?).ok()?))
+            let socket = UnixDatagram::bind_addr(&address(gateway).ok()?).ok()?;
+            self.witness(gateway);
+            Some(Box::new(socket))
         }
 
-        /// Connecting a datagram socket sends nothing, so a stopped process has no queue to fill.
-        fn is_free(&self, gateway: GatewayId) -> bool {
-            let connect = || UnixDatagram::unbound()?.connect_addr(&address(gateway)?);
-            connect().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+        /// If this fails, the gateway is never taken for dead.
+        fn witness(&self, gateway: GatewayId) {
+            let folder = Path::new(MARKERS);
+            if connect(gateway).is_ok() && File::create_new(folder.join(marker(gateway))).is_ok() {
+                prune_markers(folder, self.0, MARKERS_KEPT);
+            }
         }
+
+        fn is_free(&self, gateway: GatewayId) -> bool {
+            Path::new(MARKERS).join(marker(gateway)).exists() && is_unbound(gateway)
+        }
+    }
+
+    #[test]
+    fn a_lock_that_was_taken_on_a_copy_of_this_machine_is_not_free() {
+        let locks = of_this_machine().unwrap();
+        let twin = GatewayId::new(Some(locks.machine()), !std::process::id());
+        locks.witness(twin);
+        assert!(!locks.is_free(twin));
+    }
+
+    #[test]
+    fn a_lock_that_was_seen_held_becomes_free_although_its_gateway_left_no_marker() {
+        let locks = of_this_machine().unwrap();
+        let gateway = GatewayId::new(Some(locks.machine()), 1 << 31 | std::process::id());
+        let socket = UnixDatagram::bind_addr(&address(gateway).unwrap()).unwrap();
+        locks.witness(gateway);
+        assert!(!locks.is_free(gateway));
+        drop(socket);
+        assert!(locks.is_free(gateway));
+    }
+
+    #[test]
+    fn only_the_oldest_markers_of_this_machines_exited_gateways_are_deleted() {
+        use std::time::{Duration, UNIX_EPOCH};
+
+        let (folder, machine) = (tempfile::tempdir().unwrap(), NonZeroU32::MIN);
+        let here = |run: u32| GatewayId::new(Some(machine), 4 * std::process::id() + run);
+        let gateways = [GatewayId::new(Some(NonZeroU32::MAX), 0), here(0), here(2), here(1)];
+        let paths = gateways.map(|gateway| folder.path().join(marker(gateway)));
+        for (second, path) in (0..).zip(&paths) {
+            let started = UNIX_EPOCH + Duration::from_secs(second);
+            File::create_new(path).unwrap().set_modified(started).unwrap();
+        }
+        let _running = UnixDatagram::bind_addr(&address(here(0)).unwrap()).unwrap();
+        prune_markers(folder.path(), machine, 1);
+        assert_eq!(paths.map(|path| path.exists()), [true, true, false, true]);
     }
 
     #[test]

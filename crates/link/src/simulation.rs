@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::net::Ipv4Addr;
 use std::num::NonZeroU32;
@@ -14,8 +14,9 @@ use turmoil::net::{TcpListener, TcpStream};
 use crate::{Io, Listener, Locks, Network};
 
 thread_local! {
-    /// A simulation runs on one thread, and all its hosts share their locks.
-    static LOCKED: RefCell<BTreeSet<GatewayId>> = RefCell::default();
+    /// Whether each lock that has been taken is still held. A simulation runs on one thread, and all its
+    /// hosts share their locks.
+    static LOCKED: RefCell<BTreeMap<GatewayId, bool>> = RefCell::default();
 }
 
 /// The network of the turmoil simulation that the caller runs in.
@@ -46,11 +47,12 @@ impl Locks for Simulated {
     }
 
     fn take(&self, gateway: GatewayId) -> Option<Box<dyn Any + Send + Sync>> {
-        LOCKED.with_borrow_mut(|it| it.insert(gateway)).then(|| Box::new(Lock(gateway)) as _)
+        let was_held = LOCKED.with_borrow_mut(|it| it.insert(gateway, true)) == Some(true);
+        (!was_held).then(|| Box::new(Lock(gateway)) as _)
     }
 
     fn is_free(&self, gateway: GatewayId) -> bool {
-        LOCKED.with_borrow(|it| !it.contains(&gateway))
+        LOCKED.with_borrow(|it| it.get(&gateway) == Some(&false))
     }
 }
 
@@ -58,7 +60,7 @@ struct Lock(GatewayId);
 
 impl Drop for Lock {
     fn drop(&mut self) {
-        LOCKED.with_borrow_mut(|it| it.remove(&self.0));
+        LOCKED.with_borrow_mut(|it| it.insert(self.0, false));
     }
 }
 

@@ -128,9 +128,8 @@ fn a_stream_is_revived_for_a_reader_that_came_after_its_first_gateway_had_exited
     });
 }
 
-/// Bug 201. The gateway's machine has the same number as the anchors', but its lock is not among theirs.
+/// The gateway's machine has the same number as the anchors', but its lock is not among theirs.
 #[test]
-#[should_panic(expected = "a gateway on a twin machine was taken for dead")]
 fn a_gateway_on_a_copy_of_the_anchors_virtual_machine_is_not_taken_for_dead() {
     let has_ended = Cluster::start().run(async {
         let twin = GatewayId::new(GatewayLock::take(&Simulated, 7).gateway.machine(), 8);
