@@ -243,8 +243,8 @@ since changed; [a table below](#old-words) translates them.
 - [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
 - [183](bug-183-numbers-that-doubles-round.md): a reply's number could miss its schema by less than a double.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
-- [185](bug-185-new-costly-replies-delay-a-rebuild.md): a key's new costly replies delay its replies that rebuild.
-- [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md): crashes with another cause can mimic a deadly stream, or hide one.
+- [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild.
+- [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (open): crashes with another cause can mimic a deadly stream, or hide one.
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
 - [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.

@@ -4,23 +4,24 @@ An independent check of efa2275 found 79 bugs, and the attempts to break their f
 The 79 scripts that showed those bugs were run again on d0a9f4c. All held but the one for bug 75 and the two for bug 79.
 
 ## Speed
-`draftmesh bench peak --seed 70105` ran for efa2275 and 76ff604 in turn, three times each, on an idle machine with 32 cores. Every run kept the benchmark's rules.
+`draftmesh bench peak --seed 70105` ran for efa2275 and 2095771 in turn, three times each, on an idle machine with 32 cores. Every run kept the benchmark's rules.
 The figures are for peers alone, against the same program with no drafts.
 
-| | efa2275, each run | 76ff604, each run |
+| | efa2275, each run | 2095771, each run |
 |---|---|---|
-| speed-up at p50 | 1.434, 1.437, 1.433 | 1.389, 1.391, 1.390 |
-| speed-up at p99 | 1.355, 1.352, 1.342 | 1.309, 1.305, 1.310 |
-| TPOT at p99, in ms | 35.15, 35.16, 35.43 | 36.33, 36.53, 36.27 |
-| TTFT at p50, in ms | 131, 132, 131 | 126, 124, 125 |
-| CPU time of the whole run, in s | 1,007, 1,021, 1,038 | 1,112, 1,080, 1,109 |
+| speed-up at p50 | 1.440, 1.434, 1.442 | 1.370, 1.368, 1.368 |
+| speed-up at p99 | 1.349, 1.349, 1.348 | 1.302, 1.299, 1.287 |
+| TPOT at p99, in ms | 35.25, 35.28, 35.25 | 36.70, 36.75, 37.01 |
+| TTFT at p50, in ms | 130, 132, 131 | 123, 122, 124 |
+| CPU time of the whole run, in s | 1,033, 1,047, 1,078 | 1,130, 1,157, 1,154 |
 
-So the peak is about 3% slower, and takes about 9% more CPU time. Rehearsals put the slowdown down to [the smaller loan of slack](bug-71-short-replies.md). The CPU time was not traced;
-every running token is now [sent to its gateway twice](bug-77-lost-link-pauses-replies.md). No other scenario was measured again, and later fixes were not timed.
+So the peak is about 5% slower at p50 and 4% at p99, and takes about 10% more CPU time. The same comparison at 76ff604, before the later fixes to the scheduler, gave 1.39 at p50 and 1.31 at p99.
+Rehearsals put the slowdown down to [the smaller loan of slack](bug-71-short-replies.md). The CPU time was not traced; every running token is now
+[sent to its gateway twice](bug-77-lost-link-pauses-replies.md). The fixes after 2095771 were not timed, and none of them changes the scheduler.
 
 Some costs show only under other loads:
 - Where most replies are short, they gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
-- Peers' drafts [borrow no slack](bug-71-short-replies.md). In rehearsals that takes about 1% more from the peak's speed-up, and 2% where many replies are short.
+- Peers' drafts [borrow no slack](bug-71-short-replies.md). In rehearsals that takes 2% from the speed-up where many replies are short.
 - With 400 clients that all ask for 8 tokens, the anchors do little but prefill. In one rehearsal with no peers, TTFT then fell from 1.6 to 0.6 s at p50, and rose from 2.2 to 6.2 s at p99. The likely cause
   is that accounts now take turns with their prompts.
 - Below about 5.5 Gbit/s between anchors, standbys prefill ahead. At 0.8 Gbit/s that slowed replies by about 30% in a simulation.
