@@ -250,6 +250,17 @@ fn an_object_of_many_numbers_with_excluded_bounds_is_served() {
 }
 
 #[test]
+fn a_multiple_whose_remainders_overflow_is_refused_in_a_release_build_too() {
+    for multiple in [0.0009765625, 3e-10, 3e-12] {
+        prepare(&json!({"type": "number", "multipleOf": multiple, "minimum": 0, "maximum": 1}))
+            .unwrap_err();
+    }
+    // Tests are built with these checks in any case.
+    let checks = "[profile.release.package.derivre]\noverflow-checks = true";
+    assert!(include_str!("../../../../Cargo.toml").contains(checks));
+}
+
+#[test]
 fn a_tiny_range_that_excludes_zero_is_served() {
     let above = json!({"exclusiveMinimum": 0, "maximum": 1e-12});
     assert_allows_only_the_first(above, &["0.0000000000005", "0", "0.0", "0.000000000002"]);
