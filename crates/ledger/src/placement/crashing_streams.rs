@@ -158,7 +158,11 @@ impl Plan<'_> {
     fn has_outlasted_others(&self, stream: &Running, anchor: AnchorId) -> bool {
         let (state, held_since) = (self.state, stream.crashes.latest);
         let returned = state.anchors().get(anchor).and_then(|it| it.returned).unwrap_or_default();
-        let needed = SOUND_UPTIME * (1 << trials_without_calm(stream).min(MOST_DOUBLINGS));
+        let needed = match trials_without_calm(stream) {
+            trials @ ..MOST_DOUBLINGS => SOUND_UPTIME * (1 << trials),
+            // An anchor that crashes at longer intervals must also get the time to do so without the stream.
+            _ => (SOUND_UPTIME * (1 << MOST_DOUBLINGS)).max(2 * stream.crashes.interval),
+        };
         // Deadly streams would otherwise be let go in turn, each ending the calm that the others await.
         !stream.crashes.has_just_failed_alone()
             && state.last_crash() > held_since

@@ -363,3 +363,23 @@ fn a_harmless_stream_goes_on_although_six_crashes_with_another_cause_strike_only
     assert_eq!(crash_owners(&mut cluster, 0, 6), 6);
     assert!(next_runner(&mut cluster, 0).is_some(), "the harmless stream was ended");
 }
+
+#[test]
+fn a_slow_stream_goes_on_although_its_only_steady_anchor_restarts_every_few_minutes() {
+    for period in [330, 400, 700] {
+        let mut cluster = Cluster::measured();
+        cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+        // No owner lasts until its first token.
+        for second in 1..=10 * period {
+            for (anchor, every) in [(0, period), (1, 5), (2, 5)] {
+                if second % every == 0 {
+                    cluster.join(anchor);
+                }
+            }
+            cluster.run(SECOND, &[0, 1, 2]);
+        }
+        assert_eq!(cluster.progress(0), Some((0, None)), "with a restart every {period} s");
+        cluster.run(2 * period * SECOND, &[0, 1, 2]);
+        assert_all_go_on(&mut cluster, 0..1);
+    }
+}
