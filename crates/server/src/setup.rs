@@ -116,7 +116,7 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
         // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
         secrets.set_cluster(secrets.cluster()?.unwrap_or(ClusterId(rand::random())))?;
     }
-    secrets.pin([(anchors[0].clone(), own_fingerprint(&here.data(&settings))?)].into())?;
+    secrets.pin([(anchors[0].clone(), own_fingerprint(&here.data())?)].into())?;
     // Last, since a container that is waiting for its settings starts as soon as they are there.
     here.write_settings(&settings)?;
     here.start()?;

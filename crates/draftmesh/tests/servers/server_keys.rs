@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use link::{Links, Purpose, SERVER_NAME, Tcp};
 use protocol::maintenance::{Reply, Request};
-use secrets::Role;
+use secrets::{Role, ServerFingerprint};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -197,4 +197,35 @@ async fn every_founder_can_revoke_and_so_can_every_recipient_of_a_revocation() {
     for server in [&fourth[0], &second] {
         until(async || server.try_run(&revoke).await.status.success()).await;
     }
+}
+
+#[tokio::test]
+async fn a_thief_who_breaks_off_a_join_does_not_have_the_key_of_the_server_that_joins_next() {
+    let [first, invited, thief] = [(); 3].map(|()| Server::bare());
+    let (_init, join) =
+        first.begin(&format!("init {} {} --stand-in", first.name, invited.name)).await;
+    let join_at = |server: &Server| format!("{join} --root {}", server.root.path().display());
+    // This stops `join` after it has saved the key.
+    fs::create_dir_all(thief.path("/etc/draftmesh/draftmesh.toml")).unwrap();
+    thief.refusal(&join_at(&thief)).await;
+    until(async || invited.try_run(&join_at(&invited)).await.status.success()).await;
+
+    let [stolen, own] = [&thief, &invited]
+        .map(|server| ServerFingerprint::read(&server.path("/var/lib/draftmesh")).unwrap());
+    assert_ne!(stolen, own, "the thief has the server's key");
+    for server in [&first, &invited] {
+        assert_eq!(server.secrets().pins().unwrap().servers[&invited.address()], own);
+    }
+}
+
+#[tokio::test]
+async fn an_inviter_cannot_choose_the_folder_in_which_join_writes_the_key() {
+    let (mut pilot, invited) = (Server::bare(), Server::bare());
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    let settings = pilot.read("draftmesh.toml").replace("/var/lib/draftmesh\"", "/etc/other\"");
+    assert!(settings.contains("data = \"/etc/other\""));
+    fs::write(pilot.path("/etc/draftmesh/draftmesh.toml"), settings).unwrap();
+    let (_invite, join) = pilot.begin(&format!("invite {}", invited.name)).await;
+    invited.run(&format!("{join} --root {}", invited.root.path().display())).await;
+    assert!(!invited.path("/etc/other").exists(), "it wrote where the inviter chose");
 }

@@ -53,10 +53,10 @@ impl Installation {
         ModelFolder(self.path(MODELS))
     }
 
-    /// The data folder of an anchor that has these `settings`.
-    pub(super) fn data(&self, settings: &Table) -> PathBuf {
-        let data = settings.get("anchor").and_then(|anchor| anchor.get("data")?.as_str());
-        self.path(data.filter(|path| path.starts_with('/')).unwrap_or(DATA))
+    /// The usual data folder, whatever the settings name. They come from an inviter, which must not
+    /// choose where root writes.
+    pub(super) fn data(&self) -> PathBuf {
+        self.path(DATA)
     }
 
     /// Makes the folders, and checks that the services can be started. A server that failed only
@@ -119,8 +119,7 @@ impl Installation {
             return Ok(());
         }
         if self.root.is_none() {
-            let folders =
-                [self.secrets_path(), self.path(MODELS), self.data(&self.read_settings()?)];
+            let folders = [self.secrets_path(), self.path(MODELS), self.data()];
             run(Command::new("chown").args(["-R", "draftmesh:"]).args(folders))?;
             // The services must be able to read these files, whatever root's umask was.
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
@@ -128,7 +127,13 @@ impl Installation {
         run(Command::new("systemctl").args(["enable", "--quiet"]).args(SERVICES))?;
         if self.root.is_none() {
             // None of those programs syncs what it changes.
-            run(Command::new("sync").args(["--file-system", CONFIG, MODELS, "/etc/systemd"]))?;
+            run(Command::new("sync").args([
+                "--file-system",
+                CONFIG,
+                MODELS,
+                DATA,
+                "/etc/systemd",
+            ]))?;
         }
         run(Command::new("systemctl").arg("restart").args(SERVICES))
     }

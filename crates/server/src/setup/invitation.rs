@@ -113,7 +113,9 @@ pub(super) async fn hand_out(
                 Ok(()) => println!("{} has joined.", invitation.server),
                 Err(error) => {
                     println!("{} failed ({error:#}). Run its command again.", invitation.server);
-                    open.insert(digest, invitation);
+                    // Whoever broke off may be a thief, and has the key that was sent.
+                    let Invitation { server, settings, .. } = invitation;
+                    open.insert(digest, Invitation::new(here, server, settings)?);
                 }
             },
         }
@@ -190,7 +192,7 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     if let Some(key) = &bundle.operator_key {
         write_private(&here.file(OPERATOR_KEY), key)?;
     }
-    bundle.server_key.save(&here.data(&settings))?;
+    bundle.server_key.save(&here.data())?;
     here.write_settings(&settings)?;
     here.start()?;
     io.write_u8(0).await?;
