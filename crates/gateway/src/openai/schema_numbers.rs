@@ -177,6 +177,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a double's shortest spelling is refused")]
+    fn a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near() {
+        // Both stand for 659.71734619140625. Python and JavaScript print the second.
+        read(r#"{"const": 659.7173461914063}"#).unwrap();
+        read(r#"{"const": 659.7173461914062}"#).expect("a double's shortest spelling is refused");
+    }
+
+    #[test]
     fn a_listed_number_with_more_digits_than_a_double_holds_is_refused_by_its_keyword() {
         let long = "3.14159265358979323846";
         for (keyword, value) in [
