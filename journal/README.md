@@ -241,7 +241,7 @@ since changed; [a table below](#old-words) translates them.
 - [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
 - [181](bug-181-sound-replica-is-overwritten.md) (open): a sound voter that falls behind a corrupt leader is overwritten.
 - [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
-- [183](bug-183-numbers-that-doubles-round.md): a reply's number could miss its schema by less than a double.
+- [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
 - [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild.
 - [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (open): crashes with another cause can mimic a deadly stream, or hide one.
@@ -254,6 +254,9 @@ since changed; [a table below](#old-words) translates them.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
 - [201](bug-201-twin-machines.md): a gateway on a copy of a running virtual machine could be taken for dead.
 - [202](bug-202-machine-never-identified.md): an anchor that was once short of descriptors never saw a gateway exit again.
+- [210](bug-210-invitation-gives-too-much.md): an invitation could leak a server's key, and an inviter could choose where root writes.
+- [211](bug-211-multiple-wraps-around.md): a release build wrote numbers that were not multiples of `multipleOf`.
+- [212](bug-212-slow-stream-beside-rare-crashes.md): an anchor that crashed every few minutes ended a slow, harmless stream.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -32,4 +32,5 @@ was a member already, even if that invitation was never used. An invited server'
 folder. An invitation's bundle and the request that installs certificates have one more field each.
 
 ## Independent check
-None yet.
+The check found that the inviter writes no invited server's key to its disk, and that the changed tests are as strict as the old ones. It read the systemd units and the compose file, and ran neither.
+The command's container has the data volume, and the key is given to the anchor's user. It found two new faults, which are [bug 210](bug-210-invitation-gives-too-much.md).

@@ -35,4 +35,6 @@ The first two tests failed with the old rules. The scripts of bugs 9 and 67 held
 The check then ran guilty streams for two simulated hours beside one anchor that restarted every 5 to 300 s. In many of those histories there was never a calm, so they were never ended, and each crashed a sound
 anchor about every five minutes. The old rules did that too. Now a stream is also ended once it has failed eight trials alone on anchors that had stayed up meanwhile, and that have not been lost without it since.
 One to four guilty streams were then always ended, within 93 minutes. No harmless stream was ended in 1,000 of the histories above, or in 400 of an hour with first tokens of up to 300 s.
-`streams_that_kill_their_owners_are_ended_although_one_anchor_keeps_restarting` failed without that rule, which nobody else has tried to break. If all three anchors keep restarting, the stream is still not ended, which is part of bug 186.
+`streams_that_kill_their_owners_are_ended_although_one_anchor_keeps_restarting` failed without that rule. If all three anchors keep restarting, the stream is still not ended, which is part of bug 186.
+
+A second check ran that rule through 120 histories of random crashes at unequal rates, and no harmless stream was ended. Regular crashes did end one, which is [bug 212](bug-212-slow-stream-beside-rare-crashes.md).

@@ -36,4 +36,9 @@ An exclusive bound on a number that need not be whole adds up to about 150 bytes
 nines needs a further digit, as in 0.99999990. Each body is scanned once more, which was not measured.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+The check tried about 290 schemas with numbers as Python and JavaScript print them, and with 64-bit bounds. No value outside its schema was allowed, and the script of bug 19 held.
+Under a bound such as 99.99, the value 99.9 must be written as 99.90, which is llguidance's doing. The check also found [bug 211](bug-211-multiple-wraps-around.md), which is older than this fix.
+
+One case is open. A double can lie exactly between two shortest spellings, as 659.71734619140625 does. Python and JavaScript print 659.7173461914062, and llguidance writes 659.7173461914063.
+So the first gets 400 in a `const` or `enum`, or as both ends of a range, although a double holds it. That befell 23 of 150 single-precision numbers below 1,000, and none of 150 random doubles.
+Accepting it would give a reply that a validator which reads exactly rejects. `a_listed_double_is_accepted_in_either_of_two_spellings_that_are_equally_near` is expected to fail.

@@ -22,4 +22,4 @@ If several of a reply's workers die or hang before one mask, a further one that 
 A schema's trial and a chat template's call keep to 10 s, so on such a machine a new request may be refused for the moment.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+The check read the change, and ran nothing against it. A silent or lost worker never counts as an overrun, so on an anchor it can delay a reply but not end one. It found no fault.

@@ -46,9 +46,9 @@ Some costs show only under other loads:
 - A request under which two anchors have crashed [gets its 503 after 4 s](bug-189-short-stall-refuses-requests.md), and no longer at once.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 5% of the storage for replies.
-- `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh.
+- `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).
 - A gateway serves about 5,400 requests at once, down from 7,168.
-- A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md).
+- A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).
 
 ## Formats and protocols
 The link's version is 10, the ledger's 16, and the disk's format 6. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.
