@@ -11,7 +11,7 @@ derivre, the regular expression engine under llguidance, keeps a remainder in 32
 It now checks in derivre too, as the tests' build always has.
 
 ## Test
-`a_multiple_whose_remainders_overflow_is_refused_in_a_release_build_too` requires the refusals, and the setting in `Cargo.toml`. The three schemas were not sent to a release build again.
+`a_multiple_whose_remainders_overflow_is_refused_in_a_release_build_too` requires the refusals, and the setting in `Cargo.toml`. A new release build refused all three schemas.
 
 ## Cost
 A `multipleOf` with nine or more decimal places gets 400, including one such as 1e-9 that was served rightly. The message does not name the keyword. The checks' time was not measured.
