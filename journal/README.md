@@ -257,6 +257,7 @@ since changed; [a table below](#old-words) translates them.
 - [210](bug-210-invitation-gives-too-much.md): an invitation could leak a server's key, and an inviter could choose where root writes.
 - [211](bug-211-multiple-wraps-around.md): a release build wrote numbers that were not multiples of `multipleOf`.
 - [212](bug-212-slow-stream-beside-rare-crashes.md): an anchor that crashed every few minutes ended a slow, harmless stream.
+- [213](bug-213-short-grace-cancels-an-opening.md): with a short `--grace`, a client lost its reply if its gateway was cut off before the first answer.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

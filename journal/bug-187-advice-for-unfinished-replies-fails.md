@@ -20,4 +20,4 @@ The other advice, to start the old model and let the replies finish, took a whol
 None. A gateway whose machine has been lost or rebooted still holds a change up for as long as `--retention`, which is [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md).
 
 ## Independent check
-None yet.
+With the anchor's new task switched off, its test fails, and the earlier `up` refuses the flag. The task looks for exits only while its anchor serves, as the old code did. The check read the change and ran these tests, and found nothing.

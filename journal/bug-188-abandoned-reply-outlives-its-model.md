@@ -18,4 +18,5 @@ That line is gone, and the test asserts what it did when it was first written.
 None.
 
 ## Independent check
-None yet.
+The test fails without the fix. The line that was removed asserted the bug itself, that the stream outlived its model, and the new test asserts the opposite at the same step.
+What is left of the old test passes with and without the fix, so it is as strict as it was. The check found nothing.

@@ -19,4 +19,6 @@ In the same trial with real processes, all 2,004 requests were served.
 The link's status has one more field. A request under which two anchors have crashed gets its 503 after 4 s, and no longer at once.
 
 ## Independent check
-None yet.
+The test fails without the fix. Real processes were stopped 24 times for 0.4 to 2 s: the gateway, two anchors, all three, or everything. All 3,267 requests were served, half of them with an `Idempotency-Key`,
+with one text for each seed, and no stream was left over to be abandoned. In four outages, all 20 refusals came after 4.0 s.
+The check found that a request which now waits may find its stream abandoned if `--grace` is very short ([bug 213](bug-213-short-grace-cancels-an-opening.md)).

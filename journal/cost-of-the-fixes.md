@@ -44,6 +44,7 @@ Some costs show only under other loads:
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
 - Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader. It [goes on](bug-181-sound-replica-is-overwritten.md) while a voter that differs is stopped.
 - A request under which two anchors have crashed [gets its 503 after 4 s](bug-189-short-stall-refuses-requests.md), and no longer at once.
+- With a `--grace` of under 4 s, a repeat that comes too late [may get its reply after all](bug-213-short-grace-cancels-an-opening.md), if it waits for a whole grace while a link breaks.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 5% of the storage for replies.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).

@@ -414,8 +414,9 @@ impl Connection {
         self.said_lone = self.service.ledger.is_lone();
         let membership = self.service.ledger.membership();
         let membership = membership.map(|id| Membership { id, is_lone: self.said_lone });
-        let boot_id = self.service.ledger.boot_id();
-        let status = Status { anchor, boot_id, model, serving, full, ledger, membership, awaited };
+        let (boot_id, grace) = (self.service.ledger.boot_id(), self.service.ledger.grace());
+        let status =
+            Status { anchor, boot_id, grace, model, serving, full, ledger, membership, awaited };
         self.send(ToGateway::Status(status)).await
     }
 

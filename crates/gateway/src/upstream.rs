@@ -208,10 +208,15 @@ impl Upstream {
         Ok(opened)
     }
 
-    /// Asks again if the gateway was paused before the answer came. The stream may have been started
-    /// and abandoned meanwhile, with its client waiting here, so it then counts as running.
+    /// Asks again if the gateway was paused before the answer came. After a pause or a broken link, the
+    /// stream may have been started and abandoned while its client waited here, so it counts as running.
     async fn ask_to_open(&self, opening: &OpenStream) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
+        let (asked, links_broken) = (Instant::now(), self.router().links_broken());
+        let was_cut_off = || {
+            let router = self.router();
+            router.links_broken() > links_broken && router.is_beyond_grace(asked.elapsed())
+        };
         let mut was_paused = false;
         loop {
             let asking = retry::ask::<Opened>(self, request, self.round_robin());
@@ -220,7 +225,7 @@ impl Upstream {
             match outcome {
                 Err(Refusal::Unavailable) if woke.is_some_and(|it| it.elapsed() < TIME_TO_WAKE) => {
                 }
-                Ok(opened) if was_paused && opened.abandoned => {
+                Ok(opened) if opened.abandoned && (was_paused || was_cut_off()) => {
                     return Ok(Opened { ended: false, abandoned: false, ..opened });
                 }
                 outcome => return outcome,

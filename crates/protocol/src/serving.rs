@@ -308,6 +308,8 @@ pub struct Status {
     pub anchor: AnchorId,
     /// A random number that changes whenever it restarts.
     pub boot_id: u64,
+    /// How long it lets a stream run with no reader.
+    pub grace: Duration,
     /// The name of the model that it serves.
     pub model: String,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.

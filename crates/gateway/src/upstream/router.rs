@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
 use protocol::page::Page;
@@ -53,6 +54,7 @@ pub(super) struct AnchorRouter {
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_request_id: u64,
+    links_broken: u64,
     model: watch::Sender<Option<String>>,
     page: Arc<Page>,
     metrics: Arc<Metrics>,
@@ -95,6 +97,7 @@ impl AnchorRouter {
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
+            links_broken: 0,
             model: watch::Sender::new(None),
             page: Arc::default(),
             metrics,
@@ -116,6 +119,15 @@ impl AnchorRouter {
     /// Whether that run of an anchor is linked, which shows that it has not crashed.
     pub(super) fn is_linked_to(&self, boot_id: Option<u64>) -> bool {
         boot_id.is_some() && self.connections.iter().any(|it| it.boot_id() == boot_id)
+    }
+
+    pub(super) fn links_broken(&self) -> u64 {
+        self.links_broken
+    }
+
+    /// Whether an anchor would abandon a stream that had no reader for this long.
+    pub(super) fn is_beyond_grace(&self, absence: Duration) -> bool {
+        self.connections.iter().filter_map(|it| it.status.as_ref()).any(|it| it.grace <= absence)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -160,6 +172,7 @@ impl AnchorRouter {
 
     /// If the break `was_expected`, the requests that were outstanding are not suspected of causing it.
     pub(super) fn disconnected(&mut self, connection: ConnectionId, was_expected: bool) {
+        self.links_broken += 1;
         let boot_id = std::mem::take(&mut self.connections[connection.0]).boot_id();
         for (_, (_, answers)) in
             self.unanswered.extract_if(.., |_, (asked, _)| *asked == connection)

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
 use protocol::serving::{End, FromGateway, Opened, Refusal, Status, ToGateway};
-use protocol::{AnchorId, ClusterId, Epoch, Position};
+use protocol::{AnchorId, ClusterId, Epoch, Position, StreamId};
 use serde_json::json;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, advance, sleep};
 
-use crate::rig::{Event, FINISHED, Health, OWNER, Rig, opened, settle, status, tokens};
+use crate::rig::{
+    Event, FINISHED, GRACE, Health, OWNER, Response, Rig, opened, settle, status, tokens,
+};
 
 #[tokio::test(start_paused = true)]
 async fn a_follow_moves_within_400_ms_when_its_anchor_dies_or_hangs() {
@@ -66,6 +69,7 @@ async fn a_request_for_any_model_that_waits_through_a_change_names_the_new_one()
         (AnchorId(OWNER as u32), "newer".into(), Some(LedgerId::default()));
     let status = Status {
         boot_id: 0,
+        grace: GRACE,
         anchor,
         model,
         serving: true,
@@ -189,6 +193,7 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
         let ledger = Some(LedgerId { cluster: ClusterId(cluster), generation });
         ToGateway::Status(Status {
             boot_id: 0,
+            grace: GRACE,
             anchor,
             model,
             serving: true,
@@ -221,6 +226,7 @@ async fn when_the_ledger_has_split_the_side_that_serves_is_followed() {
         let serving = awaited.is_none();
         ToGateway::Status(Status {
             boot_id: 0,
+            grace: GRACE,
             anchor,
             model,
             serving,
@@ -272,6 +278,7 @@ fn membership(index: u64) -> MembershipId {
 async fn serve_with(rig: &Rig, anchor: usize, members: &[u32], index: u64) {
     let status = Status {
         boot_id: 0,
+        grace: GRACE,
         anchor: AnchorId(anchor as u32),
         model: "stand-in".into(),
         serving: true,
@@ -334,6 +341,7 @@ async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_
     rig.say(0, ToGateway::Anchors(listing.into()));
     let booting = Status {
         boot_id: 0,
+        grace: GRACE,
         anchor: AnchorId(2),
         model: "stand-in".into(),
         serving: false,
@@ -464,6 +472,7 @@ async fn health_fails_while_no_anchor_has_room_for_a_new_request() {
         let (model, ledger) = ("stand-in".into(), Some(LedgerId::default()));
         let status = Status {
             boot_id: 0,
+            grace: GRACE,
             anchor: AnchorId(anchor),
             model,
             serving: true,
@@ -525,22 +534,65 @@ async fn assert_survives_a_pause_before_the_answer(pause: Duration) {
         let stream = rig.hear_open().await.opening.stream;
         // No task runs while the clock jumps. A long jump also breaks every link.
         advance(pause).await;
-        let abandoned = Opened { ended: true, abandoned: true, ..opened() };
+        assert_is_revived(rig, stream, response).await;
+    }
+}
+
+/// Bug 213.
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_gateway_is_cut_off_before_the_answer_outlasts_a_short_grace() {
+    for headers in [&[][..], &[("idempotency-key", "one")]] {
+        let mut rig = Rig::start().await;
+        let response = rig.ask(headers, json!({}));
+        let stream = rig.hear_open().await.opening.stream;
+        (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
+        sleep(2 * GRACE).await;
+        (0..3).for_each(|anchor| rig.set_health(anchor, Health::Up));
+        assert_is_revived(rig, stream, response).await;
+    }
+}
+
+/// Answers a request with the news that its stream has been abandoned, and expects the whole reply.
+async fn assert_is_revived(mut rig: Rig, stream: StreamId, response: JoinHandle<Response>) {
+    let abandoned = Opened { ended: true, abandoned: true, ..opened() };
+    let anchor = loop {
+        match rig.hear().await {
+            (anchor, FromGateway::Open { request_id, .. }) => {
+                let outcome = Ok(abandoned.clone());
+                rig.say(anchor, ToGateway::Answer { request_id, outcome });
+            }
+            (anchor, FromGateway::Follow { .. }) => {
+                rig.deliver(anchor, stream, 0, &["a"], Some(End::Abandoned));
+            }
+            (anchor, FromGateway::Revive { .. }) => break anchor,
+            other => panic!("heard {other:?}"),
+        }
+    };
+    rig.deliver(anchor, stream, 1, &["b"], FINISHED);
+    assert_eq!(tokens(&response.await.unwrap().events().await), [(1, "a"), (2, "b")]);
+}
+
+/// Neither a slow answer nor a broken link shows by itself that this request started the stream.
+#[tokio::test(start_paused = true)]
+async fn a_late_repeat_revives_nothing_although_its_answer_is_slow_or_an_anchor_dies() {
+    for is_slow in [true, false] {
+        let mut rig = Rig::start().await;
+        let response = rig.ask(&[("idempotency-key", "one")], json!({"stream": false}));
+        let asked = rig.hear_open().await;
+        if is_slow {
+            sleep(2 * GRACE).await;
+        } else {
+            rig.set_health((asked.anchor + 1) % 3, Health::Killed);
+            settle().await;
+        }
+        rig.answer(&asked, Ok(Opened { ended: true, abandoned: true, ..opened() }));
         let anchor = loop {
-            match rig.hear().await {
-                (anchor, FromGateway::Open { request_id, .. }) => {
-                    let outcome = Ok(abandoned.clone());
-                    rig.say(anchor, ToGateway::Answer { request_id, outcome });
-                }
-                (anchor, FromGateway::Follow { .. }) => {
-                    rig.deliver(anchor, stream, 0, &["a"], Some(End::Abandoned));
-                }
-                (anchor, FromGateway::Revive { .. }) => break anchor,
-                other => panic!("heard {other:?}"),
+            if let (anchor, FromGateway::Follow { .. }) = rig.hear().await {
+                break anchor;
             }
         };
-        rig.deliver(anchor, stream, 1, &["b"], FINISHED);
-        assert_eq!(tokens(&response.await.unwrap().events().await), [(1, "a"), (2, "b")]);
+        rig.deliver(anchor, asked.opening.stream, 0, &["a"], Some(End::Abandoned));
+        assert_eq!(response.await.unwrap().json().await["error"]["code"], "stream_cancelled");
     }
 }
 

@@ -27,6 +27,7 @@ pub(crate) use self::client::{Event, Response, tokens};
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::network::{Health, Memory};
 
+pub(crate) const GRACE: Duration = Duration::from_secs(1);
 pub(crate) const FINISHED: Option<End> = {
     let mut passes_by_accepted = [0; _];
     (passes_by_accepted[0], passes_by_accepted[1]) = (1, 1);
@@ -284,6 +285,7 @@ pub(crate) fn status(anchor: usize, serving: bool) -> Status {
     Status {
         anchor,
         boot_id: anchor.0.into(),
+        grace: GRACE,
         model,
         serving,
         full: false,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::AnchorId;
@@ -81,6 +82,11 @@ impl Ledger {
     /// A random number that changes whenever this anchor restarts.
     pub fn boot_id(&self) -> u64 {
         self.settings.seed
+    }
+
+    /// How long a stream runs with no reader.
+    pub fn grace(&self) -> Duration {
+        self.settings.grace
     }
 
     /// How many streams a change of model would have to wait for.
