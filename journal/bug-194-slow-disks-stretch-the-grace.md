@@ -26,4 +26,7 @@ With real processes and 250 ms added to every sync, the stream now stops after 3
 On slow disks a client no longer has more than the grace to come back. No format has changed.
 
 ## Independent check
-None yet. The check that found the bug also wrote the fix.
+The test fails with the fix switched off. A search of 200 seeds, with rounds of up to 4 s, elections, restarts and followers that miss states, abandoned no stream early.
+It is kept as `no_mix_of_stalls_elections_and_restarts_shortens_the_grace`, and fails if the backstop is made 3 s shorter. Slow disks were not tried again with real processes.
+
+By reading, the notes depend only on the log, so a snapshot or a restart can only lose time. An anchor that leads soon after its restart may therefore stop a stream up to one grace late on slow disks.

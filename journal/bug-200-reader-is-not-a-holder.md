@@ -22,4 +22,5 @@ A poll still changes nothing.
 A gateway's first read of an unfinished response's events waits for one commit. The link and the ledger's log have one more action.
 
 ## Independent check
-None yet.
+With real processes, a gateway was killed, the response was read on through another, and that one was paused for more than twice the grace. The client got every event, in order.
+The tests were not run with the fix switched off. The check found that such a read did not start the grace again ([bug 216](bug-216-read-of-events-leaves-the-grace-running.md)).

@@ -22,4 +22,7 @@ Containers do not share that folder, so an anchor makes the file too, when a gat
 Up to 1,024 empty files stay in `/dev/shm` until the machine reboots. If they are deleted or cannot be made, an exit goes unseen, as in [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md).
 
 ## Independent check
-None yet.
+The first test fails if the file is not looked for, and the second if it is not made. With real processes and a grace of 3 s, a killed gateway's response was cancelled after about 3 s,
+even when that gateway had a `/dev/shm` of its own. A paused gateway was not taken for dead, and its client got every event afterwards.
+
+The fix does not cover a gateway that was already running when the copy was made, which is [bug 217](bug-217-gateway-copied-while-it-runs.md).

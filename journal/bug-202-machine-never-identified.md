@@ -16,4 +16,4 @@ Only a success is remembered.
 None.
 
 ## Independent check
-None yet.
+The test fails if a failure is remembered. A real shortage of descriptors was not tried.

@@ -141,6 +141,22 @@ fn a_gateway_on_a_copy_of_the_anchors_virtual_machine_is_not_taken_for_dead() {
     assert!(!has_ended, "a gateway on a twin machine was taken for dead");
 }
 
+/// Bug 217. The copy is beside the anchors. The original has the same id, and is later cut off.
+#[test]
+#[should_panic(expected = "the exit of its copy was taken for its own")]
+fn a_gateway_is_not_taken_for_dead_when_its_copy_on_another_virtual_machine_exits() {
+    let has_ended = Cluster::start().run(async {
+        let copy = GatewayLock::take(&Simulated, 7);
+        let original = copy.gateway;
+        drop(copy);
+        let _reader = linked(elsewhere(9)).await;
+        drop(holding_a_stream(original).await);
+        sleep(GRACE + GRACE / 2).await;
+        is_read_as_ended().await
+    });
+    assert!(!has_ended, "the exit of its copy was taken for its own");
+}
+
 /// Bug 150.
 #[test]
 #[should_panic(expected = "it is still in progress")]

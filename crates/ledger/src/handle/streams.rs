@@ -120,8 +120,7 @@ impl Ledger {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
                 let state = self.local.state();
                 let opened = state.check_key(account).and_then(|()| state.describe(stream))?;
-                // Only a new holder has to be logged.
-                if !matches!(action, StreamAction::Hold(it) if state.lacks_holder(stream, it)) {
+                if !matches!(action, StreamAction::Hold(it) if state.needs_hold(stream, it)) {
                     return Ok(opened);
                 }
             }

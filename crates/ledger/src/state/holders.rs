@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use protocol::{Epoch, GatewayId, StreamId};
 
-use super::State;
+use super::{Running, State};
 use crate::command::Heartbeat;
 
 /// A gateway that runs has said by then whether it has a client for an abandoned stream.
@@ -24,6 +24,12 @@ impl State {
     pub(crate) fn lacks_holder(&self, stream: StreamId, gateway: GatewayId) -> bool {
         let is_holder = self.holders.get(&stream).is_some_and(|it| it.contains(&gateway));
         !is_holder && (self.ended.get(stream).is_none() || self.awaits_revival(stream))
+    }
+
+    /// Whether a new reader at `gateway` has to be logged, to add a holder or to restart the grace.
+    pub(crate) fn needs_hold(&self, stream: StreamId, gateway: GatewayId) -> bool {
+        let is_in_grace = |it: &Running| !it.request.background && it.followed < self.now;
+        self.lacks_holder(stream, gateway) || self.running.get(&stream).is_some_and(is_in_grace)
     }
 
     /// The abandoned streams that `gateway` has neither released nor asked for, with their last epochs.
@@ -67,6 +73,14 @@ impl State {
     pub(super) fn hold(&mut self, stream: StreamId, gateway: GatewayId) {
         if self.running.contains_key(&stream) || self.awaits_revival(stream) {
             self.holders.entry(stream).or_default().insert(gateway);
+        }
+    }
+
+    /// Restarts the grace too, since the gateway may wait or die before it asks for any tokens.
+    pub(super) fn hold_for_a_reader(&mut self, stream: StreamId, gateway: GatewayId) {
+        self.hold(stream, gateway);
+        if let Some(mut stream) = self.running.get_mut(stream) {
+            stream.followed = self.now;
         }
     }
 

@@ -299,3 +299,39 @@ fn a_stall_before_a_client_leaves_uses_up_none_of_its_grace() {
     cluster.run(GRACE - 4 * TICK, &[0, 1, 2]);
     assert_eq!(cluster.progress(1), Some((0, None)));
 }
+
+/// Each anchor keeps its own notes, but sees only some states, and loses its notes when it restarts.
+#[test]
+fn no_mix_of_stalls_elections_and_restarts_shortens_the_grace() {
+    for seed in 0..200_u64 {
+        let mut random = seed;
+        let mut below = |limit: u64| {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (random >> 33) % limit
+        };
+        let mut cluster = Cluster::new();
+        cluster.open(&opening(1)).unwrap();
+        let mut follower = Planner::new(&cluster.settings);
+        let (mut alone_for, mut last_round) = (Duration::ZERO, Duration::ZERO);
+        while cluster.progress(1).unwrap().1.is_none() {
+            match below(60) {
+                0 => follower = Planner::new(&cluster.settings),
+                1 | 2 => {
+                    std::mem::swap(&mut follower, &mut cluster.planner);
+                    cluster.term += 1;
+                }
+                3..30 => follower.observe(&cluster.state, TICK),
+                _ => {}
+            }
+            slow_round(&mut cluster, last_round);
+            last_round = Duration::from_millis(50 + below([100, 1000, 4000][seed as usize % 3]));
+            // Of an outage, only what the ledger's own clock counts may be used up.
+            alone_for += if last_round < 3 * SECOND { last_round } else { TICK };
+            if below(80) == 0 && cluster.progress(1).unwrap().1.is_none() {
+                cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(1)]);
+                alone_for = Duration::ZERO;
+            }
+        }
+        assert!(alone_for + 2 * TICK >= GRACE, "with seed {seed}, it ran for {alone_for:?}");
+    }
+}

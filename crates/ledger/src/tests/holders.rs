@@ -73,3 +73,19 @@ fn a_gateway_that_finds_a_stream_awaiting_revival_holds_it() {
     cluster.run(GRACE + SECOND, &[0, 1, 2]);
     assert_eq!(Vec::from_iter(cluster.state.awaited_holders()), [OPENER, OTHER]);
 }
+
+/// Bug 216. The reader's gateway dies, or is slow, before it has asked for any tokens.
+#[test]
+fn a_read_of_a_responses_events_starts_its_grace_again() {
+    for gateway in [OPENER, OTHER] {
+        let mut cluster = Cluster::new();
+        cluster.open(&opening(1)).unwrap();
+        cluster.run(GRACE - TICK, &[0, 1, 2]);
+        assert!(cluster.state.needs_hold(StreamId(1), gateway));
+        cluster.act(1, StreamAction::Hold(gateway)).unwrap();
+        cluster.run(GRACE - TICK, &[0, 1, 2]);
+        assert_eq!(cluster.progress(1), Some((0, None)));
+        cluster.run(SECOND, &[0, 1, 2]);
+        assert_eq!(cluster.progress(1), Some((0, Some(End::Abandoned))));
+    }
+}
