@@ -17,4 +17,4 @@ A leader logs no command until the ledger's first entry has been committed, as a
 A new cluster's first command may wait for one more commit.
 
 ## Independent check
-None yet.
+It found no fault. With real processes, clusters of one to three anchors were founded, emptied and founded again. The other runs are listed under [bug 172](bug-172-partial-copy-hides-a-lost-disk.md).

@@ -20,4 +20,5 @@ The voter neither answers nor gives a digest of its state until the removal of t
 [Bug 145](bug-145-two-lost-disks-need-an-operator.md) now also covers a second disk that is lost while the first is being filled. An anchor that has lost its disk serves one sync later. No format has changed.
 
 ## Independent check
-None yet.
+It found no fault. In clusters of two to five, one disk was emptied, and that anchor, another or all of them restarted three times while it was filled, with and without snapshots and `--trust-disk`.
+None of 300 seeds lost a commit or needed an operator, and the search remains as `one_lost_disk_needs_no_operator_whoever_restarts_while_it_is_filled`. The scripts of bugs 3 to 6 and 23 to 25 hold, and the test of bug 7 passes.

@@ -4,9 +4,12 @@ use draftmesh_replication::operator::recover;
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
 use protocol::cluster::{Awaited, MembershipId};
 use protocol::{AnchorId, ClusterId};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
+use crate::random_faults::for_seeds;
 use crate::recovery::{carry_out, plan};
 use crate::sockets::Firewall;
 
@@ -504,4 +507,41 @@ fn back_at_the_founding(has_records: bool) -> Cluster {
     cluster.anchors().for_each(|anchor| cluster.kill(anchor));
     cluster.disk(0).roll_back(&old);
     cluster
+}
+
+#[test]
+fn one_lost_disk_needs_no_operator_whoever_restarts_while_it_is_filled() {
+    for_seeds("0..12", |seed| {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut cluster = Cluster::new(2 + seed as usize % 4, seed);
+        let (trust_disk, has_snapshots) = (random.random_bool(0.3), random.random_bool(0.5));
+        for anchor in cluster.anchors() {
+            cluster.configure(anchor, |settings| {
+                settings.trust_disk = trust_disk;
+                if !has_snapshots {
+                    settings.compact_every = ms(600_000);
+                }
+            });
+        }
+        cluster.recovers();
+        cluster.set_bulk(20_000);
+        cluster.run(ms(1_000));
+        cluster.set_bulk(0);
+        for _ in 0..2 {
+            let emptied = random.random_range(cluster.anchors());
+            cluster.disk(emptied).set_delay(ms(random.random_range(2..60)));
+            cluster.restart_after(emptied, MemoryDisk::wipe);
+            for _ in 0..3 {
+                cluster.run(ms(random.random_range(20..500)));
+                let (anyone, everyone) =
+                    (random.random_range(cluster.anchors()), cluster.anchors());
+                match random.random_range(0..3) {
+                    0 => cluster.restart_after(emptied, |_| {}),
+                    1 => cluster.restart_after(anyone, |_| {}),
+                    _ => everyone.for_each(|anchor| cluster.restart_after(anchor, |_| {})),
+                }
+            }
+            cluster.recovers();
+        }
+    });
 }
