@@ -72,9 +72,10 @@ impl AnchorConnection {
     /// Does the same if this anchor serves alone, from before the membership `latest`. It is then a
     /// pilot that was restored from an old image, and its list of anchors would shut out the others.
     pub(super) fn disown_if_outgrown(&mut self, latest: MembershipId) {
+        let is_earlier =
+            |id: MembershipId| id.precedes(latest) || latest.ledger.supersedes(id.ledger);
         let is_outgrown = |status: &mut Status| {
-            status.serving
-                && status.membership.is_some_and(|its| its.is_lone && its.id.precedes(latest))
+            status.serving && status.membership.is_some_and(|its| its.is_lone && is_earlier(its.id))
         };
         if let Some(status) = self.status.take_if(is_outgrown) {
             let anchor = status.anchor;

@@ -324,6 +324,23 @@ async fn a_gateway_that_starts_uses_no_pilot_from_before_the_membership_that_its
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gateway_that_starts_uses_no_pilot_from_before_a_recovery_that_its_server_recorded() {
+    let ledger = LedgerId { generation: 1, ..LedgerId::default() };
+    let recorded = MembershipId { ledger, ..membership(9) };
+    let rig = Rig::with(|settings| settings.last_membership = Some(recorded)).await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    serve_with(&rig, 0, &[0], 0).await;
+    assert_eq!(anchors_serving(&rig).await, 0);
+
+    // The operator keeps the pilot's side, and the others join it again.
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    for anchor in 0..3 {
+        serve_with(&rig, anchor, &[0, 1, 2], 5).await;
+    }
+    assert_eq!(anchors_serving(&rig).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pilot_that_never_grew_is_used_again_when_it_is_restored() {
     let rig = Rig::start().await;
     (0..3).for_each(|anchor| rig.set_serving(anchor, false));

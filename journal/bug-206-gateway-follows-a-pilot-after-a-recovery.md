@@ -1,0 +1,20 @@
+# Bug 206: after a forced recovery, an intact server's gateway could still use a restored pilot
+
+## How it showed
+An independent check of [bug 177](bug-177-gateways-follow-a-restored-pilot.md) grew a pilot to three servers, forced a recovery on the other two, and stored a response. It stopped all three, and started the first from an image of its
+time alone, together with the second server's gateway. That gateway gave 404 for the response until its own anchor was back.
+
+## Cause
+The gateway compared memberships only within one generation of the ledger. Its server had recorded one from after the recovery, and the pilot's was from before.
+
+## Fix
+A lone anchor is also ignored if the recorded membership is of a later generation of its cluster.
+
+## Test
+`a_gateway_that_starts_uses_no_pilot_from_before_a_recovery_that_its_server_recorded`
+
+## Cost
+That of bug 177, which now also applies after a forced recovery.
+
+## Independent check
+There has been none of this fix.
