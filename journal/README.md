@@ -254,6 +254,9 @@ since changed; [a table below](#old-words) translates them.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
 - [201](bug-201-twin-machines.md): a gateway on a copy of a running virtual machine could be taken for dead.
 - [202](bug-202-machine-never-identified.md): an anchor that was once short of descriptors never saw a gateway exit again.
+- [204](bug-204-gateways-ignore-a-pilot-after-a-removal.md): a pilot that removed a newcomer could be ignored by its own gateways.
+- [205](bug-205-revoked-operator-adds-a-key.md) (open): a revoked operator key can add a key through a restored pilot.
+- [206](bug-206-gateway-follows-a-pilot-after-a-recovery.md): after a forced recovery, an intact server's gateway could still use a restored pilot.
 - [210](bug-210-invitation-gives-too-much.md): an invitation could leak a server's key, and an inviter could choose where root writes.
 - [211](bug-211-multiple-wraps-around.md): a release build wrote numbers that were not multiples of `multipleOf`.
 - [212](bug-212-slow-stream-beside-rare-crashes.md): an anchor that crashed every few minutes ended a slow, harmless stream.

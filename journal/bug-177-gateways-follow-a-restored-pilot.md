@@ -26,4 +26,5 @@ and `a_pilot_that_never_grew_is_used_again_when_it_is_restored`. In the first ca
 An anchor's status has one more field. An operator who means to go back to the pilot's image, and forces no recovery, cannot use the other servers' gateways until those servers have joined it again.
 
 ## Independent check
-There has been none of this fix yet.
+With real processes, gateways went on serving when a pilot grew, lost its disk, or was started afresh before or after growing, after a forced recovery to one anchor, and when `up` was restarted on emptied folders.
+A cluster cannot shrink to one anchor otherwise. The check found [bug 204](bug-204-gateways-ignore-a-pilot-after-a-removal.md), which this fix had caused, and [bug 206](bug-206-gateway-follows-a-pilot-after-a-recovery.md), which it had missed.

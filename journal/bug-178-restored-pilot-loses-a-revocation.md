@@ -19,4 +19,4 @@ Until the operator chooses, the other side may still accept the key, as it may l
 A restored pilot on whose dashboard a key was added or revoked waits for the operator, even if its folder did get the change.
 
 ## Independent check
-There has been none of this fix yet.
+A reading of the fix found no fault, and the case above was not run again. A key that is added on such a pilot is [bug 205](bug-205-revoked-operator-adds-a-key.md).

@@ -82,7 +82,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         sender,
         gateway: GatewayId::default(),
         review_holds: Instant::now(),
-        said_lone: false,
+        said_membership: None,
         follower,
         backups,
         window: Window::new(),
@@ -121,8 +121,8 @@ struct Connection {
     /// As in its `Hello`.
     gateway: GatewayId,
     review_holds: Instant,
-    /// [`Membership::is_lone`], as the gateway last heard it.
-    said_lone: bool,
+    /// As in the last status.
+    said_membership: Option<Membership>,
     follower: Follower,
     /// The streams that the gateway follows on another anchor.
     backups: Follower,
@@ -170,13 +170,14 @@ impl Connection {
                 // be out of date.
                 Ok(()) = listings.changed(), if is_serving => {
                     let listings = listings.borrow_and_update().clone();
-                    if self.said_lone != self.service.ledger.is_lone() {
-                        self.send_status(is_serving).await?;
-                    }
+                    self.correct_membership().await?;
                     let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
                     self.send(ToGateway::Anchors(anchors.collect())).await?;
                 }
-                () = sleep_until(self.review_holds), if is_serving => self.review_holds().await?,
+                () = sleep_until(self.review_holds), if is_serving => {
+                    self.correct_membership().await?;
+                    self.review_holds().await?;
+                }
                 Some(answer) = self.answers.join_next() => {
                     let answer = answer.expect("opening a stream never panics");
                     if let ToGateway::Tokenized { request_id, .. } = &answer {
@@ -406,14 +407,28 @@ impl Connection {
         self.send(ToGateway::Page(page)).await
     }
 
+    fn membership(&self) -> Option<Membership> {
+        let ledger = &self.service.ledger;
+        ledger.membership().map(|id| Membership { id, is_lone: ledger.is_lone() })
+    }
+
+    /// A gateway ignores a lone anchor whose membership seems old. So one that serves, and has said
+    /// that it is alone, must report every change.
+    async fn correct_membership(&mut self) -> Result<(), CloseReason> {
+        let is_outdated = |(said, now): (Membership, Membership)| said.is_lone && said != now;
+        if self.said_membership.zip(self.membership()).is_some_and(is_outdated) {
+            self.send_status(true).await?;
+        }
+        Ok(())
+    }
+
     async fn send_status(&mut self, serving: bool) -> Result<(), CloseReason> {
         let (anchor, model) = (self.service.anchor, self.service.model_name.clone());
         let (ledger, awaited) =
             (self.service.ledger.id(), self.service.ledger.awaited().borrow().clone());
         let full = *self.service.ledger.full().borrow();
-        self.said_lone = self.service.ledger.is_lone();
-        let membership = self.service.ledger.membership();
-        let membership = membership.map(|id| Membership { id, is_lone: self.said_lone });
+        let membership = self.membership();
+        self.said_membership = membership;
         let (boot_id, grace) = (self.service.ledger.boot_id(), self.service.ledger.grace());
         let status =
             Status { anchor, boot_id, grace, model, serving, full, ledger, membership, awaited };

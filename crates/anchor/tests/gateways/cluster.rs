@@ -12,7 +12,8 @@ use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
 use model::{Chat, Message, Model, Role, SimulatedClock, Token};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
-use protocol::keys::Grants;
+use protocol::cluster::Membership;
+use protocol::keys::{Grants, KeyChange, KeyRefusal};
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CallerId, Epoch, GatewayId, Position, StreamId};
 use replication::MemoryDisk;
@@ -212,6 +213,7 @@ pub(crate) struct Gateway {
     sender: Sender<FromGateway>,
     receiver: Receiver<ToGateway>,
     pub serving: bool,
+    pub membership: Option<Membership>,
     pub grants: Grants,
     pub replies: BTreeMap<u128, Reply>,
     /// How long it takes over each message of tokens.
@@ -247,6 +249,7 @@ impl Gateway {
             sender,
             receiver,
             serving: false,
+            membership: None,
             grants: Grants::default(),
             replies: BTreeMap::new(),
             reading_time: Duration::ZERO,
@@ -280,6 +283,25 @@ impl Gateway {
         self.answer.take().unwrap()
     }
 
+    pub(crate) async fn change_keys(&mut self, change: KeyChange) -> Result<(), KeyRefusal> {
+        self.send(FromGateway::ChangeKeys { request_id: 0, change }).await;
+        loop {
+            if let ToGateway::KeysChanged { outcome, .. } = self.receiver.recv().await.unwrap() {
+                return outcome.unwrap();
+            }
+        }
+    }
+
+    /// `None` if the link closes before the anchor has served under any.
+    pub(crate) async fn first_membership(mut self) -> Option<Membership> {
+        while self.membership.is_none() {
+            if let ToGateway::Status(status) = self.receiver.recv().await.ok()? {
+                self.membership = status.membership;
+            }
+        }
+        self.membership
+    }
+
     /// Follows from wherever `replies` has got to.
     pub(crate) async fn follow(&mut self, stream: u128) {
         let from = Position::after(&self.replies.entry(stream).or_default().tokens);
@@ -307,7 +329,9 @@ impl Gateway {
     async fn hear(&mut self) {
         match self.receiver.recv().await.unwrap() {
             ToGateway::Grants(grants) => self.grants = grants.into(),
-            ToGateway::Status(status) => self.serving = status.serving,
+            ToGateway::Status(status) => {
+                (self.serving, self.membership) = (status.serving, status.membership);
+            }
             ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
             ToGateway::KeysChanged { .. }
             | ToGateway::CaughtUp { .. }

@@ -7,6 +7,7 @@ mod evictions;
 mod mirroring;
 mod other_model;
 mod pauses;
+mod pilots;
 mod repeats;
 mod stale_copies;
 mod stuck;
