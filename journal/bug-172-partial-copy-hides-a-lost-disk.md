@@ -21,4 +21,4 @@ The voter neither answers nor gives a digest of its state until the removal of t
 
 ## Independent check
 It found no fault. In clusters of two to five, one disk was emptied, and that anchor, another or all of them restarted three times while it was filled, with and without snapshots and `--trust-disk`.
-None of 300 seeds lost a commit or needed an operator, and the search remains as `one_lost_disk_needs_no_operator_whoever_restarts_while_it_is_filled`. The scripts of bugs 3 to 6 and 23 to 25 hold, and the test of bug 7 passes.
+None of 300 seeds lost a commit or needed an operator, and the search remains as `one_lost_disk_needs_no_operator_whoever_restarts_while_it_is_filled`. The scripts of bugs 3 to 6 and 23 to 25 hold, the test of bug 7 passes, and so did seeds 5000 to 5299 of the whole-system simulation.
