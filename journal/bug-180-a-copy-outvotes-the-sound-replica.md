@@ -31,3 +31,4 @@ nothing is served until an operator empties it. A restarted leader promotes no o
 ## Independent check
 Each of the three voters was restarted or stopped at several times after the copy, in 60 runs. At first a copy forgot that it was one when it restarted, and the sound
 voter was then emptied. A copy that led could also pass the damage to each voter that the operator emptied. Both are fixed as above. Stopping the sound voter lost it too, which is [bug 181](bug-181-sound-replica-is-overwritten.md).
+That file also records a later run on real processes, in which sound copies caused no dispute and no late vote.

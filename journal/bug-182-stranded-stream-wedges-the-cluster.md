@@ -18,4 +18,5 @@ When such a stream has waited for 30 s, the leader lists it under an anchor that
 The ledger has one more kind of decision. The change of model itself still waits, since accepted replies must finish under the old model.
 
 ## Independent check
-None yet.
+Reading the code that parks a stream found no fault. An attempt to strand a stream on real processes failed, so only the ledger's tests exercise this fix.
+An anchor does not start with a cache that is smaller than the model's context. A shorter `--context-tokens` counts as another model, which is refused while a reply is unfinished.

@@ -10,3 +10,6 @@ Nothing keeps both. Waiting loses nothing, and an operator can end the wait by g
 
 ## Test
 `a_stream_that_fits_nowhere_gets_a_token_within_90_s` is expected to fail.
+
+## Independent check
+Real anchors [could not be brought into this state](bug-182-stranded-stream-wedges-the-cluster.md), since each refuses to start with a cache that cannot hold a whole chat.

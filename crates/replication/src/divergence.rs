@@ -14,19 +14,24 @@
 //! A replica that has just copied the leader's state has copied any fault in it too. So it does not
 //! count towards a majority against another until its state has been found to be sound. Its disk
 //! records that it is a copy. For the same reason, a dispute does not end because the voter that
-//! differs has gone away, and that voter keeps its vote.
+//! differs has gone away, and that voter keeps its vote. And a leader compares its state just
+//! before another replica installs a copy of it, so that any dispute is known by then.
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
 use crate::node::{Checkpoint, Node};
+use crate::raft::is_following;
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Digest, Reply, Request};
 use crate::{Error, lock};
@@ -51,8 +56,61 @@ pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
-/// Digests and compares each checkpoint, until this replica is found to differ.
-pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
+/// A replica that has been sent the leader's state, and is told to install it once `go_on` is dropped.
+pub(crate) struct PendingCopy {
+    pub(crate) to: AnchorId,
+    pub(crate) go_on: oneshot::Sender<()>,
+}
+
+/// Holds each copy back for a comparison, but not for long, since a quorum may come to depend on it.
+pub(crate) async fn check_copies(
+    node: &Node,
+    raft: &Raft,
+    mut copies: mpsc::UnboundedReceiver<PendingCopy>,
+) -> Infallible {
+    let mut resume_at = Instant::now();
+    while let Some(PendingCopy { to, go_on }) = copies.recv().await {
+        if go_on.is_closed() || Instant::now() < resume_at {
+            continue;
+        }
+        let limit = ANSWER_TIMEOUT + node.checkpoint.borrow().map_or(Duration::ZERO, |it| it.took);
+        let started = Instant::now();
+        _ = timeout(limit, compare_without(node, raft, to)).await;
+        // The log may be compacted past a copy that waits this long, so the next ones do not wait.
+        if started.elapsed() >= ANSWER_TIMEOUT {
+            resume_at = Instant::now() + 2 * limit;
+        }
+    }
+    std::future::pending().await
+}
+
+/// Logs a checkpoint, if that can commit without `absent`, and begins a dispute if the voters that
+/// answer all differ from this leader.
+async fn compare_without(node: &Node, raft: &Raft, absent: AnchorId) -> Option<()> {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let (voters, held) = (|| metrics.membership_config.voter_ids(), metrics.replication.as_ref()?);
+    let needs_no_copy = |id| held.get(&id).is_some_and(|held| *held >= metrics.purged);
+    let others = voters().filter(|&id| id != metrics.id && id != absent && needs_no_copy(id));
+    let others = Vec::from_iter(others.filter(|&id| is_following(&metrics, id)));
+    if others.is_empty() || 2 * (others.len() + 1) <= voters().count() {
+        return None;
+    }
+    let index = raft.write_blank().await.ok()?.log_id.index;
+    let digest = node.digest_at(index).await?;
+    let mut calls = FuturesUnordered::from_iter(others.chunks(1).map(|one| ask(node, one, index)));
+    let mut dissenters = Vec::new();
+    while let Some(answers) = calls.next().await {
+        if answers.iter().any(|answer| answer.digest == digest) {
+            return Some(());
+        }
+        dissenters.extend(answers.iter().map(|answer| answer.from));
+    }
+    lock(&node.dissenters).extend(dissenters);
+    Some(())
+}
+
+/// Digests each checkpoint. This does not wait for a comparison, which an absent voter holds up.
+pub(crate) async fn digest(node: &Node) -> Error {
     loop {
         let (index, encode) = node.applier.next_checkpoint().await;
         let (started, mut hasher) = (Instant::now(), blake3::Hasher::new());
@@ -65,7 +123,15 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
         // This digest may make another replica empty its disk.
         node.until_whole().await;
         node.checkpoint.send_replace(Some(Checkpoint { index, digest, took }));
+    }
+}
 
+/// Compares each digest with the others', until this replica is found to differ.
+pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
+    let mut latest = node.checkpoint.subscribe();
+    loop {
+        _ = latest.changed().await;
+        let Some(Checkpoint { index, digest, .. }) = *latest.borrow_and_update() else { continue };
         // A new leader's first entry is a checkpoint, and can be applied before the status names it.
         let Some(leader) = raft.server_metrics().borrow_watched().current_leader else { continue };
         let voters = raft.server_metrics().borrow_watched().membership_config.clone();
@@ -81,6 +147,10 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             continue;
         }
         let answers = ask(node, &voters, index).await;
+        // The dispute may have begun at a later checkpoint, and then this one cannot end it.
+        if node.is_disputed() && latest.has_changed().unwrap_or(false) {
+            continue;
+        }
         let is_contradicted = answers.iter().any(|answer| answer.digest != digest);
         let dissenters = Vec::from_iter(voters.iter().copied().filter(|voter| {
             let answer = answers.iter().find(|answer| answer.from == *voter);

@@ -9,13 +9,14 @@ use link::Links;
 use openraft::async_runtime::WatchReceiver;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
 use crate::clock::Clock;
 use crate::compaction::compact;
+use crate::divergence::PendingCopy;
 use crate::error::FatalError;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
@@ -50,6 +51,7 @@ pub(crate) async fn start(
     let stored = Stored::new(&log, data.as_ref().map(|(_, data)| data.clone()), machine_version);
     let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
+    let (copies, pending) = mpsc::unbounded_channel();
     let connections = Connections {
         settings: settings.clone(),
         links,
@@ -58,6 +60,7 @@ pub(crate) async fn start(
         io_mode,
         stop: stop.clone(),
         members: members.subscribe(),
+        copies,
         known: Arc::default(),
         muted_until: Arc::default(),
     };
@@ -95,18 +98,27 @@ pub(crate) async fn start(
         stop,
         applier,
     });
-    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), disk, writer, data)));
+    tokio::spawn(Runtime::scope(
+        node.settings.seed,
+        run(node.clone(), disk, writer, data, pending),
+    ));
     Ok(node)
 }
 
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<StoredSnapshot>) {
+async fn run(
+    node: Arc<Node>,
+    disk: Arc<dyn Disk>,
+    writer: Writer,
+    data: Option<StoredSnapshot>,
+    copies: mpsc::UnboundedReceiver<PendingCopy>,
+) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
         error = writer.run(node.settings.trust_disk, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
-        Err(error) = take_part(&node, data) => Some(error),
+        Err(error) = take_part(&node, data, copies) => Some(error),
         Err(error) = branches::watch_aside(&node, &disk) => Some(error),
         Err(error) = branches::watch_given_up(&node) => Some(error),
         never = log_waits(&node) => match never {},
@@ -124,7 +136,11 @@ async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<
     }
 }
 
-async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
+async fn take_part(
+    node: &Node,
+    data: Option<StoredSnapshot>,
+    copies: mpsc::UnboundedReceiver<PendingCopy>,
+) -> Result<Infallible, Error> {
     node.has_agreed.store(node.log.last().is_none(), Ordering::Relaxed);
     rejoin::prepare(node).await?;
     *lock(&node.stored) = None;
@@ -154,6 +170,8 @@ async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallib
         removed = rejoin::await_removal(node) => Err(removed),
         overtaken = branches::watch_callers(node) => Err(overtaken),
         diverged = divergence::compare(node, raft) => Err(diverged),
+        unreadable = divergence::digest(node) => Err(unreadable),
+        never = divergence::check_copies(node, raft, copies) => Ok(never),
         never = divergence::log_checkpoints(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),

@@ -15,12 +15,13 @@ use openraft::raft::{
 };
 use openraft::{EntryPayload, Membership, RaftNetworkFactory, RaftNetworkV2};
 use protocol::AnchorId;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::channel::Channel;
 use super::connections::{Connection, Connections};
 use super::messages::{MAX_CALLS, Reply, Request};
+use crate::divergence::PendingCopy;
 use crate::machine::CHUNK_BYTES;
 use crate::membership::policy::Member;
 use crate::raft::{Entry, LEASE, Snapshot, SnapshotData, Types, Vote};
@@ -169,6 +170,9 @@ impl Client {
             .buffered(CHUNKS_IN_FLIGHT)
             .try_for_each(async |_| Ok(()));
         futures::try_join!(encoding, sending)?;
+        let (go_on, compared) = oneshot::channel();
+        _ = self.connections.copies.send(PendingCopy { to: self.connection.route.to, go_on });
+        _ = compared.await;
         channel.call(Request::Install(vote, meta)).await
     }
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 use link::Links;
 use openraft::Membership;
 use protocol::{Address, AnchorId};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::channel::{Channel, Route};
 use crate::applier::Applier;
+use crate::divergence::PendingCopy;
 use crate::membership::policy::Member;
 use crate::storage::Log;
 use crate::{IoMode, Settings, lock};
@@ -32,6 +33,7 @@ pub(crate) struct Connections {
     pub(crate) io_mode: IoMode,
     pub(crate) stop: CancellationToken,
     pub(crate) members: watch::Receiver<Membership<AnchorId, Member>>,
+    pub(crate) copies: mpsc::UnboundedSender<PendingCopy>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
     pub(crate) muted_until: Arc<Mutex<Option<Instant>>>,
 }

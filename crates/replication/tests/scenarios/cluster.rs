@@ -319,6 +319,7 @@ impl Cluster {
 
     fn step(&mut self) {
         self.sim.step().unwrap();
+        self.world.borrow().agreed.assert_no_conflict();
         for anchor in self.anchors() {
             if let Some(error) = self.failure(anchor).filter(Error::needs_restart) {
                 self.world.borrow_mut().restarts.push((anchor, error));

@@ -256,9 +256,7 @@ fn if_the_corrupt_voter_dies_during_a_dispute_a_recovery_has_the_sound_one_and_i
     }
 }
 
-/// Bug 181.
 #[test]
-#[should_panic(expected = "the sound copy was lost")]
 fn a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_keeps_its_state() {
     let mut cluster = Cluster::serving(3, 0);
     let [corrupt, copy, sound] = cluster.roles();
@@ -268,6 +266,67 @@ fn a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_k
     cluster.heal();
     cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
     stop_for(&mut cluster, sound, 3_000);
+    assert_is_kept(&cluster, sound);
+}
+
+#[test]
+fn a_sound_voter_that_goes_away_just_after_a_corrupt_leader_is_copied_keeps_its_state() {
+    crate::random_faults::for_seeds("0..4", |seed| {
+        let mut cluster = Cluster::serving(3, seed);
+        let [corrupt, copy, sound] = cluster.roles();
+        cluster.hold(copy);
+        cluster.run(ms(4_000 + 500 * seed));
+        cluster.corrupt_state(corrupt);
+        cluster.heal();
+        if seed % 2 == 1 {
+            cluster.restart_after(copy, MemoryDisk::wipe);
+        }
+        let end = cluster.now() + ms(1_000);
+        cluster.until(|cluster| !cluster.state(copy).kept.is_empty() || cluster.now() > end);
+        stop_for(&mut cluster, sound, [3_000, 15_000][seed as usize / 2 % 2]);
+        assert_is_kept(&cluster, sound);
+    });
+}
+
+/// Bug 181.
+#[test]
+#[should_panic(expected = "the sound copy was lost")]
+fn a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_state() {
+    let mut cluster = Cluster::serving(3, 0);
+    let [corrupt, copy, sound] = cluster.roles();
+    cluster.hold(copy);
+    cluster.run(ms(2_500));
+    cluster.corrupt_state(corrupt);
+    cluster.kill(sound);
+    cluster.heal();
+    cluster.run(ms(8_000));
+    cluster.start(sound);
+    cluster.run(ms(10_000));
+    assert_is_kept(&cluster, sound);
+}
+
+/// Bug 181.
+#[test]
+#[should_panic(expected = "the sound copy was lost")]
+fn with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_restart() {
+    let mut cluster = Cluster::new(3, 0);
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |it| (it.trust_disk, it.compact_every) = (true, ms(100)));
+    }
+    cluster.recovers();
+    let [corrupt, copy, sound] = cluster.roles();
+    cluster.hold(copy);
+    cluster.corrupt_state(corrupt);
+    cluster.run(ms(2_500));
+    cluster.heal();
+    cluster.run(ms(8_000));
+    assert!(none_serves(&cluster) && cluster.state(sound).kept.is_empty());
+    cluster.kill(sound);
+    cluster.restart_after(corrupt, |_| {});
+    cluster.restart_after(copy, |_| {});
+    cluster.run(ms(8_000));
+    cluster.start(sound);
+    cluster.run(ms(10_000));
     assert_is_kept(&cluster, sound);
 }
 

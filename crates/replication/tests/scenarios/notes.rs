@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use draftmesh_replication::Machine;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub(crate) struct State {
 #[derive(Clone, Default)]
 pub(crate) struct Agreed {
     places: Arc<Mutex<BTreeMap<usize, u64>>>,
+    /// The first place at which two differed. A panic in a replica's task could abort the whole program.
+    conflict: Arc<OnceLock<usize>>,
     /// The test has made replicas go on apart, so they need not agree.
     pub(crate) may_split: Arc<AtomicBool>,
 }
@@ -40,10 +42,15 @@ impl Agreed {
 
     pub(crate) fn check(&self, place: usize, note: u64) {
         let agreed = *self.places.lock().unwrap().entry(place).or_insert(note);
-        assert!(
-            note == agreed || self.may_split.load(Relaxed),
-            "replicas disagree about place {place}"
-        );
+        if note != agreed && !self.may_split.load(Relaxed) {
+            _ = self.conflict.set(place);
+        }
+    }
+
+    pub(crate) fn assert_no_conflict(&self) {
+        if let Some(place) = self.conflict.get() {
+            panic!("replicas disagree about place {place}");
+        }
     }
 }
 
