@@ -92,5 +92,5 @@ of the clusters kept losing their leases, and the request had waited the full 4 
 So it no longer runs beside the other four, and asserts what it did before. The search for the cause also found [bug 189](bug-189-short-stall-refuses-requests.md).
 
 An independent check agreed that the test is as strict as it was. Its lock acts only under `cargo test`, since nextest gives each test a process, and four cores, of its own.
-With the fix of bug 189, the test passed all of 26 runs alone on three cores of a busy machine, and all of 6 with the other four beside it. `the_model_changes_under_load_although_an_anchor_crashes_in_the_middle`, which had once
-failed with two 503s, passed all of 55 on two or three cores. The early loss of a dead anchor's vote does not endanger either, since a change waits 15 s after an anchor's death before it restarts the others.
+With the fix of bug 189, the test passed all of 26 runs alone on three cores of a busy machine, and all of 12 with the other four beside it. `the_model_changes_under_load_although_an_anchor_crashes_in_the_middle`, which had once
+failed with two 503s, passed all of 61 on two or three cores. The early loss of a dead anchor's vote does not endanger either, since a change waits 15 s after an anchor's death before it restarts the others.

@@ -423,6 +423,13 @@ async fn a_whole_county_can_connect_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn peers_leave_the_ledger_some_of_the_limit_on_open_files() {
+    // The limit belongs to the whole process, so this test runs in one of its own.
+    if std::env::var_os("IS_ALONE").is_none() {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        alone.arg("peers_leave_the_ledger_some_of_the_limit_on_open_files").env("IS_ALONE", "1");
+        let output = String::from_utf8(alone.output().unwrap().stdout).unwrap();
+        return assert!(output.contains("ok. 1 passed"), "{output}");
+    }
     let (usual, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, 256, most).unwrap();
     let mut anchor = Anchor::new(1000);
