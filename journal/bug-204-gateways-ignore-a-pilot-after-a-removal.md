@@ -17,4 +17,4 @@ An anchor that has told a gateway that it is alone reports every change of its m
 None worth measuring. In this case a gateway may still ignore the pilot for those 250 ms.
 
 ## Independent check
-There has been none of this fix.
+The fix was only read, and no fault was found. The new status is sent only while the anchor serves, and only on a change from a membership in which it was alone, so it cannot repeat without end. Nothing was run.

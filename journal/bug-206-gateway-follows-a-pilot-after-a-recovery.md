@@ -17,4 +17,4 @@ A lone anchor is also ignored if the recorded membership is of a later generatio
 That of bug 177, which now also applies after a forced recovery.
 
 ## Independent check
-There has been none of this fix.
+The fix was only read, and no fault was found. A lone anchor that serves after a later recovery, or in another cluster, is not ignored by the new rule. Nothing was run.

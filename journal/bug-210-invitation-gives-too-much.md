@@ -25,4 +25,5 @@ A founder that joined before another's failed attempt has a pin of the key that 
 So does the first after a server has joined with another data folder in its settings.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+On a release build, two thieves in turn broke off a `join` with one invitation, and the real server then used it. All three had different keys, and the inviter and the real server had the same pins.
+The choice of the data folder was only read, and nothing was run under systemd. A thief who has an invitation still gets the secrets that all the servers share.

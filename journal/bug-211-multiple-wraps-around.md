@@ -17,4 +17,5 @@ It now checks in derivre too, as the tests' build always has.
 A `multipleOf` with nine or more decimal places gets 400, including one such as 1e-9 that was served rightly. The message does not name the keyword. The checks' time was not measured.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+A release build was sent 23 values of `multipleOf`, with eight requests each, and the replies were checked with exact fractions. It refused 13 values, and every reply for the others was a multiple.
+A build from before the fix gave wrong numbers for four of them, including 0.001953125. Of those that it had served rightly, only 1e-9 is now refused.

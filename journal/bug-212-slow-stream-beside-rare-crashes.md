@@ -18,4 +18,4 @@ From the sixth such trial on, the wait is also at least twice as long as the str
 Beside an anchor that keeps restarting, a stream that takes minutes to crash its owners is ended later. A harmless one that has lost that many owners may be held back for longer.
 
 ## Independent check
-Nobody else has tried to break the fix yet.
+The fix was only read, and no fault was found. It only ever lengthens a wait, and the interval that it doubles never shrinks from one trial to the next. Nothing was run.

@@ -20,4 +20,6 @@ The link's status has one more field. With such a short grace, a repeat that doe
 That was already so if its gateway was paused. The gateway cannot tell such a request from one whose stream was abandoned while it waited.
 
 ## Independent check
-None yet.
+With real processes and a grace of 1 s, late resumes still got `stream_cancelled` once their stream's gateway had released it, although the anchors or the gateway were paused for 2 s.
+While a silent gateway still held the stream, such a resume restarted it, as the cost above admits. That contradicts [the API's description](../docs/api.md), so it is listed as [bug 223](bug-223-late-resume-restarts-a-stream.md).
+The client gets more than it was promised, which is better than the lost reply that this fix cured. The first case was only read, and the fix was not switched off.

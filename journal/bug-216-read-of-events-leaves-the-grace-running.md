@@ -18,4 +18,5 @@ Nearly every read of the events of a running response waits for a commit, unless
 also starts the grace again. Only the response's own key can send one.
 
 ## Independent check
-None yet. The check that found the bug also wrote the fix.
+With real processes and a grace of 3 s, a response whose events were read briefly every 2.5 s was still running after three such reads, and was cancelled 3.9 s after the last.
+One that was only polled was cancelled after 3.5 s, so a poll does not start the grace again. A gateway that waits or dies before it asks for tokens was not tried, and the fix was not switched off.

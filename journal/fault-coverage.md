@@ -94,3 +94,7 @@ So it no longer runs beside the other four, and asserts what it did before. The 
 An independent check agreed that the test is as strict as it was. Its lock acts only under `cargo test`, since nextest gives each test a process, and four cores, of its own.
 With the fix of bug 189, the test passed all of 26 runs alone on three cores of a busy machine, and all of 12 with the other four beside it. `the_model_changes_under_load_although_an_anchor_crashes_in_the_middle`, which had once
 failed with two 503s, passed all of 61 on two or three cores. The early loss of a dead anchor's vote does not endanger either, since a change waits 15 s after an anchor's death before it restarts the others.
+
+## A test that changed the whole process
+`peers_leave_the_ledger_some_of_the_limit_on_open_files` lowers the limit on open files for a moment, which a test beside it could meet, so it now runs in a process of its own.
+An independent check read that change, and found it as strict: the assertion is the same, and the test fails unless that process reports exactly one pass.

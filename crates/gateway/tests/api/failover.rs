@@ -589,6 +589,36 @@ async fn assert_is_revived(mut rig: Rig, stream: StreamId, response: JoinHandle<
     assert_eq!(tokens(&response.await.unwrap().events().await), [(1, "a"), (2, "b")]);
 }
 
+/// Bug 223. No anchor hears the repeat before the stream is abandoned, so it comes too late.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late repeat restarted the stream")]
+async fn a_late_repeat_revives_nothing_although_its_gateway_is_cut_off_for_a_whole_grace() {
+    let mut rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
+    let mut response = rig.ask(&[("idempotency-key", "one")], json!({"stream": false}));
+    sleep(2 * GRACE).await;
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Up));
+    let response = loop {
+        let heard = tokio::select! {
+            biased;
+            response = &mut response => break response.unwrap(),
+            heard = rig.hear() => heard,
+        };
+        match heard {
+            (anchor, FromGateway::Open { request_id, .. }) => {
+                let outcome = Ok(Opened { ended: true, abandoned: true, ..opened() });
+                rig.say(anchor, ToGateway::Answer { request_id, outcome });
+            }
+            (anchor, FromGateway::Follow { stream, .. }) => {
+                rig.deliver(anchor, stream, 0, &["a"], Some(End::Abandoned));
+            }
+            (_, FromGateway::Revive { .. }) => panic!("the late repeat restarted the stream"),
+            _ => {}
+        }
+    };
+    assert_eq!(response.json().await["error"]["code"], "stream_cancelled");
+}
+
 /// Neither a slow answer nor a broken link shows by itself that this request started the stream.
 #[tokio::test(start_paused = true)]
 async fn a_late_repeat_revives_nothing_although_its_answer_is_slow_or_an_anchor_dies() {
