@@ -43,6 +43,6 @@ and found the case with `--trust-disk`. Memory was corrupted only in simulated t
 A second check ran a release build with that comparison, under 16 clients on a busy machine, with states of up to 1 MB and snapshots as often as every second. It emptied followers and leaders, paused a follower
 for 4 s, and made the third voter stutter or hang during the catch-up. No anchor reported a difference, and no reply that was compared was wrong. An emptied anchor served within 1.3 s, or within 4.5 s while the third voter stuttered.
 In two runs a paused anchor never returned. Both processes ended in the same instant, as the shell that had started the runs exited, and a run that kept its shell had no such case.
-Large states and five voters were not tried, memory was not corrupted, and the fix was not switched off.
+With five voters, two that were emptied or paused together served again within about a second, even while a third hung. Larger states were not tried, memory was not corrupted, and the fix was not switched off.
 
 The scenarios' check that replicas agree now panics after each step of the simulation, and no longer inside a replica's task. By reading, it is as strict: every replica runs within that one step, and a conflict is never forgotten.
