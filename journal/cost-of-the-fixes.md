@@ -1,7 +1,7 @@
 # What the fixes cost
 
 An independent check of efa2275 found 79 bugs, and the attempts to break their fixes found more. [Each has a file](README.md#one-file-for-each-bug). This entry adds up what the fixes cost.
-The 79 scripts that showed those bugs were run again on d0a9f4c. All held but the one for bug 75 and the two for bug 79.
+The 79 scripts that showed those bugs were run again on 5648bb8. All held but one for bug 79, in which only two anchors return from a power cut. Two could not set themselves up while the machine was busy, and held when it was not.
 
 ## Speed
 `draftmesh bench peak --seed 70105` ran for efa2275 and 2095771 in turn, three times each, on an idle machine with 32 cores. Every run kept the benchmark's rules.
@@ -18,6 +18,8 @@ The figures are for peers alone, against the same program with no drafts.
 So the peak is about 5% slower at p50 and 4% at p99, and takes about 10% more CPU time. The same comparison at 76ff604, before the later fixes to the scheduler, gave 1.39 at p50 and 1.31 at p99.
 Rehearsals put the slowdown down to [the smaller loan of slack](bug-71-short-replies.md). The CPU time was not traced; every running token is now
 [sent to its gateway twice](bug-77-lost-link-pauses-replies.md). The fixes after 2095771 were not timed, and none of them changes the scheduler.
+
+`bench quiet --cost fast` ran in the same way for efa2275 and 5648bb8. With the anchors' own drafts and no peers, TPOT at p99 was 3.6 ms each time before, and is 3.6 to 3.7 ms now. With peers as well, it is 3.8 to 4.0 ms on both.
 
 Some costs show only under other loads:
 - Where most replies are short, they gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
