@@ -263,6 +263,7 @@ since changed; [a table below](#old-words) translates them.
 - [213](bug-213-short-grace-cancels-an-opening.md): with a short `--grace`, a client lost its reply if its gateway was cut off before the first answer.
 - [216](bug-216-read-of-events-leaves-the-grace-running.md): a response that was resumed by its id late in its grace could still be cancelled.
 - [217](bug-217-gateway-copied-while-it-runs.md) (open): a gateway that was running when its virtual machine was copied can be taken for dead.
+- [220](bug-220-liars-slow-one-anchor.md) (open): at peak, lying peers can slow one anchor's replies by about 1.2 times or more.
 - [223](bug-223-late-resume-restarts-a-stream.md) (open): a resume that comes too late can restart a stream that a silent gateway still holds.
 
 ## Old words

@@ -136,3 +136,51 @@ In the runs of `long_gateways` and `other_model`, 54 clients kept a stream open 
 Four short trials with no load timed the grace for bug 194. The cases that first showed bugs 8, 17, 22, 27, 31, 32, 62 and 63 were run again on 511b566, and all held.
 
 This check did not run `jumbo_frames`, `--trust-disk` or a real model under load. It completed a change of model only in those cases of single bugs.
+
+## A fourth check
+After the last fixes, someone who had written none of the code ran the same checker on a release build of 5648bb8, with fresh seeds. Every run is listed, with the machine's load average while it ran.
+Apart from the control, which failed as it must, there were 20 runs, with 66,490 streams, 14.8 million tokens and 475 faults. In 16 of them nothing broke. No run had a token that was wrong, lost or repeated.
+
+| scenario | seed | streams | tokens | faults | load | breaches |
+|---|---|---|---|---|---|---|
+| `overlap`, with recoveries, replacements and emptied disks | 97001 | 3,900 | 370,116 | 24 | 55 to 96 | 0 |
+| `long_faults` | 97002 | 2,278 | 657,615 | 7 | 55 to 118 | 1 |
+| `long_gateways` | 97003 | 778 | 645,875 | 6 | 55 to 108 | 11 |
+| `control` | 97004 | 891 | 80,031 | 2 | 55 to 84 | 1,446 |
+| `storm`, with a retention of 25 s | 97005 | 2,873 | 272,807 | 132 | 70 to 96 | 0 |
+| `requests` | 97006 | 0 | 0 | 1 | 70 to 117 | 0 |
+| `storm` | 97007 | 2,721 | 260,915 | 136 | 59 to 118 | 0 |
+| `jumbo_frames` | 97008 | 2,109 | 1,045,653 | 8 | 32 to 118 | 0 |
+| `overlap` | 97009 | 3,874 | 372,912 | 32 | 38 to 118 | 0 |
+| `other_model` | 97010 | 482 | 365,468 | 5 | 32 to 96 | 6 |
+| `solo` | 97011 | 2,911 | 277,189 | 15 | 31 to 57 | 0 |
+| `partial_failures` | 97012 | 812 | 404,150 | 7 | 31 to 55 | 0 |
+| `staggered` | 97013 | 3,203 | 298,529 | 20 | 31 to 100 | 0 |
+| `grace` | 97014 | 0 | 0 | 0 | 31 to 42 | 0 |
+| `brief` | 97015 | 4,798 | 2,296,575 | 4 | 43 to 100 | 0 |
+| `brief_overlap` | 97016 | 6,100 | 1,081,972 | 18 | 43 to 100 | 0 |
+| `overload` | 97017 | 1,811 | 1,358,545 | 3 | 25 to 78 | 0 |
+| `second_failure` | 97018 | 2,267 | 212,369 | 4 | 73 to 90 | 1 |
+| `storm`, with recoveries, old and emptied disks and a retention of 25 s | 97019 | 2,823 | 260,584 | 53 | 33 to 90 | 0 |
+| `bad_peers` | 97020 | 11,206 | 2,288,541 | 0 | 8 to 15 | 0 |
+| `bad_peers` | 97021 | 11,544 | 2,361,866 | 0 | 3 to 8 | 0 |
+
+| seeds | breaches | promise | what happened | judgement |
+|---|---|---|---|---|
+| 97003 | 2 | R7, B8, O1 | Two clients waited on a gateway that was paused for 43 s and then killed. Their repeats got `stream_cancelled`. | [Bug 195](bug-195-hung-gateway-is-killed.md), which is open. |
+| 97018 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md), which is open. |
+| 97010 | 3 | A13 | The peers exited twice, and the one anchor with the right model once, when two or three anchors had been given the wrong one. | The same refusals as in the third check. They are by design, though A13 makes no exception for them. |
+| 97002, 97010 | 4 | A15 | Unstreamed replies took 91 to 122 s. | Their own gateways were cut off for 36 s or paused for 65 s, and each reply came within 0.5 s of that fault's end. |
+| 97003 | 9 | A15 | Unstreamed replies took 91 to 133 s. | The workload, as in the third check. They asked for 5,399 to 6,991 tokens each. |
+
+The runs of `bad_peers` had the machine nearly to themselves, to settle what the third check could not. These are whole replies' times at p99, divided by those with no peers.
+
+| seed | the usual 600 peers (B9) | peers that are cut off (B7) | liars (B7) |
+|---|---|---|---|
+| 97020 | 0.93 | 0.99 | 1.19 |
+| 97021 | 0.90 | 0.98 | 0.87 |
+
+So B9 held for this load, and its two breaches in the third check were probably the machine's. The machine does not explain that check's 1.22 with liars, however. The same slowing of one anchor is in its record and in that of seed 97020, and it is the new [bug 220](bug-220-liars-slow-one-anchor.md).
+
+In `brief`, two kills moved 136 and 139 streams, with pauses of at most 0.57 s. In `grace`, a stream stopped 31.0 s after its client had left.
+This check did not run `two_return`, `--trust-disk` or a real model, and did not count the snapshots that were sent.
