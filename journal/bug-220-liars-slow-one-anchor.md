@@ -22,7 +22,8 @@ It has not been traced. In the runs of seeds 94043 and 97020, peers drafted 28% 
 So placement may go on crediting an anchor for peers that have stopped helping it. [Bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md) looks alike, but it needs private chats and short replies.
 
 ## What a fix needs
-None has been tried. The first step is to rehearse this fleet in virtual time, and compare each anchor's estimated TPOT with its measured one.
+None has been tried. The next step is to compare each anchor's estimated TPOT with its measured one, on real processes.
 
 ## Test
-There is none yet. The rehearsal should become a test that is expected to fail.
+There is none yet, because the bug has not been shown in virtual time. In 86 rehearsals of 400 clients and these ten kinds of peer, with various lengths of prompts and replies, the worst TPOT at p99 was 1.03 times that with no peers.
+A test on real processes would fail in only about half of its runs.
