@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use protocol::serving::Opened;
-use protocol::{Position, StreamId};
+use protocol::serving::{FromGateway, Opened};
+use protocol::{Epoch, GatewayId, Position, StreamId};
 
 use super::Upstream;
+use super::connection::ConnectionId;
+use super::router::AnchorRouter;
 
 /// What is done when an anchor says that a followed stream is abandoned. Of several readers'
 /// wishes, the greatest counts.
@@ -51,5 +53,37 @@ impl Opening {
 impl Drop for Opening {
     fn drop(&mut self) {
         self.0.router().end_opening(self.1);
+    }
+}
+
+impl AnchorRouter {
+    fn begin_opening(&mut self, stream: StreamId) {
+        *self.openings.entry(stream).or_default() += 1;
+    }
+
+    fn end_opening(&mut self, stream: StreamId) {
+        if let Some(clients @ 2..) = self.openings.remove(&stream) {
+            self.openings.insert(stream, clients - 1);
+        }
+    }
+
+    /// Tells the anchor which of these abandoned streams this gateway will never ask to revive.
+    pub(super) fn release_unwanted(
+        &mut self,
+        connection: ConnectionId,
+        mut streams: Vec<(StreamId, Epoch)>,
+    ) {
+        streams.retain(|(stream, _)| {
+            !self.openings.contains_key(stream) && !self.would_revive(*stream)
+        });
+        if !streams.is_empty() {
+            self.send(connection, FromGateway::Release(streams));
+        }
+    }
+
+    pub(super) fn report_exits(&mut self, connection: ConnectionId, gateways: Vec<GatewayId>) {
+        if !gateways.is_empty() {
+            self.send(connection, FromGateway::Exited(gateways));
+        }
     }
 }

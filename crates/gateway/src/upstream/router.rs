@@ -9,7 +9,7 @@ use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
 use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, Status, ToGateway};
-use protocol::{Address, AnchorId, Epoch, GatewayId, StreamId};
+use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
 use super::abandonment::IfAbandoned;
@@ -47,7 +47,7 @@ pub(super) struct AnchorRouter {
     /// The streams that clients are reading and that have not ended.
     follows: BTreeMap<StreamId, Follow>,
     /// How many clients wait for each stream to be opened.
-    openings: BTreeMap<StreamId, usize>,
+    pub(super) openings: BTreeMap<StreamId, usize>,
     /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its
     /// connection goes down.
     unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
@@ -300,31 +300,13 @@ impl AnchorRouter {
         self.surveys.retain(|_, (_, reports)| !reports.is_closed());
     }
 
-    pub(super) fn begin_opening(&mut self, stream: StreamId) {
-        *self.openings.entry(stream).or_default() += 1;
+    pub(super) fn send(&mut self, connection: ConnectionId, message: FromGateway) {
+        self.connections[connection.0].send(message);
     }
 
-    pub(super) fn end_opening(&mut self, stream: StreamId) {
-        if let Some(clients @ 2..) = self.openings.remove(&stream) {
-            self.openings.insert(stream, clients - 1);
-        }
-    }
-
-    /// Tells the anchor which of these abandoned streams this gateway will never ask to revive.
-    fn release_unwanted(&mut self, connection: ConnectionId, mut streams: Vec<(StreamId, Epoch)>) {
-        streams.retain(|(stream, _)| {
-            !self.openings.contains_key(stream)
-                && !self.follows.get(stream).is_some_and(Follow::may_revive)
-        });
-        if !streams.is_empty() {
-            self.connections[connection.0].send(FromGateway::Release(streams));
-        }
-    }
-
-    pub(super) fn report_exits(&mut self, connection: ConnectionId, gateways: Vec<GatewayId>) {
-        if !gateways.is_empty() {
-            self.connections[connection.0].send(FromGateway::Exited(gateways));
-        }
+    /// Whether a client reads this stream, and would have it revived.
+    pub(super) fn would_revive(&self, stream: StreamId) -> bool {
+        self.follows.get(&stream).is_some_and(Follow::may_revive)
     }
 
     /// Adds a reader to a stream. It must later [`leave`](Self::leave).

@@ -1,0 +1,166 @@
+//! Which anchors a gateway believes, when some belong to another cluster or to this one's past.
+
+use std::time::Duration;
+
+use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
+use protocol::serving::{FromGateway, Status, ToGateway};
+use protocol::{AnchorId, ClusterId, Position};
+use tokio::time::sleep;
+
+use crate::rig::{FINISHED, Health, OWNER, Rig, settle, status, tokens};
+
+#[tokio::test(start_paused = true)]
+async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed() {
+    let serving = |anchor, cluster, generation| {
+        let ledger = Some(LedgerId { cluster: ClusterId(cluster), generation });
+        ToGateway::Status(Status { ledger, ..status(anchor, true) })
+    };
+    for changes in [vec![(0, 7, 0), (OWNER, 7, 0)], vec![(2, 0, 1)]] {
+        let mut rig = Rig::start().await;
+        let (stream, mut response) = rig.stream(&[]).await;
+        for (anchor, cluster, generation) in changes {
+            rig.say(anchor, serving(anchor, cluster, generation));
+        }
+        let follow = (2, FromGateway::Follow { stream, from: Position(0) });
+        assert!(rig.all_heard().await.contains(&follow));
+        rig.deliver(OWNER, stream, 0, &["theirs"], FINISHED);
+        settle().await;
+        rig.deliver(2, stream, 0, &["ours"], FINISHED);
+        assert_eq!(tokens(&response.events().await), [(1, "ours")]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn when_the_ledger_has_split_the_side_that_serves_is_followed() {
+    let status = |anchor, generation, awaited: Option<Awaited>| {
+        let ledger = Some(LedgerId { generation, ..LedgerId::default() });
+        let serving = awaited.is_none();
+        ToGateway::Status(Status { ledger, awaited, ..status(anchor, serving) })
+    };
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    rig.say(2, status(2, 1, None));
+    rig.all_heard().await;
+    rig.say(2, status(2, 1, Some(Awaited::Choice(vec![AnchorId(0), AnchorId(1)]))));
+    let heard = rig.all_heard().await;
+    let follow = FromGateway::Follow { stream, from: Position(0) };
+    let (anchor, _) = heard.iter().find(|(_, message)| *message == follow).expect("it is followed");
+    rig.deliver(*anchor, stream, 0, &["kept"], FINISHED);
+    assert_eq!(tokens(&response.events().await), [(1, "kept")]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_anchor_that_serves_again_from_an_old_disk_is_not_believed() {
+    let listing = |anchors: &[usize]| {
+        let anchors = anchors.iter().map(|&it| (AnchorId(it as u32), format!("anchor-{it}")));
+        ToGateway::Anchors(anchors.collect())
+    };
+    let mut rig = Rig::start().await;
+    let (stream, mut response) = rig.stream(&[]).await;
+    rig.say(2, listing(&[0, OWNER, 2]));
+    rig.say(2, listing(&[2]));
+    assert!(
+        rig.all_heard().await.contains(&(2, FromGateway::Follow { stream, from: Position(0) }))
+    );
+
+    rig.set_serving(OWNER, true);
+    rig.say(OWNER, listing(&[0, OWNER]));
+    rig.deliver(OWNER, stream, 0, &["theirs"], FINISHED);
+    settle().await;
+    rig.deliver(2, stream, 0, &["ours"], FINISHED);
+    assert_eq!(tokens(&response.events().await), [(1, "ours")]);
+}
+
+fn membership(index: u64) -> MembershipId {
+    MembershipId { ledger: LedgerId::default(), term: 1, index }
+}
+
+/// Has `anchor` say that it serves, and that it has had these `members` since the entry at `index`.
+async fn serve_with(rig: &Rig, anchor: usize, members: &[u32], index: u64) {
+    let membership = Some(Membership { id: membership(index), is_lone: members.len() == 1 });
+    rig.say(anchor, ToGateway::Status(Status { membership, ..status(anchor, true) }));
+    let listing = members.iter().map(|&id| (AnchorId(id), format!("anchor-{id}")));
+    rig.say(anchor, ToGateway::Anchors(listing.collect()));
+    settle().await;
+}
+
+async fn anchors_serving(rig: &Rig) -> u64 {
+    rig.get("/health").await.json().await["anchors_serving"].as_u64().unwrap_or(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_pilot_is_not_believed_and_does_not_shut_out_the_anchors_that_joined_it() {
+    let rig = Rig::start().await;
+    serve_with(&rig, 1, &[0, 1, 2], 9).await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    serve_with(&rig, 0, &[0], 0).await;
+    let while_alone = anchors_serving(&rig).await;
+
+    rig.set_serving(0, false);
+    serve_with(&rig, 1, &[0, 1, 2], 9).await;
+    serve_with(&rig, 2, &[0, 1, 2], 9).await;
+    assert_eq!((while_alone, anchors_serving(&rig).await), (0, 2));
+    serve_with(&rig, 0, &[0, 1, 2], 9).await;
+    assert_eq!(anchors_serving(&rig).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_starts_uses_no_pilot_from_before_the_membership_that_its_server_recorded() {
+    let rig = Rig::with(|settings| settings.last_membership = Some(membership(9))).await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    for (index, serving) in [(0, 0), (9, 1)] {
+        serve_with(&rig, 0, &[0], index).await;
+        assert_eq!(anchors_serving(&rig).await, serving);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_starts_uses_no_pilot_from_before_a_recovery_that_its_server_recorded() {
+    let ledger = LedgerId { generation: 1, ..LedgerId::default() };
+    let recorded = MembershipId { ledger, ..membership(9) };
+    let rig = Rig::with(|settings| settings.last_membership = Some(recorded)).await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    serve_with(&rig, 0, &[0], 0).await;
+    assert_eq!(anchors_serving(&rig).await, 0);
+
+    // The operator keeps the pilot's side, and the others join it again.
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    for anchor in 0..3 {
+        serve_with(&rig, anchor, &[0, 1, 2], 5).await;
+    }
+    assert_eq!(anchors_serving(&rig).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pilot_that_never_grew_is_used_again_when_it_is_restored() {
+    let rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    serve_with(&rig, 0, &[0], 9).await;
+    serve_with(&rig, 0, &[0], 0).await;
+    assert_eq!(anchors_serving(&rig).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_number() {
+    // The gateway's settings name the old server. Its replacement is found through the listing.
+    let old_server = 1;
+    let rig = Rig::with(|settings| settings.anchors.truncate(2)).await;
+    let listing = [0, 2].map(|id| (AnchorId(id), format!("anchor-{id}")));
+    rig.say(0, ToGateway::Anchors(listing.into()));
+    rig.say(old_server, ToGateway::Status(status(2, false)));
+    settle().await;
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 2);
+    rig.set_health(old_server, Health::Killed);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 2);
+}
+
+/// Bug 167. Anchor 2 has replaced the others, which were switched off before the gateway heard of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the gateway never found the cluster")]
+async fn a_gateway_that_was_away_while_all_its_anchors_were_replaced_finds_the_new_one() {
+    let rig = Rig::with(|settings| settings.anchors.truncate(2)).await;
+    (0..2).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(rig.get("/health").await.status, 200, "the gateway never found the cluster");
+}
