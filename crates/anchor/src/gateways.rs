@@ -13,6 +13,7 @@ use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Links, Sender};
 use model::Tokenizer;
 use protocol::cluster::Membership;
+use protocol::integrity::Checked;
 use protocol::keys::Grants;
 use protocol::page::Page;
 use protocol::report::Report;
@@ -401,9 +402,9 @@ impl Connection {
 
     async fn send_page(
         &mut self,
-        page: &mut watch::Receiver<Arc<Page>>,
+        page: &mut watch::Receiver<Arc<Checked<Page>>>,
     ) -> Result<(), CloseReason> {
-        let page = Page::clone(&page.borrow_and_update());
+        let page = page.borrow_and_update().verified().clone();
         self.send(ToGateway::Page(page)).await
     }
 

@@ -156,7 +156,8 @@ impl Upstream {
 
     /// The chat page's settings as they were last heard of, or the built-in ones.
     pub(crate) fn known_page(&self) -> Arc<Page> {
-        self.router().page()
+        let page = self.router().page();
+        Arc::new(page.verified().clone())
     }
 
     /// An id that no gateway has made before.

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use model::Fingerprint;
 use protocol::AnchorId;
+use protocol::integrity::Checked;
 use protocol::keys::Grants;
 use protocol::page::Page;
 use tokio::sync::{Notify, watch};
@@ -31,7 +32,7 @@ pub(crate) struct Local {
     /// See [`Ledger::full`](crate::Ledger::full).
     pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
-    pub page: watch::Sender<Arc<Page>>,
+    pub page: watch::Sender<Arc<Checked<Page>>>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Notified when a client is waiting for the leader to decide something.

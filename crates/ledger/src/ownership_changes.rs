@@ -100,13 +100,13 @@ impl OwnershipChanges {
             kept
         });
         for (id, stream) in state.streams_of(anchor).filter(|(_, stream)| ours(stream)) {
-            let (epoch, standby, request) =
-                (stream.epoch, stream.placement.standby, &stream.request);
+            let (epoch, standby) = (stream.epoch, stream.placement.standby);
             // Tokens that followed a damaged reply would be committed as if they were sound.
             let is_new = self.held.get(&id).is_none_or(|(held, _)| *held != epoch);
             if is_new && !state.is_intact(id, 0..stream.reply.len()) {
                 continue;
             }
+            let request = if is_new { stream.request.verified() } else { &stream.request };
             self.ready.push_back(match self.held.insert(id, (epoch, standby)) {
                 Some(held) if held == (epoch, standby) => continue,
                 Some((held, _)) if held == epoch => {

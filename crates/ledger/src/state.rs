@@ -9,7 +9,10 @@ mod changes;
 mod charges;
 mod checksums;
 mod crashes;
+#[cfg(test)]
+mod damage;
 mod decisions;
+mod entries;
 mod expiring;
 mod holders;
 mod revival;
@@ -27,6 +30,7 @@ use std::time::Duration;
 
 use imbl::{OrdMap, Vector};
 use model::{Logprobs, Token};
+use protocol::integrity::Checked;
 use protocol::keys::{Grant, Grants};
 use protocol::operating::AdminError;
 use protocol::page::Page;
@@ -40,8 +44,9 @@ use self::changes::ChangeHistory;
 pub(crate) use self::charges::Charges;
 pub(crate) use self::checksums::SPAN_TOKENS;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
+use self::entries::Entry;
 pub(crate) use self::expiring::ENTRY_BYTES;
-use self::expiring::{Entry, Expiring};
+use self::expiring::Expiring;
 use self::roster::Roster;
 pub(crate) use self::running::{Owned, Sum, Totals};
 use self::running::{RunningStreams, StreamMut};
@@ -63,8 +68,9 @@ const TENTH: Duration = Duration::from_millis(100);
 pub(crate) struct State {
     /// The ledger's clock. Only the leader's decisions move it, so it stops without a quorum.
     now: Duration,
-    /// How far the retention clock is ahead of the ledger's, because of slow rounds.
-    overrun: Duration,
+    /// The retention clock, which slow rounds put ahead of the ledger's. It has a checksum, since a
+    /// leader that misread it would have every anchor drop its records.
+    retention_now: Checked<Duration>,
     /// For each overrun of a round, in tenths of a second, the retention clock's reading after the
     /// latest such round. A new leader needs these as much as the one that timed them.
     overruns: BTreeMap<u32, Duration>,
@@ -78,7 +84,7 @@ pub(crate) struct State {
     /// When a stream last ended.
     last_end: Option<Duration>,
     /// Submissions that await the leader's decision, oldest first.
-    pending: Vec<StreamRequest>,
+    pending: Vec<Checked<StreamRequest>>,
     /// How many requests have ever been pending.
     submissions: u64,
     /// Recent refusals, kept until the anchors that submitted the requests have had time to read
@@ -101,12 +107,12 @@ pub(crate) struct State {
     tombstones_to_come: Charges,
     /// The strictest privacy level that each chat has had. Chats that were never stricter than
     /// their key's own level are left out.
-    private_chats: Expiring<ChatId, Privacy>,
+    private_chats: Expiring<ChatId, Checked<Privacy>>,
     pub(crate) grants: Arc<Grants>,
     pub(crate) roster: Roster,
     pub(crate) terminals: TerminalTable,
     pub(crate) target: Target,
-    pub(crate) page: Arc<Page>,
+    pub(crate) page: Arc<Checked<Page>>,
     changes: ChangeHistory,
 }
 
@@ -136,7 +142,7 @@ impl State {
 
     /// The time by the clock that records expire by.
     pub(crate) fn retention_now(&self) -> Duration {
-        self.now + self.overrun
+        *self.retention_now.verified()
     }
 
     /// Each length of overrun that there has been, rounded up, and when the latest such round ended.
@@ -144,8 +150,9 @@ impl State {
         self.overruns.iter().map(|(&tenths, &end)| (tenths * TENTH, end))
     }
 
-    fn add_overrun(&mut self, overrun: Duration) {
-        self.overrun += overrun;
+    fn advance_clocks(&mut self, elapsed: Duration, overrun: Duration) {
+        self.now += elapsed;
+        self.retention_now = Checked::new(self.retention_now() + elapsed + overrun);
         if !overrun.is_zero() {
             let tenths = overrun.as_nanos().div_ceil(TENTH.as_nanos()) as u32;
             self.overruns.insert(tenths, self.retention_now());
@@ -177,7 +184,7 @@ impl State {
     }
 
     pub(crate) fn pending(&self) -> impl Iterator<Item = &StreamRequest> {
-        self.pending.iter()
+        self.pending.iter().map(|request| &**request)
     }
 
     pub(crate) fn is_pending(&self, stream: StreamId) -> bool {
@@ -190,7 +197,8 @@ impl State {
 
     /// A request's privacy. A chat stays as private as it has ever been, since later turns repeat it.
     pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
-        request.privacy.max(self.private_chats.get(request.chat).copied().unwrap_or_default())
+        let of_chat = self.private_chats.get(request.chat).map(|it| *it.verified());
+        request.privacy.max(of_chat.unwrap_or_default())
     }
 
     /// Whether a request's privacy must be remembered for its chat's later turns. A key's own level
@@ -205,7 +213,7 @@ impl State {
         self.is_stricter_than_its_key(request) && self.private_chats.get(request.chat).is_none()
     }
 
-    pub(crate) fn running(&self) -> &BTreeMap<StreamId, Running> {
+    pub(crate) fn running(&self) -> &RunningStreams {
         &self.running
     }
 
@@ -440,14 +448,15 @@ impl State {
         if !self.is_pending(stream) {
             self.refusals.remove(stream);
             self.submissions += 1;
-            self.pending.push(StreamRequest { submission: self.submissions, ..request });
+            self.pending
+                .push(Checked::new(StreamRequest { submission: self.submissions, ..request }));
         }
         Outcome::Pending
     }
 
     fn take_pending(&mut self, stream: StreamId) -> Option<StreamRequest> {
         let index = self.pending().position(|request| request.stream == stream)?;
-        Some(self.pending.remove(index))
+        Some(self.pending.remove(index).verified().clone())
     }
 
     fn act(

@@ -13,6 +13,7 @@ mod failover;
 mod failure_detection;
 mod histories;
 mod holders;
+mod integrity;
 mod operator;
 mod private_chats;
 mod recorded_log;

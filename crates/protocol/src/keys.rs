@@ -4,13 +4,13 @@
 //! from one, and a grant's [`Status`] only advances. So copies can be merged in any order, and no
 //! old copy can bring back a revoked key.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeId;
+use crate::integrity::CheckedMap;
 use crate::{AccountId, CallerId, JoinTokenId, Privacy};
 
 /// What a secret is for. Each secret has exactly one purpose.
@@ -157,13 +157,14 @@ pub enum KeyRefusal {
 /// All the grants that one node, folder or ledger knows of, revoked ones included.
 ///
 /// Grants are looked up by the secret's digest, so the time that a look-up takes reveals nothing
-/// about any secret.
+/// about any secret. Each is [verified](crate::integrity) whenever it is read. A damaged one would
+/// otherwise be merged into every other copy, if it compared as later.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Grant>", into = "Vec<Grant>")]
 pub struct Grants {
-    by_digest: BTreeMap<String, Grant>,
+    by_digest: CheckedMap<String, Grant>,
     /// The digest of each account's key.
-    digests: BTreeMap<AccountId, String>,
+    digests: CheckedMap<AccountId, String>,
 }
 
 impl Grants {
@@ -243,7 +244,7 @@ impl Grants {
 
     /// Whether this has a grant for `secret`, in force or not.
     pub fn knows(&self, secret: &str) -> bool {
-        self.by_digest.contains_key(&digest(secret))
+        self.by_digest.get(&digest(secret)).is_some()
     }
 
     /// All of them.
@@ -275,7 +276,7 @@ impl From<Vec<Grant>> for Grants {
 
 impl From<Grants> for Vec<Grant> {
     fn from(grants: Grants) -> Self {
-        grants.by_digest.into_values().collect()
+        grants.iter().cloned().collect()
     }
 }
 
@@ -288,6 +289,8 @@ fn digest(secret: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
     use super::*;
 
     fn operator(name: &str) -> Grant {
@@ -315,6 +318,38 @@ mod tests {
         let mut retire = |name| keys.apply(operator(name).caller(), &revoke(name));
         assert_eq!(retire("ann"), Ok(()));
         assert_eq!(retire("bob"), Err(KeyRefusal::LastOperatorKey));
+    }
+
+    #[test]
+    fn a_key_or_a_revocation_that_has_gone_bad_is_neither_acted_on_nor_passed_on() {
+        fn only(keys: &mut Grants) -> &mut Grant {
+            keys.by_digest.damage().values_mut().next().unwrap()
+        }
+        let revoked = Grant::new("app", Kind::ApiKey, KeyLimits::default(), "app").revoked();
+        let account = revoked.caller().into();
+        let sound = Grants::from(vec![revoked.committed()]);
+        let stops = |read: &dyn Fn()| catch_unwind(AssertUnwindSafe(read)).is_err();
+        let harms: [fn(&mut Grants); 4] = [
+            |keys| only(keys).status = Status::Active,
+            |keys| only(keys).kind = Kind::OperatorKey,
+            |keys| only(keys).limits.trusted = true,
+            |keys| {
+                let (digest, grant) = keys.by_digest.damage().pop_first().unwrap();
+                keys.by_digest.damage().insert(digest.to_uppercase(), grant);
+            },
+        ];
+        for harm in harms {
+            let mut keys = sound.clone();
+            harm(&mut keys);
+            assert!(stops(&|| _ = keys.find("app")));
+            assert!(stops(&|| _ = keys.is_revoked(account)));
+            assert!(stops(&|| _ = sound.clone().merge(keys.iter().cloned())));
+            assert!(stops(&|| _ = crate::encode(&keys)));
+        }
+        let mut keys = sound.clone();
+        let (_, digest) = keys.digests.damage().pop_first().unwrap();
+        keys.digests.damage().insert(AccountId::default(), digest);
+        assert!(sound.is_revoked(account) && stops(&|| _ = keys.is_revoked(account)));
     }
 
     #[test]

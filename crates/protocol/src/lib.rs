@@ -6,6 +6,7 @@ pub mod cluster;
 pub mod download;
 pub mod drafting;
 mod ids;
+pub mod integrity;
 pub mod keys;
 pub mod kv_transfer;
 mod load;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
 use protocol::cluster::{LedgerId, MembershipId};
+use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
@@ -32,7 +33,7 @@ pub(super) struct AnchorConnection {
     /// The last status instead, if that was of a ledger which the gateway does not follow.
     pub(super) disowned: Option<Status>,
     /// The chat page's settings, as its anchor has them.
-    pub(super) page: Arc<Page>,
+    pub(super) page: Arc<Checked<Page>>,
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
     /// says that it is serving.
     pub(super) is_removed: bool,

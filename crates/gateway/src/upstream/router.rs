@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
+use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, Status, ToGateway};
@@ -56,7 +57,7 @@ pub(super) struct AnchorRouter {
     next_request_id: u64,
     links_broken: u64,
     model: watch::Sender<Option<String>>,
-    page: Arc<Page>,
+    page: Arc<Checked<Page>>,
     metrics: Arc<Metrics>,
 }
 
@@ -108,7 +109,7 @@ impl AnchorRouter {
         self.model.subscribe()
     }
 
-    pub(super) fn page(&self) -> Arc<Page> {
+    pub(super) fn page(&self) -> Arc<Checked<Page>> {
         self.page.clone()
     }
 
@@ -215,7 +216,7 @@ impl AnchorRouter {
                 }
             }
             ToGateway::Page(page) => {
-                self.connections[connection.0].page = Arc::new(page);
+                self.connections[connection.0].page = Arc::new(Checked::new(page));
                 self.update_page();
             }
             ToGateway::Working(requests) => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::AnchorId;
+use protocol::integrity::Checked;
 use protocol::maintenance::ModelChange;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::page::{Page, PageChange, PageRefusal};
@@ -100,7 +101,7 @@ impl Ledger {
     }
 
     /// Watches the chat page's settings.
-    pub fn page(&self) -> watch::Receiver<Arc<Page>> {
+    pub fn page(&self) -> watch::Receiver<Arc<Checked<Page>>> {
         self.local.page.subscribe()
     }
 

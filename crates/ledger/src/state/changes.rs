@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use protocol::changes::{ChangeCount, ChangeId};
+use protocol::integrity::Checked;
 use protocol::keys::{KeyChange, KeyRefusal};
 use protocol::page::{Page, PageChange, PageRefusal};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ const REMEMBERED: usize = 1024;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ChangeHistory {
     /// Each change's nonce and outcome, oldest first.
-    latest: Vector<(u128, Outcome)>,
+    latest: Vector<Checked<(u128, Outcome)>>,
     /// How many earlier changes have been dropped from `latest`.
     forgotten: u64,
 }
@@ -41,15 +42,16 @@ impl State {
     }
 
     fn replace_page(&mut self, replaces: Option<u64>, page: Page) -> Result<(), PageRefusal> {
-        let replaces = replaces.unwrap_or(self.page.revision);
+        let current = self.page.verified();
+        let replaces = replaces.unwrap_or(current.revision);
         let page = Page { revision: replaces.saturating_add(1), ..page };
         // A client that heard no answer may send the latest change again, as a new request.
-        if page != *self.page {
-            if replaces != self.page.revision {
+        if page != *current {
+            if replaces != current.revision {
                 return Err(PageRefusal::Stale);
             }
             page.check().or(Err(PageRefusal::Invalid))?;
-            self.page = Arc::new(page);
+            self.page = Arc::new(Checked::new(page));
         }
         Ok(())
     }
@@ -62,7 +64,8 @@ impl State {
         not_an_operator: Outcome,
         change: impl FnOnce(&mut Self) -> Outcome,
     ) -> Outcome {
-        if let Some((_, outcome)) = self.changes.latest.iter().find(|it| it.0 == id.nonce) {
+        let mut latest = self.changes.latest.iter().map(Checked::verified);
+        if let Some((_, outcome)) = latest.find(|it| it.0 == id.nonce) {
             return outcome.clone();
         }
         if id.after.0 < self.changes.forgotten {
@@ -73,7 +76,7 @@ impl State {
             return not_an_operator;
         }
         let outcome = change(self);
-        self.changes.latest.push_back((id.nonce, outcome.clone()));
+        self.changes.latest.push_back(Checked::new((id.nonce, outcome.clone())));
         if self.changes.latest.len() > REMEMBERED {
             self.changes.latest.pop_front();
             self.changes.forgotten += 1;

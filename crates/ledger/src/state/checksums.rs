@@ -127,24 +127,4 @@ impl State {
                 && ended.checksums.covers(Text { reply, logprobs, origins }, positions)
         })
     }
-
-    /// Changes a stream in this replica alone, as faulty memory would.
-    #[cfg(test)]
-    pub(crate) fn damage(
-        &mut self,
-        stream: StreamId,
-        harm: fn(&mut [Token], &mut Vector<Logprobs>, &mut bytes::Bytes),
-    ) {
-        if let Some(mut running) = self.running.get_mut(stream) {
-            let running = &mut *running;
-            return harm(&mut running.reply, &mut running.logprobs, &mut running.request.label);
-        }
-        let mut entry = self.ended.remove(stream).expect("the ledger holds it");
-        let ended = std::sync::Arc::make_mut(&mut entry.value);
-        harm(&mut ended.reply, &mut ended.logprobs, &mut ended.opened.label);
-        if let Some(abandoned) = &mut ended.abandoned {
-            abandoned.request.label = ended.opened.label.clone();
-        }
-        self.ended.insert(stream, entry);
-    }
 }

@@ -1,6 +1,7 @@
 //! Applies the leader's decisions to the state. A decision is skipped if what it was based on has
 //! changed since it was made.
 
+use protocol::integrity::Checked;
 use protocol::serving::End;
 use protocol::{AccountId, AnchorId, Epoch, StreamId};
 
@@ -12,8 +13,7 @@ impl State {
     pub(super) fn decide(&mut self, round: Decisions, events: &mut Vec<Event>) -> Outcome {
         if self.leader.is_none_or(|(term, _)| term <= round.term) {
             self.leader = Some((round.term, round.leader));
-            self.now += round.elapsed;
-            self.add_overrun(round.overrun);
+            self.advance_clocks(round.elapsed, round.overrun);
             if !self.anchors.members().any(|member| member.is_available()) {
                 self.last_outage = self.now;
             }
@@ -106,14 +106,14 @@ impl State {
             // its first account, or a patron could move records away to make room for more.
             let account = self.private_chats.account(request.chat);
             let account = account.unwrap_or(request.account.blurred());
-            let entry = Entry::small(request.privacy, account, self.retention_now());
+            let entry = Entry::small(Checked::new(request.privacy), account, self.retention_now());
             self.private_chats.insert(request.chat, entry);
         }
         let revision = self.anchors.assign(to.placement.owner, id);
         self.running_charges.add(request.account, request.most_bytes);
         self.tombstones_to_come.add(request.account.blurred(), ENTRY_BYTES);
         let gateway = request.gateway;
-        self.running.insert(Running::new(request, to, revision, self.now));
+        self.running.insert(Running::new(Checked::new(request), to, revision, self.now));
         self.hold(id, gateway);
         self.restart_retention(id);
         Some(())

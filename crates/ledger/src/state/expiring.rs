@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::charges::Charges;
+use super::entries::{Entries, Entry};
 use crate::decision::Expired;
 
-/// The memory that an entry takes in the map and its two indexes, without what its value points to.
+/// The memory that an entry takes in the map, its checksums and its two indexes, without what its value points to.
 pub(crate) const ENTRY_BYTES: u64 = 256;
 
 /// A map whose entries are dropped in the order in which they were last written.
@@ -18,28 +19,10 @@ pub(crate) const ENTRY_BYTES: u64 = 256;
 /// finished streams it holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Expiring<K: Ord + Clone, V: Clone> {
-    entries: OrdMap<K, Entry<V>>,
+    pub(super) entries: Entries<K, V>,
     by_age: OrdSet<(Duration, K)>,
     by_account: OrdSet<(AccountId, Duration, K)>,
     charges: Charges,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Entry<V> {
-    pub value: V,
-    pub account: AccountId,
-    pub bytes: u64,
-    /// By the retention clock.
-    pub written: Duration,
-    /// It expires with age, but is not dropped to make room.
-    pub is_spared: bool,
-}
-
-impl<V> Entry<V> {
-    /// An entry whose value holds nothing on the heap.
-    pub(crate) fn small(value: V, account: AccountId, written: Duration) -> Self {
-        Self { value, account, bytes: ENTRY_BYTES, written, is_spared: false }
-    }
 }
 
 impl<K: Ord + Clone, V: Clone> Default for Expiring<K, V> {
@@ -78,7 +61,8 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
     /// An account's entries, oldest first.
     pub(crate) fn of(&self, account: AccountId) -> impl Iterator<Item = (K, &Entry<V>)> {
         let from_first = self.by_account.range((account, Duration::ZERO, K::default())..);
-        from_first.take_while(move |it| it.0 == account).map(|it| (it.2, &self.entries[&it.2]))
+        let keys = from_first.take_while(move |it| it.0 == account).map(|it| it.2);
+        keys.filter_map(|key| Some((key, self.entries.get(&key)?)))
     }
 
     /// An account's entries that were written by `time`, in the order in which it gives them up.
@@ -107,8 +91,8 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
     }
 
     pub(super) fn set_spared(&mut self, key: K, is_spared: bool) {
-        if self.entries.get(&key).is_some_and(|entry| entry.is_spared != is_spared) {
-            self.entries[&key].is_spared = is_spared;
+        if let Some(entry) = self.entries.get(&key).filter(|it| it.is_spared != is_spared) {
+            self.entries.insert(key, Entry { is_spared, ..entry.clone() });
         }
     }
 
@@ -124,7 +108,9 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
     pub(super) fn expire(&mut self, expired: Expired) -> Vec<(K, AccountId)> {
         let keys: Vec<K> = match expired {
             Expired::WrittenBy(time) => {
-                self.by_age.iter().take_while(|it| it.0 <= time).map(|it| it.1).collect()
+                // The index has no checksums, so each entry must confirm its age.
+                let old = self.by_age.iter().take_while(|it| it.0 <= time);
+                old.filter(|it| self.written(it.1) == Some(it.0)).map(|it| it.1).collect()
             }
             Expired::OldestOf { account, bytes, written_by } => {
                 let until_freed =

@@ -24,7 +24,7 @@ impl State {
     pub(crate) fn revivals(&self) -> impl Iterator<Item = (&StreamRequest, u64)> {
         self.revivals.iter().filter_map(|&stream| {
             let ended = self.ended.get(stream)?;
-            Some((&ended.abandoned.as_ref()?.request, ended.reply.len() as u64))
+            Some((&*ended.abandoned.as_ref()?.request, ended.reply.len() as u64))
         })
     }
 

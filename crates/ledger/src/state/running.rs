@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 
+use protocol::integrity::verify;
 use protocol::{AccountId, AnchorId, Privacy, StreamId};
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -20,6 +21,8 @@ type Streams = BTreeMap<StreamId, Running>;
 #[serde(from = "Streams")]
 pub(crate) struct RunningStreams {
     streams: Streams,
+    /// A second copy of the map's keys, so that a stream which faulty memory has hidden is noticed.
+    ids: BTreeSet<StreamId>,
     totals: Totals,
 }
 
@@ -91,24 +94,45 @@ impl RunningStreams {
         &self.totals
     }
 
+    pub(crate) fn get(&self, id: &StreamId) -> Option<&Running> {
+        let stream = self.streams.get(id);
+        verify(stream.is_some() == self.ids.contains(id));
+        stream
+    }
+
+    pub(crate) fn contains_key(&self, id: &StreamId) -> bool {
+        self.get(id).is_some()
+    }
+
     pub(super) fn insert(&mut self, stream: Running) {
         self.remove(stream.request.stream);
+        self.ids.insert(stream.request.stream);
         self.totals.count(&stream, Summary::of(&stream), 1);
         self.streams.insert(stream.request.stream, stream);
     }
 
     pub(super) fn remove(&mut self, id: StreamId) -> Option<Running> {
-        self.streams.remove(&id).inspect(|it| self.totals.count(it, Summary::of(it), -1))
+        let stream = self.streams.remove(&id);
+        verify(stream.is_some() == self.ids.remove(&id));
+        stream.inspect(|it| self.totals.count(it, Summary::of(it), -1))
     }
 
     pub(super) fn get_mut(&mut self, id: StreamId) -> Option<StreamMut<'_>> {
-        Some(StreamMut::new(self.streams.get_mut(&id)?, &mut self.totals))
+        let stream = self.streams.get_mut(&id);
+        verify(stream.is_some() == self.ids.contains(&id));
+        Some(StreamMut::new(stream?, &mut self.totals))
     }
 
     pub(super) fn change_each(&mut self, mut change: impl FnMut(&mut Running)) {
         for stream in self.streams.values_mut() {
             change(&mut StreamMut::new(stream, &mut self.totals));
         }
+    }
+
+    /// Lets a test change the map and nothing else, as faulty memory would.
+    #[cfg(test)]
+    pub(super) fn damage(&mut self) -> &mut Streams {
+        &mut self.streams
     }
 }
 
@@ -238,7 +262,8 @@ impl Deref for RunningStreams {
 
 impl From<Streams> for RunningStreams {
     fn from(streams: Streams) -> Self {
-        let mut running = Self { streams, totals: Totals::default() };
+        let ids = streams.keys().copied().collect();
+        let mut running = Self { streams, ids, totals: Totals::default() };
         running.recount(0);
         running
     }
@@ -246,6 +271,7 @@ impl From<Streams> for RunningStreams {
 
 impl Serialize for RunningStreams {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        verify(self.streams.keys().eq(&self.ids));
         self.streams.serialize(serializer)
     }
 }

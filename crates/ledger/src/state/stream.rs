@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use imbl::Vector;
 use model::{Finish, Logprobs, Token};
+use protocol::integrity::Checked;
 use protocol::serving::{End, Opened, Origin};
 use protocol::{AnchorId, Append, Epoch, Position};
 use serde::{Deserialize, Serialize};
@@ -27,7 +28,7 @@ pub struct Placement {
 /// A stream that some anchor is to run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Running {
-    pub request: StreamRequest,
+    pub request: Checked<StreamRequest>,
     pub placement: Placement,
     /// As in its latest [`Destination`].
     pub cached_at: Option<AnchorId>,
@@ -81,7 +82,7 @@ pub(crate) struct Ended {
 /// What else is needed to [revive](super::revival) an abandoned stream.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Abandoned {
-    pub request: StreamRequest,
+    pub request: Checked<StreamRequest>,
     pub epoch: Epoch,
 }
 
@@ -124,7 +125,7 @@ impl Ended {
 
 impl Running {
     pub(super) fn new(
-        request: StreamRequest,
+        request: Checked<StreamRequest>,
         to: Destination,
         revision: u64,
         now: Duration,

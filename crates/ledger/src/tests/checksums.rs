@@ -32,6 +32,18 @@ fn detailed(positions: Range<u32>) -> Append {
     Append { logprobs: positions.clone().map(logprobs).collect(), ..append(1, 0, positions) }
 }
 
+/// Whether the stream's owner would begin to run it.
+pub(super) fn is_taken(cluster: &Cluster) -> bool {
+    let id = AnchorId(cluster.owner(1));
+    let settings = Settings { id, ..cluster.settings.clone() };
+    let metrics = Metrics::new(&mut Default::default());
+    let local = std::sync::Arc::new(Local::new(&settings, model::Fingerprint([0; 16]), metrics));
+    let mut changes = OwnershipChanges::new(local.clone());
+    *local.state() = cluster.state.clone();
+    local.begin_session(cluster.state.anchors().session(id).unwrap());
+    changes.try_recv().is_some()
+}
+
 /// Harms a stream at each step of its life, in turn. `is_read` must be true before the harm, and false
 /// for ever after it.
 fn assert_is_withheld(harm: Harm, is_read: impl Fn(&State) -> bool) {
@@ -80,18 +92,7 @@ fn an_anchor_does_not_go_on_from_a_reply_that_has_gone_bad_in_its_memory() {
     cluster.open(&opening(1)).unwrap();
     cluster.append(detailed(0..70));
     cluster.crash(cluster.owner(1));
-    let id = AnchorId(cluster.owner(1));
-    let is_taken = |state: &State| {
-        let settings = Settings { id, ..cluster.settings.clone() };
-        let metrics = Metrics::new(&mut Default::default());
-        let local =
-            std::sync::Arc::new(Local::new(&settings, model::Fingerprint([0; 16]), metrics));
-        let mut changes = OwnershipChanges::new(local.clone());
-        *local.state() = state.clone();
-        local.begin_session(state.anchors().session(id).unwrap());
-        changes.try_recv().is_some()
-    };
-    assert!(is_taken(&cluster.state));
+    assert!(is_taken(&cluster));
     cluster.state.damage(STREAM, |reply, _, _| reply[3].0 ^= 1);
-    assert!(!is_taken(&cluster.state), "its next tokens would follow a wrong one");
+    assert!(!is_taken(&cluster), "its next tokens would follow a wrong one");
 }

@@ -43,11 +43,19 @@ fn any_step() -> impl Strategy<Value = Step> {
     let large = |(stream, max_tokens)| {
         let mut opening = opening(stream);
         opening.chat.max_tokens = Some(max_tokens);
+        opening.privacy = if max_tokens % 3 == 0 { Privacy::Private } else { Privacy::Open };
         submit(request(&opening))
     };
     let change =
         prop::sample::select(&[AnchorChange::Drain, AnchorChange::Resume, AnchorChange::Forget]);
+    let action = prop::sample::select(&[StreamAction::Cancel, StreamAction::Erase]);
+    let grant = |(name, is_revoked): (u8, bool)| {
+        let grant = super::changes::operator(&name.to_string());
+        Command::RecordGrants(vec![if is_revoked { grant.revoked() } else { grant }])
+    };
     let command = prop_oneof![
+        1 => (0..STREAMS, action).prop_map(|(stream, action)| Command::Act(StreamId(stream), action, None)),
+        1 => (0..4u8, any::<bool>()).prop_map(grant),
         2 => (0..3u32).prop_map(|anchor| Command::Join(join(anchor))),
         1 => (0..3u32, change).prop_map(|(anchor, change)| Command::ChangeAnchor(AnchorId(anchor), change)),
         4 => (0..STREAMS, 1..300_000u32).prop_map(large),
@@ -96,6 +104,10 @@ fn assert_is_sound_and_charged(state: &State) {
             "a checksum raised a false alarm"
         );
     }
+    for stream in (0..STREAMS).map(StreamId) {
+        let found = state.find(request(&opening(stream.0)).lookup());
+        assert_ne!(found, Err(Refusal::Unavailable), "a checksum raised a false alarm");
+    }
     assert_eq!(state.tombstones_to_come().total(), held.len() as u64 * crate::state::ENTRY_BYTES);
 }
 
@@ -119,15 +131,18 @@ proptest! {
                     continue;
                 }
             };
-            let before = cluster.state.clone();
+            let (before, is_an_action) = (cluster.state.clone(), matches!(command, Command::Act(..)));
             let mut restored: State = protocol::decode(&protocol::encode(&before)).unwrap();
             let outcome = restored.apply(command.clone(), &mut Vec::new());
             assert_eq!(cluster.apply(command), outcome);
             assert_eq!(protocol::encode(&cluster.state), protocol::encode(&restored));
             assert_eq!(cluster.state.totals(), cluster.state.clone().counted_in_blocks(0).totals());
-            assert_only_grew(&before, &cluster.state);
+            if !is_an_action {
+                assert_only_grew(&before, &cluster.state);
+            }
             assert_everything_fits(&cluster.state);
-            assert_is_sound_and_charged(&restored);
+            // Encoding the states has verified every request and every entry of their maps.
+            [&cluster.state, &restored].into_iter().for_each(assert_is_sound_and_charged);
         }
     }
 }

@@ -338,7 +338,7 @@ fn the_page_changes_only_for_a_key_in_force_from_the_latest_revision_and_within_
             PageChange { id: cluster.change_id(asker), replaces: Some(page.revision - 1), page };
         assert_eq!(cluster.apply(Command::ChangePage(change)), Outcome::PageChanged(outcome));
     }
-    assert_eq!(*cluster.state.page, page(1, "Open."));
+    assert_eq!(**cluster.state.page, page(1, "Open."));
 }
 
 #[test]

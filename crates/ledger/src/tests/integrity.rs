@@ -1,0 +1,119 @@
+//! A replica stops before it acts on a request or a record that has gone bad in its memory.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use protocol::page::Page;
+
+use super::checksums::is_taken;
+use super::*;
+
+const STREAM: StreamId = StreamId(1);
+
+fn stops<T>(action: impl FnOnce() -> T) -> bool {
+    let panic = catch_unwind(AssertUnwindSafe(action)).err();
+    panic.is_some_and(|it| it.downcast_ref::<&str>().is_some_and(|it| it.contains("has gone bad")))
+}
+
+/// Every snapshot is encoded, whether it is for a disk, for another replica or for a digest.
+fn assert_makes_no_snapshot(cluster: &Cluster) {
+    assert!(stops(|| protocol::encode(&cluster.state)), "the damage got into a snapshot");
+}
+
+fn private() -> OpenStream {
+    OpenStream { privacy: Privacy::Private, ..opening(1) }
+}
+
+#[test]
+fn no_owner_runs_a_prompt_a_setting_or_a_privacy_that_has_gone_bad() {
+    let life: [fn(&mut Cluster); 4] = [
+        |cluster| _ = cluster.apply(submit(request(&private()))),
+        |cluster| cluster.decide(Duration::ZERO),
+        |cluster| cluster.run(GRACE + SECOND, &[0, 1, 2]),
+        |cluster| {
+            cluster.send(2, |heartbeat| heartbeat.to_revive = vec![STREAM]);
+            cluster.run(2 * TICK, &[0, 1, 2]);
+        },
+    ];
+    let harms: [fn(&mut StreamRequest); 4] = [
+        |request| Arc::make_mut(&mut request.generation).prompt[100].0 ^= 2,
+        |request| Arc::make_mut(&mut request.generation).stop.push("a".into()),
+        |request| request.privacy = Privacy::Open,
+        |request| request.cache_scope.id ^= 1,
+    ];
+    for (harm, lived) in harms.into_iter().flat_map(|it| (1..=life.len()).map(move |n| (it, n))) {
+        let mut cluster = Cluster::new();
+        life[..lived].iter().for_each(|live| live(&mut cluster));
+        assert!(!cluster.state.running().contains_key(&STREAM) || is_taken(&cluster));
+        cluster.state.damage_request(STREAM, harm);
+        assert_makes_no_snapshot(&cluster);
+        let go_on = || {
+            if !cluster.state.running().contains_key(&STREAM) {
+                life[lived](&mut cluster);
+            }
+            is_taken(&cluster)
+        };
+        assert!(stops(go_on), "it was run, after damage at step {lived}");
+    }
+}
+
+#[test]
+fn a_repeat_does_not_pass_for_a_new_request_when_damage_hides_its_stream_or_tombstone() {
+    for action in [StreamAction::Find, StreamAction::Cancel, StreamAction::Erase] {
+        let mut cluster = Cluster::new();
+        cluster.open(&opening(1)).unwrap();
+        _ = cluster.act(1, action);
+        cluster.state.damage_id(STREAM);
+        assert_makes_no_snapshot(&cluster);
+        assert!(stops(|| cluster.state.find(request(&opening(1)).lookup())), "{action:?}");
+        assert!(stops(|| cluster.act(1, StreamAction::Erase)), "{action:?}");
+    }
+}
+
+#[test]
+fn a_private_chat_whose_record_has_gone_bad_gets_no_open_turn() {
+    let mut cluster = Cluster::new();
+    cluster.open(&private()).unwrap();
+    cluster.state.damage_privacy(request(&private()).chat);
+    assert_makes_no_snapshot(&cluster);
+    assert!(stops(|| cluster.state.privacy_of(&request(&next_turn(1, 2)))));
+}
+
+#[test]
+fn a_system_prompt_that_has_gone_bad_is_copied_to_no_other_replica() {
+    let mut cluster = Cluster::new();
+    *Arc::make_mut(&mut cluster.state.page).damage() =
+        Page { system_prompt: "altered".into(), ..Page::default() };
+    assert_makes_no_snapshot(&cluster);
+}
+
+/// Has a leader with a damaged state plan a round, and returns a sound replica that has applied it.
+fn led_by_a_damaged_replica(mut cluster: Cluster, harm: fn(&mut State)) -> Cluster {
+    let sound = cluster.state.clone();
+    harm(&mut cluster.state);
+    let round = catch_unwind(AssertUnwindSafe(|| cluster.plan(TICK)));
+    cluster.state = sound;
+    round.into_iter().for_each(|round| _ = cluster.apply(round));
+    cluster
+}
+
+#[test]
+fn a_leader_whose_retention_clock_has_gone_bad_makes_no_replica_drop_a_reply() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    let cluster =
+        led_by_a_damaged_replica(cluster, |state| *state.damage_clocks().1 += 128 * SECOND);
+    assert_eq!(cluster.progress(1), Some((1, finished(Finish::Stop))));
+}
+
+/// Bug 164.
+#[test]
+#[should_panic(expected = "it was abandoned within its grace")]
+fn a_leader_whose_clock_has_gone_bad_abandons_no_stream_early() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    let cluster =
+        led_by_a_damaged_replica(cluster, |state| *state.damage_clocks().0 += 128 * SECOND);
+    assert_eq!(cluster.progress(1), Some((0, None)), "it was abandoned within its grace");
+}

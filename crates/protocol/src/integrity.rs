@@ -1,0 +1,168 @@
+//! Values and maps that notice when they have gone bad in a node's memory.
+//!
+//! A node that finds such damage stops, as it does when any other invariant breaks, and its restart
+//! reads a sound copy from its disk or from the other nodes. The checksums are never stored or sent.
+//! A value is verified as it is encoded and gets a new checksum as it is decoded, so damage reaches
+//! neither a disk nor another node, and a node that has restarted does not meet it again.
+
+use std::borrow::Borrow;
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use postcard::ser_flavors::Flavor;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Stops this node unless `is_intact`.
+#[track_caller]
+pub fn verify(is_intact: bool) {
+    assert!(is_intact, "a record has gone bad in this node's memory; have the memory tested");
+}
+
+/// A fast checksum of a value's encoding. It is no defence against someone who chooses the damage.
+pub fn checksum(value: &impl Serialize) -> u64 {
+    postcard::serialize_with_flavor(value, Hasher(1)).expect("every value can be encoded")
+}
+
+struct Hasher(u64);
+
+impl Hasher {
+    /// Each step can be undone, so a change to any one word always changes the result.
+    fn add(&mut self, word: u64) {
+        self.0 = (self.0 ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    }
+}
+
+impl Flavor for Hasher {
+    type Output = u64;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        let (words, rest) = bytes.as_chunks();
+        words.iter().for_each(|&word| self.add(u64::from_le_bytes(word)));
+        self.add(rest.iter().fold(1, |word, &byte| word << 8 | u64::from(byte)));
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<u64> {
+        Ok(self.0)
+    }
+}
+
+/// A value that never changes, and its checksum. Dereferencing it does not verify it, since it may
+/// be large, so call [`Self::verified`] before acting on it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Checked<T> {
+    value: T,
+    checksum: u64,
+}
+
+impl<T: Serialize> Checked<T> {
+    /// Takes the checksum of a value that is known to be sound.
+    pub fn new(value: T) -> Self {
+        Self { checksum: checksum(&value), value }
+    }
+
+    /// The value. Stops this node if it has gone bad.
+    #[track_caller]
+    pub fn verified(&self) -> &T {
+        verify(checksum(&self.value) == self.checksum);
+        &self.value
+    }
+
+    /// Lets a test change the value and not its checksum, as faulty memory would.
+    #[doc(hidden)]
+    pub fn damage(&mut self) -> &mut T {
+        &mut self.value
+    }
+}
+
+impl<T> Deref for Checked<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+impl<T: Default + Serialize> Default for Checked<T> {
+    fn default() -> Self {
+        Self::new(T::default())
+    }
+}
+
+impl<T: Serialize> Serialize for Checked<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.verified().serialize(serializer)
+    }
+}
+
+impl<'de, T: Serialize + Deserialize<'de>> Deserialize<'de> for Checked<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(deserializer).map(Self::new)
+    }
+}
+
+/// A map that verifies whatever is read from it. The checksums are in a second map, with its own
+/// copy of each key, so that an entry which damage has hidden is noticed too.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct CheckedMap<K, V> {
+    values: BTreeMap<K, V>,
+    checksums: BTreeMap<K, u64>,
+}
+
+impl<K, V> Default for CheckedMap<K, V> {
+    fn default() -> Self {
+        Self { values: BTreeMap::new(), checksums: BTreeMap::new() }
+    }
+}
+
+impl<K: Ord + Clone, V: Serialize> CheckedMap<K, V> {
+    pub(crate) fn insert(&mut self, key: K, value: V) {
+        self.checksums.insert(key.clone(), checksum(&value));
+        self.values.insert(key, value);
+    }
+
+    pub(crate) fn get<Q: Ord + ?Sized>(&self, key: &Q) -> Option<&V>
+    where
+        K: Borrow<Q>,
+    {
+        let value = self.values.get(key);
+        verify(value.map(checksum).as_ref() == self.checksums.get(key));
+        value
+    }
+
+    pub(crate) fn values(&self) -> impl Iterator<Item = &V> {
+        verify(self.values.len() == self.checksums.len());
+        self.values.iter().zip(&self.checksums).map(|((key, value), expected)| {
+            verify((key, &checksum(value)) == expected);
+            value
+        })
+    }
+
+    /// Lets a test change the entries and not their checksums, as faulty memory would.
+    #[cfg(test)]
+    pub(crate) fn damage(&mut self) -> &mut BTreeMap<K, V> {
+        &mut self.values
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flipped_bit_changes_the_checksum() {
+        let sound = ([0_u32, 127, 128, 70_000], bytes::Bytes::from(vec![0; 21]));
+        for bit in 0..4 * 32 + 21 * 8 {
+            let (mut numbers, mut text) = (sound.0, sound.1.to_vec());
+            match bit / 32 {
+                at @ ..4 => numbers[at] ^= 1 << (bit % 32),
+                _ => text[bit / 8 - 16] ^= 1 << (bit % 8),
+            }
+            assert_ne!(checksum(&(numbers, bytes::Bytes::from(text))), checksum(&sound), "{bit}");
+        }
+    }
+}
