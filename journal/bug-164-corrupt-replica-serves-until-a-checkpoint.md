@@ -12,9 +12,25 @@ Each stream has checksums of its description, of its end, and of every 32 tokens
 are applied, and never again from what is in memory. A replica verifies what it is about to tell a client. If that has gone bad, a lookup is refused
 as unavailable and a reader gets nothing from this replica, which the next checkpoint then has repaired. Nor does an anchor take over a stream whose reply has gone bad.
 
+Other records have checksums that exist only in memory (`protocol/src/integrity.rs`).
+
+| record | when it is verified |
+|---|---|
+| a request, with its prompt, settings and privacy | at its admission, and whenever an owner takes it |
+| a key or a revocation, in the ledger and in each anchor's and gateway's keyring | at every read |
+| the chat page's settings, with the system prompt | when an anchor sends them, and whenever a gateway uses them |
+| a tombstone, a private chat's level, the answer to an operator's change, the retention clock | at every read |
+| the maps of keys, streams and tombstones | at every lookup, against a second copy of their keys, so that a miss is verified too |
+
+A node that finds such damage exits. It cannot simply refuse, because most of these records are read while a command is applied, and because no comparison
+repairs a keyring. That was the worst case: copies of a key are merged by taking the greater, so one flipped bit in one gateway could have revoked a key, or made it an
+operator's, on every server and for good. Each record is also verified as it is encoded. So the damage reaches no snapshot, on a disk or for another replica,
+and the node is sound when it has restarted, even if it is a lone anchor.
+
 ## What is still open
-The checksums leave out keys, prompts, tombstones, the maps that lead to a stream, and a replica that applies a command wrongly. More of them would narrow
-this and never close it, since memory can go bad between any check and the use that follows, in a gateway and in the model too. Having two replicas agree
+The checksums leave out the ledger's own clock, placements, holders and the anchors' table, from which a damaged leader can make decisions that every replica then applies.
+They also leave out a request on its way to the log, the pass loop's copy of a stream that it has taken, a gateway's copy of a reply, the KV cache in use and the model's weights.
+More of them would narrow this and never close it, since memory can go bad between any check and the use that follows. Having two replicas agree
 on every answer would cover the ledger, but then a lost link would [pause replies](bug-77-lost-link-pauses-replies.md), which is promised not to happen.
 The full remedy is memory that corrects its errors.
 
@@ -22,15 +38,33 @@ The full remedy is memory that corrects its errors.
 - `a_token_or_a_log_probability_that_has_gone_bad_is_never_delivered`
 - `a_description_that_has_gone_bad_is_given_to_no_lookup_and_no_repeat`
 - `an_anchor_does_not_go_on_from_a_reply_that_has_gone_bad_in_its_memory`
-- `a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again` shows the rest, and is expected to fail.
+- `no_owner_runs_a_prompt_a_setting_or_a_privacy_that_has_gone_bad`, and the other tests in `ledger/src/tests/integrity.rs`
+- `a_key_or_a_revocation_that_has_gone_bad_is_neither_acted_on_nor_passed_on`
+- `a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again` and `a_leader_whose_clock_has_gone_bad_abandons_no_stream_early` show the rest, and are expected to fail.
 
-The first two alter a stream at each step of its life, in a test of the ledger. The trial on a real process was not repeated.
+These alter a stream at each step of its life, in tests of the ledger. The random histories, which now have erasures, private chats and keys too, verify every record
+after every command and across a snapshot. The trial on a real process was not repeated, and no test damages a gateway's copy of the page.
 
 ## Cost
 A stream is charged 64 bytes more, and 8 for every 32 tokens. Each lookup hashes the description, and each read up to 62 tokens more than it returns. Reading the newest token takes
 0.1 µs, or 2.3 µs with 20 log probabilities, however long the reply is, and a lookup takes 0.4 µs. A lone anchor has no one to compare with, so it withholds a damaged stream until it restarts, or until the stream expires if a snapshot has the damage.
 
+The other checksums cost the following, in the tests' optimized build on a busy machine.
+
+| | before | after |
+|---|---|---|
+| checking a key for revocation, among 1,000 | 22 ns | 66 ns |
+| finding a tombstone, among 210,000 | 0.29 µs | 0.51 µs |
+| encoding those for a snapshot or a comparison | 67 ms | 75 ms |
+| encoding 60 prompts of 8,000 tokens | 2.4 ms | 3.9 ms |
+| applying a token for each of those | 6.3 µs | 7.4 µs |
+| the memory of a tombstone | 265 bytes | 312 bytes |
+
+A tombstone is therefore charged 320 bytes instead of 256, and their room has grown from 192 to 240 MiB so that as many fit. A stream is charged another 48 bytes.
+The ledger's version changes. The exit of an anchor is a crash like any other, so its replies pause while they move.
+
 ## Independent check
+This was of the checksums of replies.
 On real processes, 200 readers at once got the same bytes of replies of up to 8,000 tokens, both stored and running, and 30 did so with 20 log probabilities for each token.
 A stream was revived after its gateway's pause, and 640 streams went through a blackout, an emptied disk and restarts. No checksum raised a false alarm, and
 the random histories of the ledger now check that after every command and across a snapshot. That machine was too busy for the limits on pauses to be judged.

@@ -49,7 +49,7 @@ Some costs show only under other loads:
 - A request under which two anchors have crashed [gets its 503 after 4 s](bug-189-short-stall-refuses-requests.md), and no longer at once.
 - With a `--grace` of under 4 s, a repeat that comes too late [may get its reply after all](bug-213-short-grace-cancels-an-opening.md), if it waits for a whole grace while a link breaks.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
-- [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 5% of the storage for replies.
+- [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 7% of the storage for replies, and a quarter more memory is set aside for tombstones. A node that finds other damage with them exits.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).

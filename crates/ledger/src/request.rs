@@ -14,7 +14,7 @@ use crate::command::LoadedModel;
 use crate::state::SPAN_TOKENS;
 
 /// The memory that a stream's record and its index entries take, whatever the stream holds.
-pub(crate) const STREAM_BYTES: u64 = 832;
+pub(crate) const STREAM_BYTES: u64 = 880;
 
 /// A digest of a request's body. It shows whether a request with a known `Idempotency-Key` is a
 /// true repeat or a different request.

@@ -76,7 +76,7 @@ pub struct Settings {
 
 impl Settings {
     /// The default room for tombstones, in which one key can begin 145 streams a second.
-    pub const TOMBSTONE_BYTES: u64 = 192 << 20;
+    pub const TOMBSTONE_BYTES: u64 = 240 << 20;
 
     /// The usual settings, with no address for peers, the date 1970 and a seed of zero.
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, cache_tokens: u64) -> Self {

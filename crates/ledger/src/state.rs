@@ -61,6 +61,8 @@ use crate::decision::Records;
 use crate::request::BodyDigest;
 use crate::{Lookup, StreamRequest};
 
+/// The memory that a tombstone takes, with its checksum and its indexes.
+pub(crate) const BYTES_PER_TOMBSTONE: u64 = 320;
 const TENTH: Duration = Duration::from_millis(100);
 
 /// All that the anchors agree on. Cheap to clone.
@@ -483,7 +485,7 @@ impl State {
             self.end(choice, End::Cancelled);
             if let Some(entry) = self.ended.remove(choice) {
                 account = entry.account;
-                self.tombstones_to_come.subtract(account.blurred(), ENTRY_BYTES);
+                self.tombstones_to_come.subtract(account.blurred(), BYTES_PER_TOMBSTONE);
             }
             self.unstored.remove(&choice);
             self.holders.remove(&choice);
@@ -586,6 +588,6 @@ impl State {
     /// privacy it is charged to a group of addresses and not to one.
     fn add_tombstone(&mut self, stream: StreamId, account: AccountId) {
         let entry = Entry::small((), account.blurred(), self.retention_now());
-        self.tombstones.insert(stream.completion(), entry);
+        self.tombstones.insert(stream.completion(), Entry { bytes: BYTES_PER_TOMBSTONE, ..entry });
     }
 }

@@ -362,7 +362,7 @@ impl Flags {
             peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
             retention: self.retention,
             storage_bytes: u64::from(self.storage_mib) << 20,
-            tombstone_bytes: (3 * (u64::from(self.storage_mib) << 18))
+            tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))
                 .max(ledger::Settings::TOMBSTONE_BYTES),
             grace: self.grace,
             started: SystemTime::now(),

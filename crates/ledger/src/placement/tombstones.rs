@@ -13,7 +13,7 @@ use protocol::{AccountId, StreamId};
 
 use crate::Settings;
 use crate::decision::Records;
-use crate::state::{Charges, ENTRY_BYTES, State};
+use crate::state::{BYTES_PER_TOMBSTONE, Charges, State};
 
 const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(60) };
 
@@ -31,7 +31,7 @@ impl<'a> Tombstones<'a> {
     pub(super) fn check_admission(&self, account: AccountId) -> Result<(), Refusal> {
         let room =
             if account.is_address() { self.own_room(account) } else { self.group_room(account) };
-        if room >= ENTRY_BYTES { Ok(()) } else { Err(FULL) }
+        if room >= BYTES_PER_TOMBSTONE { Ok(()) } else { Err(FULL) }
     }
 
     /// A stream that the ledger knows of can always be erased. The erasure of any other adds a
@@ -44,7 +44,7 @@ impl<'a> Tombstones<'a> {
     ) -> Result<(), Refusal> {
         let room =
             if account.is_patrons() { self.own_room(account) } else { self.group_room(account) };
-        let fits = room >= ENTRY_BYTES || self.state.knows(stream);
+        let fits = room >= BYTES_PER_TOMBSTONE || self.state.knows(stream);
         if fits { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 

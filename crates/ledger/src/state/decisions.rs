@@ -5,7 +5,7 @@ use protocol::integrity::Checked;
 use protocol::serving::End;
 use protocol::{AccountId, AnchorId, Epoch, StreamId};
 
-use super::{ENTRY_BYTES, Entry, Event, Running, State, StreamMut};
+use super::{BYTES_PER_TOMBSTONE, Entry, Event, Running, State, StreamMut};
 use crate::command::Outcome;
 use crate::decision::{Decision, Decisions, Destination, Expired, Records};
 
@@ -86,7 +86,7 @@ impl State {
         for (stream, account) in self.ended.expire(expired) {
             self.unstored.remove(&stream);
             self.holders.remove(&stream);
-            self.tombstones_to_come.subtract(account.blurred(), ENTRY_BYTES);
+            self.tombstones_to_come.subtract(account.blurred(), BYTES_PER_TOMBSTONE);
             self.add_tombstone(stream, account);
         }
     }
@@ -111,7 +111,7 @@ impl State {
         }
         let revision = self.anchors.assign(to.placement.owner, id);
         self.running_charges.add(request.account, request.most_bytes);
-        self.tombstones_to_come.add(request.account.blurred(), ENTRY_BYTES);
+        self.tombstones_to_come.add(request.account.blurred(), BYTES_PER_TOMBSTONE);
         let gateway = request.gateway;
         self.running.insert(Running::new(Checked::new(request), to, revision, self.now));
         self.hold(id, gateway);

@@ -10,7 +10,7 @@ use super::charges::Charges;
 use super::entries::{Entries, Entry};
 use crate::decision::Expired;
 
-/// The memory that an entry takes in the map, its checksums and its two indexes, without what its value points to.
+/// The memory that an entry takes in the map and its two indexes, without what its value points to.
 pub(crate) const ENTRY_BYTES: u64 = 256;
 
 /// A map whose entries are dropped in the order in which they were last written.

@@ -108,7 +108,10 @@ fn assert_is_sound_and_charged(state: &State) {
         let found = state.find(request(&opening(stream.0)).lookup());
         assert_ne!(found, Err(Refusal::Unavailable), "a checksum raised a false alarm");
     }
-    assert_eq!(state.tombstones_to_come().total(), held.len() as u64 * crate::state::ENTRY_BYTES);
+    assert_eq!(
+        state.tombstones_to_come().total(),
+        held.len() as u64 * crate::state::BYTES_PER_TOMBSTONE
+    );
 }
 
 proptest! {

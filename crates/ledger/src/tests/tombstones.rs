@@ -4,13 +4,13 @@ use super::*;
 use crate::decision::Records;
 use crate::placement::Tombstones;
 use crate::placement::expiry::TOMBSTONE_LIFE;
-use crate::state::ENTRY_BYTES;
+use crate::state::BYTES_PER_TOMBSTONE;
 
 /// How many tombstones one key may have, if no other has any.
 const SHARE: u64 = 200;
 
 fn small_cluster() -> Cluster {
-    Cluster::with(|cluster| cluster.settings.tombstone_bytes = 2 * SHARE * ENTRY_BYTES)
+    Cluster::with(|cluster| cluster.settings.tombstone_bytes = 2 * SHARE * BYTES_PER_TOMBSTONE)
 }
 
 impl Cluster {
@@ -68,7 +68,9 @@ fn a_flood_of_erasures_lets_no_request_that_was_erased_on_its_way_start() {
         (100..600).for_each(|stream| _ = cluster.erase_for(greedy, stream));
 
         assert_eq!(cluster.open_for(victim, 0), Err(Refusal::Erased));
-        assert!(cluster.state.records(Records::Tombstones).1.total() <= SHARE * ENTRY_BYTES);
+        assert!(
+            cluster.state.records(Records::Tombstones).1.total() <= SHARE * BYTES_PER_TOMBSTONE
+        );
         assert_eq!(cluster.churn(victim, 1..11), 10);
     }
 }
@@ -96,6 +98,8 @@ fn keys_that_store_many_streams_leave_room_for_another_when_those_turn_into_tomb
     }
     cluster.run(RETENTION + SECOND, &[0, 1, 2]);
     assert_eq!(cluster.churn(AccountId(3), 0..10), 10, "other keys have taken all the room");
-    assert!(cluster.state.records(Records::Tombstones).1.total() <= 2 * SHARE * ENTRY_BYTES);
+    assert!(
+        cluster.state.records(Records::Tombstones).1.total() <= 2 * SHARE * BYTES_PER_TOMBSTONE
+    );
     assert_eq!(cluster.state.tombstones_to_come().total(), 0);
 }
