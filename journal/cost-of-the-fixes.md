@@ -21,6 +21,17 @@ Rehearsals put the slowdown down to [the smaller loan of slack](bug-71-short-rep
 
 `bench quiet --cost fast` ran in the same way for efa2275 and 5648bb8. With the anchors' own drafts and no peers, TPOT at p99 was 3.6 ms each time before, and is 3.6 to 3.7 ms now. With peers as well, it is 3.8 to 4.0 ms on both.
 
+So did `bench slow-peers --seed 70105`, for efa2275 and 9643a31. These are its TPOTs in ms. The machine had to wait for its host's processors in the first and third runs of 9643a31, so the second is the fairest.
+
+| who drafts | efa2275, each run | 9643a31, each run |
+|---|---|---|
+| the anchors alone, at p50 | 37.1, 37.1, 37.1 | 40.6, 39.9, 40.8 |
+| the anchors alone, at p99 | 41.0, 40.8, 41.0 | 44.8, 44.1, 45.7 |
+| slow peers as well, at p50 | 35.4, 35.5, 35.2 | 42.5, 40.1, 41.8 |
+| slow peers as well, at p99 | 38.3, 38.6, 39.1 | 46.3, 43.4, 45.3 |
+
+So at the peak, the anchors' own drafts leave replies at least 8% slower than they did, and slow peers now add almost nothing to those drafts. The cause was not traced.
+
 Some costs show only under other loads:
 - Where most replies are short, they gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
 - Peers' drafts [borrow no slack](bug-71-short-replies.md). In rehearsals that takes 2% from the speed-up where many replies are short.

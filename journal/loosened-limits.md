@@ -20,7 +20,7 @@ it ran in simulated time.
 | Costly schemas get 429; many keys fill any budget | Not run. Neither loses data or gives a wrong answer. |
 | Three crashes in turn without shared memory | Not run, since its times need an idle machine. |
 | The published `quiet` at the fast cost | It did not show in three runs on an idle machine: at p99, peers cost at most 1.11 times the anchors' own drafts. One run beside other work gave 1.25. |
-| The published `slow-peers` | Unsettled, since it has not run on an idle machine. One run beside a build gave 1.24 times at p99, and broke the benchmark's rule on TTFT. In four rehearsals the peers cost nothing. |
+| The published `slow-peers` | It did not show in three runs on an idle machine: at p99, replies with peers took 0.98 to 1.03 times as long as with the anchors' own drafts alone. One run beside a build gave 1.24, and broke the benchmark's rule on TTFT. |
 
 ## Limits
 | commit | the limit before | outcome |
