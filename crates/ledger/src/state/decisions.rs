@@ -126,7 +126,7 @@ impl State {
         let revision = self.anchors.assign(to.placement.owner, id);
         let mut stream = self.running.get_mut(id)?;
         stream.migrate(to, revision, now);
-        stream.crashes.note_move(to.trial, self.last_crash);
+        stream.crashes.note_move(to.trial, self.last_crash, now);
         Some(())
     }
 

@@ -350,10 +350,30 @@ fn streams_that_kill_their_owners_are_ended_although_one_anchor_keeps_restarting
 }
 
 #[test]
-#[should_panic(expected = "the deadly stream is never ended")]
 fn a_stream_that_kills_its_owners_is_ended_although_all_anchors_keep_restarting_in_turn() {
     let in_turn = |second| (second % 60 == 0).then_some(second / 60 % 3);
     assert!(are_ended(1, true, in_turn), "the deadly stream is never ended");
+    assert!(are_ended(3, false, in_turn), "one of three deadly streams is never ended");
+}
+
+#[test]
+#[should_panic(expected = "the deadly stream is never ended")]
+fn a_stream_that_kills_its_owners_is_ended_although_anchors_restart_in_turn_every_half_minute() {
+    let in_turn = |second| (second % 30 == 0).then_some(second / 30 % 3);
+    assert!(are_ended(1, true, in_turn), "the deadly stream is never ended");
+}
+
+#[test]
+fn regular_crashes_end_no_stream_although_they_strike_its_owner_just_after_a_timed_trial_begins() {
+    let mut cluster = Cluster::measured();
+    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    for _ in 0..60 {
+        cluster.run(11 * SECOND, &[0, 1, 2]);
+        let first = runner(&cluster, 0).unwrap_or(0);
+        (first..first + 3).for_each(|anchor| restart(&mut cluster, anchor % 3));
+    }
+    next_runner(&mut cluster, 0).expect("it is not ended");
+    assert_all_go_on(&mut cluster, 0..1);
 }
 
 #[test]
