@@ -94,9 +94,7 @@ fn a_third_anchor_that_copies_the_corrupt_voter_neither_serves_nor_outvotes_the_
         assert!(none_serves(&cluster));
         cluster.restart_after(corrupt, MemoryDisk::wipe);
         cluster.run(ms(10_000));
-        cluster.recovers();
-        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
-        assert!(cluster.take_restarts().iter().all(|(it, why)| *it != sound || !is_emptied(why)));
+        recovers_from(&mut cluster, sound);
     }
 }
 
@@ -104,6 +102,14 @@ fn a_third_anchor_that_copies_the_corrupt_voter_neither_serves_nor_outvotes_the_
 fn assert_is_kept(cluster: &Cluster, sound: usize) {
     let is_lost = cluster.take_restarts().iter().any(|(it, why)| *it == sound && is_emptied(why));
     assert!(!is_lost && cluster.state(sound).kept.is_empty(), "the sound copy was lost");
+}
+
+/// Runs until everyone serves a state with no damage, which `sound` has kept throughout.
+#[track_caller]
+fn recovers_from(cluster: &mut Cluster, sound: usize) {
+    cluster.recovers();
+    assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
+    assert_is_kept(cluster, sound);
 }
 
 #[test]
@@ -161,9 +167,7 @@ fn a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_
                     cluster.run(ms(10_000));
                 }
             }
-            cluster.recovers();
-            assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
-            assert_is_kept(&cluster, sound);
+            recovers_from(&mut cluster, sound);
         }
     }
 }
@@ -213,9 +217,7 @@ fn a_sound_voter_that_is_stopped_during_a_dispute_is_not_overwritten_when_it_ret
                 cluster.run(ms(10_000));
             }
         }
-        cluster.recovers();
-        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
-        assert_is_kept(&cluster, sound);
+        recovers_from(&mut cluster, sound);
     }
 }
 
@@ -228,9 +230,7 @@ fn emptying_the_corrupt_voter_and_then_its_copy_ends_the_dispute_whoever_is_elec
             cluster.restart_after(suspect, MemoryDisk::wipe);
             cluster.run(ms(10_000));
         }
-        cluster.recovers();
-        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
-        assert_is_kept(&cluster, sound);
+        recovers_from(&mut cluster, sound);
     }
 }
 
