@@ -15,8 +15,10 @@
 //! count towards a majority against another until its state has been found to be sound. Its disk
 //! records that it is a copy. For the same reason, a dispute does not end because the voter that
 //! differs has gone away, and that voter keeps its vote. And a leader compares its state just
-//! before another replica installs a copy of it, so that any dispute is known by then.
+//! before another replica installs a copy of it, so that any dispute is known by then. The copy
+//! is told of that dispute, and each disk records it, so neither an election nor a restart ends it.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -29,12 +31,12 @@ use protocol::AnchorId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::Error;
 use crate::applier::Raft;
 use crate::node::{Checkpoint, Node};
 use crate::raft::is_following;
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Digest, Reply, Request};
-use crate::{Error, lock};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// The time between checkpoints, as a multiple of the time that a digest takes. Digests then cost
@@ -105,7 +107,8 @@ async fn compare_without(node: &Node, raft: &Raft, absent: AnchorId) -> Option<(
         }
         dissenters.extend(answers.iter().map(|answer| answer.from));
     }
-    lock(&node.dissenters).extend(dissenters);
+    node.log.add_dissenters(dissenters);
+    node.log.flush().await;
     Some(())
 }
 
@@ -152,9 +155,9 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             continue;
         }
         let is_contradicted = answers.iter().any(|answer| answer.digest != digest);
-        let dissenters = Vec::from_iter(voters.iter().copied().filter(|voter| {
+        let dissenters = BTreeSet::from_iter(voters.iter().copied().filter(|voter| {
             let answer = answers.iter().find(|answer| answer.from == *voter);
-            answer.map_or(lock(&node.dissenters).contains(voter), |it| it.digest != digest)
+            answer.map_or(node.log.dissenters().contains(voter), |it| it.digest != digest)
         }));
         let have_all_answered = answers.len() == voters.len();
         let witnessed = majority(answers.iter().filter(|it| !it.is_copy), voters.len());
@@ -169,10 +172,12 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             // Replaying the disk is worth trying only if this replica has agreed with the others since
             // it last did so.
             _ if have_all_answered && node.has_agreed.load(Ordering::Relaxed) => {
+                node.log.set_dissenters(dissenters);
+                node.log.flush().await;
                 return Error::Disputed { index };
             }
             _ if dissenters.is_empty() => {}
-            _ => *lock(&node.dissenters) = dissenters.into_iter().collect(),
+            _ => node.log.set_dissenters(dissenters),
         }
         if is_contradicted {
             tracing::error!(index, "the anchors' copies of the ledger differ at this entry");
@@ -189,7 +194,7 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
 
 fn note_agreement(node: &Node) {
     node.has_agreed.store(true, Ordering::Relaxed);
-    lock(&node.dissenters).clear();
+    node.log.set_dissenters(BTreeSet::new());
 }
 
 /// What one replica says of a checkpoint.

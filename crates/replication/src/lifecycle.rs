@@ -77,7 +77,6 @@ pub(crate) async fn start(
         bootstrap: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
-        dissenters: Default::default(),
         has_agreed: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),

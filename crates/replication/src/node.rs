@@ -24,7 +24,7 @@ use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
 use crate::rpc::messages::{Bootstrap, Digest, Report};
 use crate::storage::Log;
-use crate::{Disk, Listing, Settings, Status, lock, raft};
+use crate::{Disk, Listing, Settings, Status, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -59,8 +59,6 @@ pub(crate) struct Node {
     pub(crate) confirmed: Mutex<Option<TokioInstant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
-    /// The voters whose states differ from this replica's, with no majority to say which is right.
-    pub(crate) dissenters: Mutex<BTreeSet<AnchorId>>,
     /// Whether this replica's state has agreed with a majority's since it was read from the disk.
     pub(crate) has_agreed: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
@@ -117,7 +115,7 @@ impl Node {
     }
 
     pub(crate) fn is_disputed(&self) -> bool {
-        !lock(&self.dissenters).is_empty()
+        !self.log.dissenters().is_empty()
     }
 
     /// Whether this replica's state has been compared since it started, and is not in dispute.

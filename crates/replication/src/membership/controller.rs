@@ -14,7 +14,6 @@ use protocol::AnchorId;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
-use crate::lock;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::membership::requests::unlist;
 use crate::membership::silence::absent_voters;
@@ -67,7 +66,7 @@ fn inspect(
             _ if *id == node.settings.id => Health::Leading,
             _ if is_following(metrics, *id) => Health::Following,
             // Its state may be the only sound one. Without its vote, the others would overwrite that.
-            _ if lock(&node.dissenters).contains(id) => Health::Behind,
+            _ if node.log.dissenters().contains(id) => Health::Behind,
             _ if votes(id) => absent.get(id).copied().unwrap_or(Health::Behind),
             silence if silence > node.settings.replace_after => Health::Lost,
             _ => Health::Behind,

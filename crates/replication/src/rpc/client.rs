@@ -173,7 +173,7 @@ impl Client {
         let (go_on, compared) = oneshot::channel();
         _ = self.connections.copies.send(PendingCopy { to: self.connection.route.to, go_on });
         _ = compared.await;
-        channel.call(Request::Install(vote, meta)).await
+        channel.call(Request::Install(vote, meta, self.connections.log.dissenters())).await
     }
 }
 

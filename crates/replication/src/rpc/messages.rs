@@ -1,6 +1,6 @@
 //! What replicas say to each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use model::Fingerprint;
@@ -71,8 +71,8 @@ pub(crate) enum Request {
     TransferLeader(TransferLeaderRequest<Types>),
     /// The next piece of a snapshot.
     Chunk(Bytes),
-    /// The pieces sent on this link are a whole snapshot.
-    Install(Vote, SnapshotMeta),
+    /// The pieces sent on this link are a whole snapshot, of a state that these voters dispute.
+    Install(Vote, SnapshotMeta, BTreeSet<AnchorId>),
     Propose(Command),
     /// Asks the leader for an index that covers all that is committed.
     ReadIndex,

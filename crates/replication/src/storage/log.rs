@@ -6,13 +6,14 @@
 mod branch;
 mod writer;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use protocol::AnchorId;
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::writer::Writer;
@@ -210,6 +211,27 @@ impl Log {
         self.change(|memory| {
             let confirmed = memory.header.copied_at.take_if(|count| *count <= index);
             memory.unwritten.header |= confirmed.is_some();
+        });
+    }
+
+    /// The voters with which this replica is in dispute. See `divergence`.
+    pub(crate) fn dissenters(&self) -> BTreeSet<AnchorId> {
+        lock(&self.0.memory).header.dissenters.clone()
+    }
+
+    pub(crate) fn set_dissenters(&self, dissenters: BTreeSet<AnchorId>) {
+        self.change(|memory| {
+            memory.unwritten.header |= memory.header.dissenters != dissenters;
+            memory.header.dissenters = dissenters;
+        });
+    }
+
+    /// The record is durable no later than the next entry or snapshot.
+    pub(crate) fn add_dissenters(&self, more: impl IntoIterator<Item = AnchorId>) {
+        self.change(|memory| {
+            for voter in more {
+                memory.unwritten.header |= memory.header.dissenters.insert(voter);
+            }
         });
     }
 

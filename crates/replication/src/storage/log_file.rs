@@ -1,9 +1,10 @@
 //! The log on disk: a redb database of a header and the entries that follow the snapshot.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use openraft::LogIdOptionExt;
-use protocol::{Address, decode, encode};
+use protocol::{Address, AnchorId, decode, encode};
 use redb::{
     BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
 };
@@ -48,6 +49,8 @@ pub(super) struct Header {
     pub(super) snapshot: Option<SnapshotFile>,
     /// How many entries a leader's state had when it was copied, until it is found to be sound.
     pub(super) copied_at: Option<u64>,
+    /// The voters whose states differ from this replica's, with no majority to say which is right.
+    pub(super) dissenters: BTreeSet<AnchorId>,
 }
 
 impl Header {

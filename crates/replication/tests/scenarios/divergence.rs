@@ -4,7 +4,7 @@ use draftmesh_replication::{Error, MemoryDisk};
 use protocol::cluster::Awaited;
 
 use crate::branches::force_recovery;
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{Action, Cluster, ms};
 
 #[test]
 fn a_replica_whose_state_differs_is_repaired_whether_it_leads_follows_or_learns() {
@@ -305,9 +305,7 @@ fn a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_
     assert_is_kept(&cluster, sound);
 }
 
-/// Bug 181.
 #[test]
-#[should_panic(expected = "the sound copy was lost")]
 fn with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_restart() {
     let mut cluster = Cluster::new(3, 0);
     for anchor in cluster.anchors() {
@@ -328,6 +326,26 @@ fn with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_
     cluster.start(sound);
     cluster.run(ms(10_000));
     assert_is_kept(&cluster, sound);
+}
+
+#[test]
+fn a_copy_that_is_elected_goes_on_with_a_dispute_that_only_its_corrupt_leader_has_seen() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::serving(3, seed);
+        let [corrupt, copy, sound] = cluster.roles();
+        cluster.hold(copy);
+        cluster.run(ms(4_000));
+        cluster.corrupt_state(corrupt);
+        cluster.heal();
+        cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
+        cluster.kill(sound);
+        cluster.run(ms(100));
+        cluster.tell(corrupt, Action::TransferLeadership);
+        cluster.run(ms(8_000));
+        cluster.start(sound);
+        cluster.run(ms(10_000));
+        assert_is_kept(&cluster, sound);
+    }
 }
 
 /// Bug 164.
