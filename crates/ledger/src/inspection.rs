@@ -4,7 +4,7 @@ use model::Token;
 use protocol::StreamId;
 
 use crate::Settings;
-use crate::command::{Command, Outcome};
+use crate::local::Replay;
 use crate::placement::Planner;
 use crate::state::State;
 
@@ -37,25 +37,5 @@ impl Inspection {
     ) -> Result<(Option<replication::Replayed>, Self), replication::Error> {
         let mut replay = Replay(State::default());
         Ok((disk.replay(&mut replay)?, Self(replay.0)))
-    }
-}
-
-struct Replay(State);
-
-impl replication::Machine for Replay {
-    type Command = Command;
-    type Outcome = Outcome;
-    type Snapshot = State;
-
-    fn apply(&mut self, command: Command) -> Outcome {
-        self.0.apply(command, &mut Vec::new())
-    }
-
-    fn snapshot(&self) -> State {
-        self.0.clone()
-    }
-
-    fn restore(&mut self, snapshot: State) {
-        self.0 = snapshot;
     }
 }

@@ -188,4 +188,40 @@ impl replication::Machine for Applier {
         // Freeing the old state takes a while, and readers need not wait for that.
         drop(self.0.change(|state| std::mem::replace(state, snapshot)));
     }
+
+    fn twin(&self) -> impl replication::Machine<Command = Command, Snapshot = State> {
+        Replay::empty_like(&self.0.state())
+    }
+}
+
+/// A state that a disk is replayed into. Nothing is told of what its commands do.
+pub(crate) struct Replay(pub State);
+
+impl Replay {
+    /// It counts in the same blocks as `state`, since that decides which streams are stranded.
+    fn empty_like(state: &State) -> Self {
+        Self(State::default().counted_in_blocks(state.totals().block_tokens))
+    }
+}
+
+impl replication::Machine for Replay {
+    type Command = Command;
+    type Outcome = Outcome;
+    type Snapshot = State;
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        self.0.apply(command, &mut Vec::new())
+    }
+
+    fn snapshot(&self) -> State {
+        self.0.clone()
+    }
+
+    fn restore(&mut self, snapshot: State) {
+        self.0 = snapshot.counted_in_blocks(self.0.totals().block_tokens);
+    }
+
+    fn twin(&self) -> impl replication::Machine<Command = Command, Snapshot = State> {
+        Self::empty_like(&self.0)
+    }
 }

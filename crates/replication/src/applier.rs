@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use crate::error::FatalError;
 use crate::machine::{Encoder, ErasedMachine};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
-use crate::storage::{Snapshots, Source};
+use crate::storage::{Snapshots, Source, Taken};
 use crate::{Error, IoMode, lock};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
@@ -106,6 +106,11 @@ impl Applier {
         (applied.meta.clone(), applied.machine.snapshot())
     }
 
+    /// Fails if the machine's state is not the one that this replica's disk leads to.
+    pub(crate) async fn check_against_disk(&self) -> Result<(), Error> {
+        self.snapshots.check(|| self.take()).await
+    }
+
     pub(crate) async fn restore(&self, meta: SnapshotMeta, snapshot: Bytes) -> Result<(), Error> {
         let (applied, count) = (self.applied.clone(), meta.last_log_id.next_index());
         let restore = move || {
@@ -116,6 +121,11 @@ impl Applier {
         self.count.send_replace(count);
         self.logged_bytes.send_replace(0);
         Ok(())
+    }
+
+    fn take(&self) -> Taken {
+        let Applied { machine, meta, .. } = &*lock(&self.applied);
+        Taken { meta: meta.clone(), data: machine.snapshot(), twin: machine.twin() }
     }
 
     fn meta(&self) -> SnapshotMeta {
@@ -188,7 +198,7 @@ impl RaftStateMachine<Types> for Applier {
 
     async fn get_snapshot_builder(&mut self) -> Builder {
         self.logged_bytes.send_replace(0);
-        Builder { applier: self.clone(), taken: Mutex::new(Some(self.snapshot())) }
+        Builder { applier: self.clone(), taken: Mutex::new(Some(self.take())) }
     }
 
     async fn install_snapshot(
@@ -216,15 +226,16 @@ impl RaftStateMachine<Types> for Applier {
 /// Stores a snapshot that was taken between two commands, while later ones are applied.
 pub(crate) struct Builder {
     applier: Applier,
-    taken: Mutex<Option<(SnapshotMeta, Encoder)>>,
+    taken: Mutex<Option<Taken>>,
 }
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (meta, snapshot) = lock(&self.taken).take().expect("Raft uses a builder once");
-        self.applier.store(&meta, snapshot, Source::Own).await?;
+        let Taken { meta, data, twin } =
+            lock(&self.taken).take().expect("Raft uses a builder once");
+        self.applier.store(&meta, data, Source::Own(twin)).await?;
         Ok(Snapshot { meta, snapshot: SnapshotData::Live })
     }
 }

@@ -17,6 +17,10 @@
 //! differs has gone away, and that voter keeps its vote. And a leader compares its state just
 //! before another replica installs a copy of it, so that any dispute is known by then. The copy
 //! is told of that dispute, and each disk records it, so neither an election nor a restart ends it.
+//!
+//! A leader that has no voter to compare with replays its own disk instead, and so does every
+//! replica before a snapshot replaces its log. One that differs from its disk stops with
+//! [`Error::Damaged`], so a fault in its memory reaches neither that disk nor the copy.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -33,6 +37,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::applier::Raft;
+use crate::machine::digest_of;
 use crate::node::{Checkpoint, Node};
 use crate::raft::is_following;
 use crate::rpc::dispatch::ask_member;
@@ -44,6 +49,10 @@ const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const INTERVAL_PER_DIGEST: u32 = 50;
 /// How long to wait for a replica that has yet to reach a checkpoint.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a copy waits for a replay of the leader's disk, which may hang. A large state gets more
+/// time, as a multiple of the time that a digest takes.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
+const REPLAY_PER_DIGEST: u32 = 20;
 
 /// Logs a checkpoint now and then, while this replica leads and commands are being applied. A dispute
 /// stops the commands, and only a checkpoint can end it.
@@ -58,36 +67,45 @@ pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
     }
 }
 
-/// A replica that has been sent the leader's state, and is told to install it once `go_on` is dropped.
+/// A replica that has been sent the leader's state, and is told to install it once `go_on` is sent.
 pub(crate) struct PendingCopy {
     pub(crate) to: AnchorId,
     pub(crate) go_on: oneshot::Sender<()>,
 }
 
-/// Holds each copy back for a comparison, but not for long, since a quorum may come to depend on it.
+/// Holds each copy back for a comparison with another voter, or failing that with the disk, until
+/// this replica is found to be damaged. Neither may take long, since a quorum may depend on the copy.
 pub(crate) async fn check_copies(
     node: &Node,
     raft: &Raft,
     mut copies: mpsc::UnboundedReceiver<PendingCopy>,
-) -> Infallible {
+) -> Error {
     let mut resume_at = Instant::now();
     while let Some(PendingCopy { to, go_on }) = copies.recv().await {
-        if go_on.is_closed() || Instant::now() < resume_at {
+        if go_on.is_closed() {
             continue;
         }
-        let limit = ANSWER_TIMEOUT + node.checkpoint.borrow().map_or(Duration::ZERO, |it| it.took);
-        let started = Instant::now();
-        _ = timeout(limit, compare_without(node, raft, to)).await;
-        // The log may be compacted past a copy that waits this long, so the next ones do not wait.
+        let took = node.checkpoint.borrow().map_or(Duration::ZERO, |it| it.took);
+        let (started, limit) = (Instant::now(), ANSWER_TIMEOUT + took);
+        let is_compared = started >= resume_at
+            && matches!(timeout(limit, compare_without(node, raft, to)).await, Ok(Some(())));
+        // The log may be compacted past a copy that waits this long, so the next ones ask no voter.
         if started.elapsed() >= ANSWER_TIMEOUT {
             resume_at = Instant::now() + 2 * limit;
         }
+        if !is_compared {
+            let limit = REPLAY_TIMEOUT + took * REPLAY_PER_DIGEST;
+            if let Ok(Err(damaged)) = timeout(limit, node.applier.check_against_disk()).await {
+                return damaged;
+            }
+        }
+        _ = go_on.send(());
     }
     std::future::pending().await
 }
 
 /// Logs a checkpoint, if that can commit without `absent`, and begins a dispute if the voters that
-/// answer all differ from this leader.
+/// answer all differ from this leader. `None` if no voter answers.
 async fn compare_without(node: &Node, raft: &Raft, absent: AnchorId) -> Option<()> {
     let metrics = raft.metrics().borrow_watched().clone();
     let (voters, held) = (|| metrics.membership_config.voter_ids(), metrics.replication.as_ref()?);
@@ -107,6 +125,9 @@ async fn compare_without(node: &Node, raft: &Raft, absent: AnchorId) -> Option<(
         }
         dissenters.extend(answers.iter().map(|answer| answer.from));
     }
+    if dissenters.is_empty() {
+        return None;
+    }
     node.log.add_dissenters(dissenters);
     node.log.flush().await;
     Some(())
@@ -116,9 +137,8 @@ async fn compare_without(node: &Node, raft: &Raft, absent: AnchorId) -> Option<(
 pub(crate) async fn digest(node: &Node) -> Error {
     loop {
         let (index, encode) = node.applier.next_checkpoint().await;
-        let (started, mut hasher) = (Instant::now(), blake3::Hasher::new());
-        let digesting = move || encode(&mut hasher).map(|()| hasher.finalize().into());
-        let digest = match node.connections.io_mode.run(digesting).await {
+        let started = Instant::now();
+        let digest = match node.connections.io_mode.run(|| digest_of(encode)).await {
             Ok(digest) => digest,
             Err(error) => return Error::Unreadable(error.to_string()),
         };

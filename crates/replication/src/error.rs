@@ -79,6 +79,15 @@ pub enum Error {
         /// Where the digests were compared.
         index: u64,
     },
+    /// This replica's state is not the one that its own disk leads to. The disk is kept.
+    #[error(
+        "this anchor's copy of the ledger differed from its own disk's at entry {index}, so it \
+         rebuilds it from the disk; if this recurs, check its memory"
+    )]
+    Damaged {
+        /// Where the digests were compared.
+        index: u64,
+    },
     /// The replica must begin or follow another branch of the ledger, usually because an operator
     /// has forced a recovery. It must restart, since that cannot be done while Raft is running.
     #[error("the ledger has been forced to resume, or has gone on without this anchor")]
@@ -99,7 +108,8 @@ impl Error {
     /// Whether this error is cured by starting the replica again, with the same settings and no
     /// state kept in memory.
     pub fn needs_restart(&self) -> bool {
-        self.voids_disk() || matches!(self, Self::Recovering | Self::Disputed { .. })
+        self.voids_disk()
+            || matches!(self, Self::Recovering | Self::Disputed { .. } | Self::Damaged { .. })
     }
 
     pub(crate) fn voids_disk(&self) -> bool {

@@ -170,7 +170,7 @@ async fn take_part(
         overtaken = branches::watch_callers(node) => Err(overtaken),
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
-        never = divergence::check_copies(node, raft, copies) => Ok(never),
+        damaged = divergence::check_copies(node, raft, copies) => Err(damaged),
         never = divergence::log_checkpoints(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),

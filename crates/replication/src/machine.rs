@@ -7,6 +7,8 @@ use protocol::{AnchorId, Malformed, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::rpc::messages::Digest;
+
 /// A snapshot goes to a disk or a link in pieces of this size.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 
@@ -48,10 +50,19 @@ pub trait Machine: Send + 'static {
 
     /// Replaces the whole state with a later one.
     fn restore(&mut self, snapshot: Self::Snapshot);
+
+    /// A machine in the first state, which shares nothing with this one and has no effect outside
+    /// itself. The disk is replayed into it, to check this one's state.
+    fn twin(&self) -> impl Machine<Command = Self::Command, Snapshot = Self::Snapshot>;
 }
 
 /// Writes out a snapshot that was taken earlier, so that its bytes are never all in memory.
 pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
+pub(crate) fn digest_of(snapshot: Encoder) -> io::Result<Digest> {
+    let mut hasher = blake3::Hasher::new();
+    snapshot(&mut hasher).map(|()| hasher.finalize().into())
+}
 
 /// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
 /// not be generic.
@@ -62,6 +73,7 @@ pub(crate) trait ErasedMachine: Send {
     fn may_vote(&self, learner: AnchorId) -> bool;
     fn snapshot(&self) -> Encoder;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed>;
+    fn twin(&self) -> Box<dyn ErasedMachine>;
 }
 
 impl<M: Machine> ErasedMachine for M {
@@ -92,5 +104,9 @@ impl<M: Machine> ErasedMachine for M {
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed> {
         Machine::restore(self, decode(snapshot)?);
         Ok(())
+    }
+
+    fn twin(&self) -> Box<dyn ErasedMachine> {
+        Box::new(Machine::twin(self))
     }
 }

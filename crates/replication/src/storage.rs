@@ -13,6 +13,7 @@ mod log;
 mod log_file;
 #[cfg(feature = "simulation")]
 pub(crate) mod memory_disk;
+mod replay;
 mod snapshot_file;
 
 use std::io;
@@ -24,10 +25,11 @@ use tokio::sync::Mutex;
 use self::disk::{Disk, on_disk};
 pub(crate) use self::log::{Log, Writer};
 use self::log_file::{Contents, Header, LogFile};
+use self::replay::Replay;
 use self::snapshot_file::SnapshotFile;
 use crate::Error;
 use crate::clock::Clock;
-use crate::machine::Encoder;
+use crate::machine::{Encoder, ErasedMachine, digest_of};
 use crate::raft::{LogId, SnapshotMeta};
 
 /// An empty file that stands in for a log which this replica has deleted, until it makes a new one.
@@ -176,10 +178,17 @@ fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Resul
 }
 
 /// Whose state a snapshot was taken of.
-#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Source {
-    Own,
+    /// This replica's, which is checked by a replay into this twin before it replaces the log.
+    Own(Box<dyn ErasedMachine>),
     Leader,
+}
+
+/// The machine's state between two commands, and a twin with which to check it.
+pub(crate) struct Taken {
+    pub(crate) meta: SnapshotMeta,
+    pub(crate) data: Encoder,
+    pub(crate) twin: Box<dyn ErasedMachine>,
 }
 
 /// Stores snapshots, one at a time, while the log goes on being written.
@@ -196,26 +205,40 @@ impl Snapshots {
         meta.last_log_id <= self.log.snapshot_end()
     }
 
+    /// Fails if the state that `take` gives is not the one that the disk leads to.
+    pub(crate) async fn check(&self, take: impl FnOnce() -> Taken) -> Result<(), Error> {
+        let _turn = self.turn.lock().await;
+        let Taken { meta, data, twin } = take();
+        let Some(replay) = Replay::new(&self.log, &meta, twin) else { return Ok(()) };
+        on_disk(&self.disk, |disk| replay.check(disk, digest_of(data)?)).await
+    }
+
     /// Returns once the snapshot is durable, and nothing older than it is left on the disk.
     pub(crate) async fn store(
         &self,
         meta: SnapshotMeta,
         data: Encoder,
         source: Source,
-    ) -> io::Result<()> {
+    ) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         if self.covers(&meta) {
             return Ok(());
         }
+        let (replay, is_copy) = match source {
+            Source::Own(twin) => (Replay::new(&self.log, &meta, twin), false),
+            Source::Leader => (None, true),
+        };
         let (snapshot, fresh) = on_disk(&self.disk, |disk| {
-            io::Result::Ok((SnapshotFile::write(disk, meta, data)?, LogFile::create(disk)?))
+            let snapshot = SnapshotFile::write(disk, meta, data)?;
+            replay.map_or(Ok(()), |replay| replay.check(disk, snapshot.digest))?;
+            Ok::<_, Error>((snapshot, LogFile::create(disk)?))
         })
         .await?;
-        let old = self.log.move_to(fresh, snapshot.clone(), source).await?;
+        let old = self.log.move_to(fresh, snapshot.clone(), is_copy).await?;
         // Freeing a large file's blocks is slow, so it is done here and not by the log's writer.
         on_disk(&self.disk, move |disk| {
             drop(old);
-            remove_all_but(Some(&snapshot), disk)
+            Ok(remove_all_but(Some(&snapshot), disk)?)
         })
         .await
     }

@@ -32,6 +32,10 @@ impl Machine for Text {
     fn restore(&mut self, text: String) {
         *self.0.lock().unwrap() = text;
     }
+
+    fn twin(&self) -> impl Machine<Command = String, Snapshot = String> {
+        Self::default()
+    }
 }
 
 struct Running {
@@ -166,6 +170,10 @@ impl Machine for Later {
     fn restore(&mut self, _: String) {
         panic!("it restored a snapshot of another version");
     }
+
+    fn twin(&self) -> impl Machine<Command = String, Snapshot = String> {
+        Self
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -210,6 +218,10 @@ impl Machine for Stalling {
     }
 
     fn restore(&mut self, _: StallingSnapshot) {}
+
+    fn twin(&self) -> impl Machine<Command = (), Snapshot = StallingSnapshot> {
+        Self(Arc::default())
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

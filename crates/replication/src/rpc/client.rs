@@ -172,7 +172,7 @@ impl Client {
         futures::try_join!(encoding, sending)?;
         let (go_on, compared) = oneshot::channel();
         _ = self.connections.copies.send(PendingCopy { to: self.connection.route.to, go_on });
-        _ = compared.await;
+        compared.await.map_err(|_| Unavailable)?;
         channel.call(Request::Install(vote, meta, self.connections.log.dissenters())).await
     }
 }

@@ -11,13 +11,13 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::AnchorId;
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::writer::Writer;
-use super::Source;
 use super::disk::Disk;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
@@ -167,6 +167,22 @@ impl Log {
         lock(&self.0.memory).header.snapshot_end()
     }
 
+    /// The stored snapshot and the commands after it, up to `last`, if the log has them all.
+    pub(super) fn leading_to(&self, last: LogId) -> Option<(Option<SnapshotFile>, Vec<Bytes>)> {
+        let memory = lock(&self.0.memory);
+        let (mut reached, mut commands) = (memory.header.snapshot_end(), Vec::new());
+        if memory.purged > reached {
+            return None;
+        }
+        for entry in memory.between(reached.next_index(), last.index + 1) {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                commands.push(command.0.clone());
+            }
+            reached = Some(entry.log_id);
+        }
+        (reached == Some(last)).then(|| (memory.header.snapshot.clone(), commands))
+    }
+
     /// Begins a ledger with `first`. Both become durable together.
     pub(crate) fn begin(&self, lineage: Lineage, first: Entry) {
         self.change(|memory| {
@@ -314,7 +330,7 @@ impl Log {
         &self,
         fresh: LogFile,
         snapshot: SnapshotFile,
-        source: Source,
+        is_copy: bool,
     ) -> io::Result<LogFile> {
         let (moved, old) = oneshot::channel();
         self.change(|memory| {
@@ -322,7 +338,7 @@ impl Log {
                 memory.finish_truncation();
             }
             snapshot.meta.last_log_id.inspect(|last| memory.complete_forks_before(*last));
-            if source == Source::Leader {
+            if is_copy {
                 memory.header.copied_at = Some(snapshot.meta.last_log_id.next_index());
             }
             memory.header.snapshot = Some(snapshot);

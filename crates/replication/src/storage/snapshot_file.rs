@@ -21,7 +21,7 @@ const SYNC_EVERY_BYTES: u64 = 2 << 20;
 pub(super) struct SnapshotFile {
     pub(super) meta: SnapshotMeta,
     length: u64,
-    digest: [u8; 32],
+    pub(super) digest: [u8; 32],
 }
 
 impl SnapshotFile {

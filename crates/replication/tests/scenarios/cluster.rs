@@ -17,7 +17,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 use turmoil::Sim;
 
-use crate::notes::{Agreed, Command, Notes, State};
+use crate::notes::{Agreed, Command, LASTING_DAMAGE, Notes, State};
 use crate::sockets::{Firewall, Sockets};
 
 pub(crate) const COMPACT_EVERY: Duration = Duration::from_secs(4);
@@ -279,6 +279,12 @@ impl Cluster {
     /// Changes one replica's state without going through the log.
     pub(crate) fn corrupt_state(&self, anchor: usize) {
         self.world.borrow().hosts[anchor].notes.state.lock().unwrap().kept.push("stray".into());
+    }
+
+    /// Does the same in a way that the replica cannot find by itself, as a faulty release would.
+    pub(crate) fn corrupt_for_good(&self, anchor: usize) {
+        let notes = &self.world.borrow().hosts[anchor].notes;
+        notes.state.lock().unwrap().kept.push(LASTING_DAMAGE.into());
     }
 
     /// Loses whatever `from` sends to `to`.

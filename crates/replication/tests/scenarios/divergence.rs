@@ -5,13 +5,14 @@ use protocol::cluster::Awaited;
 
 use crate::branches::force_recovery;
 use crate::cluster::{Action, Cluster, ms};
+use crate::random_faults::for_seeds;
 
 #[test]
 fn a_replica_whose_state_differs_is_repaired_whether_it_leads_follows_or_learns() {
     for role in 0..4 {
         let mut cluster = Cluster::serving(4, role as u64);
         let stray = cluster.roles::<4>()[role];
-        cluster.corrupt_state(stray);
+        cluster.corrupt_for_good(stray);
         assert!(cluster.until(|cluster| !cluster.status(stray).serving) < ms(2_500));
         cluster.recovers();
         assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
@@ -40,7 +41,7 @@ fn two_voters(size: usize, compact_every_ms: u64) -> (Cluster, [usize; 2]) {
 fn of_two_voters_the_corrupt_one_is_cured_from_its_own_disk_whether_it_leads_or_follows() {
     for (size, role) in [(2, 0), (2, 1), (3, 0), (3, 1)] {
         let (mut cluster, voters) = two_voters(size, 600_000);
-        cluster.corrupt_state(voters[role]);
+        cluster.corrupt_for_good(voters[role]);
         cluster.run(ms(10_000));
         let dead = cluster.anchors().filter(|anchor| !voters.contains(anchor));
         dead.for_each(|third| cluster.start(third));
@@ -53,14 +54,14 @@ fn of_two_voters_the_corrupt_one_is_cured_from_its_own_disk_whether_it_leads_or_
 
 /// Corrupts one of two voters, in its snapshot too, and runs until both have replayed their disks.
 fn dispute(cluster: &mut Cluster, corrupt: usize) {
-    cluster.corrupt_state(corrupt);
+    cluster.corrupt_for_good(corrupt);
     cluster.run(ms(8_000));
     let restarts = cluster.take_restarts();
     assert!(restarts.len() <= 2 && restarts.iter().all(|(_, why)| !is_emptied(why)));
 }
 
 fn is_emptied(why: &Error) -> bool {
-    !matches!(why, Error::Disputed { .. })
+    !matches!(why, Error::Disputed { .. } | Error::Damaged { .. })
 }
 
 fn none_serves(cluster: &Cluster) -> bool {
@@ -106,7 +107,7 @@ fn assert_is_kept(cluster: &Cluster, sound: usize) {
 
 /// Runs until everyone serves a state with no damage, which `sound` has kept throughout.
 #[track_caller]
-fn recovers_from(cluster: &mut Cluster, sound: usize) {
+pub(crate) fn recovers_from(cluster: &mut Cluster, sound: usize) {
     cluster.recovers();
     assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
     assert_is_kept(cluster, sound);
@@ -137,7 +138,7 @@ fn a_third_anchor_that_returns_before_the_next_checkpoint_does_not_outvote_the_s
     for wait in [1_000, 1_700, 2_400] {
         let (mut cluster, [corrupt, sound]) = two_voters(3, 100);
         cluster.run(ms(wait));
-        cluster.corrupt_state(corrupt);
+        cluster.corrupt_for_good(corrupt);
         cluster.start(3 - corrupt - sound);
         cluster.run(ms(10_000));
         assert_is_kept(&cluster, sound);
@@ -152,7 +153,7 @@ fn a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_
             let roles: [usize; 3] = cluster.roles();
             let (corrupt, sound) = (roles[role], roles[3 - role - away]);
             cluster.run(ms(wait));
-            cluster.corrupt_state(corrupt);
+            cluster.corrupt_for_good(corrupt);
             cluster.hold(roles[away]);
             cluster.run(ms(absence));
             cluster.heal();
@@ -176,7 +177,7 @@ fn a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_
 fn with_a_copy_of_a_corrupt_leader(seed: u64) -> (Cluster, [usize; 3]) {
     let mut cluster = Cluster::serving(3, seed);
     let roles @ [corrupt, copy, _] = cluster.roles();
-    cluster.corrupt_state(corrupt);
+    cluster.corrupt_for_good(corrupt);
     cluster.hold(copy);
     cluster.run(ms(2_500));
     cluster.heal();
@@ -239,7 +240,7 @@ fn if_the_corrupt_voter_dies_during_a_dispute_a_recovery_has_the_sound_one_and_i
     for seed in 0..4 {
         let mut cluster = Cluster::serving(3, seed);
         let [sound, corrupt, copy] = cluster.roles();
-        cluster.corrupt_state(corrupt);
+        cluster.corrupt_for_good(corrupt);
         cluster.hold(copy);
         cluster.run(ms(2_500));
         cluster.heal();
@@ -262,7 +263,7 @@ fn a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_k
     let [corrupt, copy, sound] = cluster.roles();
     cluster.hold(copy);
     cluster.run(ms(2_500));
-    cluster.corrupt_state(corrupt);
+    cluster.corrupt_for_good(corrupt);
     cluster.heal();
     cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
     stop_for(&mut cluster, sound, 3_000);
@@ -271,12 +272,12 @@ fn a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_k
 
 #[test]
 fn a_sound_voter_that_goes_away_just_after_a_corrupt_leader_is_copied_keeps_its_state() {
-    crate::random_faults::for_seeds("0..4", |seed| {
+    for_seeds("0..4", |seed| {
         let mut cluster = Cluster::serving(3, seed);
         let [corrupt, copy, sound] = cluster.roles();
         cluster.hold(copy);
         cluster.run(ms(4_000 + 500 * seed));
-        cluster.corrupt_state(corrupt);
+        cluster.corrupt_for_good(corrupt);
         cluster.heal();
         if seed % 2 == 1 {
             cluster.restart_after(copy, MemoryDisk::wipe);
@@ -288,21 +289,32 @@ fn a_sound_voter_that_goes_away_just_after_a_corrupt_leader_is_copied_keeps_its_
     });
 }
 
-/// Bug 181.
-#[test]
-#[should_panic(expected = "the sound copy was lost")]
-fn a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_state() {
-    let mut cluster = Cluster::serving(3, 0);
+/// The leader is corrupted just as one follower goes away and the other needs a copy of its state.
+fn copy_a_corrupt_leader_with_no_witness(seed: u64, corrupt_leader: fn(&Cluster, usize)) {
+    let mut cluster = Cluster::serving(3, seed);
     let [corrupt, copy, sound] = cluster.roles();
     cluster.hold(copy);
     cluster.run(ms(2_500));
-    cluster.corrupt_state(corrupt);
+    corrupt_leader(&cluster, corrupt);
     cluster.kill(sound);
     cluster.heal();
     cluster.run(ms(8_000));
     cluster.start(sound);
     cluster.run(ms(10_000));
     assert_is_kept(&cluster, sound);
+    recovers_from(&mut cluster, sound);
+}
+
+#[test]
+fn a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_state() {
+    for_seeds("0..4", |seed| copy_a_corrupt_leader_with_no_witness(seed, Cluster::corrupt_state));
+}
+
+/// Bug 236.
+#[test]
+#[should_panic(expected = "the sound copy was lost")]
+fn a_sound_voter_that_is_away_keeps_its_state_although_a_replay_repeats_the_leaders_damage() {
+    copy_a_corrupt_leader_with_no_witness(0, Cluster::corrupt_for_good);
 }
 
 #[test]
@@ -314,7 +326,7 @@ fn with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_
     cluster.recovers();
     let [corrupt, copy, sound] = cluster.roles();
     cluster.hold(copy);
-    cluster.corrupt_state(corrupt);
+    cluster.corrupt_for_good(corrupt);
     cluster.run(ms(2_500));
     cluster.heal();
     cluster.run(ms(8_000));
@@ -335,7 +347,7 @@ fn a_copy_that_is_elected_goes_on_with_a_dispute_that_only_its_corrupt_leader_ha
         let [corrupt, copy, sound] = cluster.roles();
         cluster.hold(copy);
         cluster.run(ms(4_000));
-        cluster.corrupt_state(corrupt);
+        cluster.corrupt_for_good(corrupt);
         cluster.heal();
         cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
         cluster.kill(sound);

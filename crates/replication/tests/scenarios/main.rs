@@ -18,5 +18,6 @@ mod random_faults;
 mod random_recoveries;
 mod recovery;
 mod removals;
+mod replays;
 mod restored_pilots;
 mod sockets;

@@ -54,10 +54,15 @@ impl Agreed {
     }
 }
 
+/// Damage to a state that the replay of its disk repeats, so that it reaches the snapshots too.
+pub(crate) const LASTING_DAMAGE: &str = "lasting damage";
+
 #[derive(Clone, Default)]
 pub(crate) struct Notes {
     pub(crate) state: Arc<Mutex<State>>,
     pub(crate) agreed: Agreed,
+    /// Whether this is the twin of a machine that has [`LASTING_DAMAGE`].
+    pub(crate) repeats_damage: bool,
 }
 
 impl Machine for Notes {
@@ -87,11 +92,20 @@ impl Machine for Notes {
     }
 
     fn snapshot(&self) -> State {
-        self.state.lock().unwrap().clone()
+        let mut state = self.state.lock().unwrap().clone();
+        if self.repeats_damage && state.kept.is_empty() {
+            state.kept.push(LASTING_DAMAGE.into());
+        }
+        state
     }
 
     fn restore(&mut self, snapshot: State) {
         snapshot.notes.iter().enumerate().for_each(|(place, note)| self.agreed.check(place, *note));
         *self.state.lock().unwrap() = snapshot;
+    }
+
+    fn twin(&self) -> impl Machine<Command = Command, Snapshot = State> {
+        let repeats_damage = self.state.lock().unwrap().kept == [LASTING_DAMAGE];
+        Self { repeats_damage, ..Self::default() }
     }
 }

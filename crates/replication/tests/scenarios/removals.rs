@@ -270,7 +270,7 @@ fn an_anchor_that_is_removed_just_after_it_has_emptied_a_diverged_disk_does_not_
     let mut cluster = founded(3, 1, 10);
     cluster.start(3);
     cluster.recovers();
-    cluster.corrupt_state(3);
+    cluster.corrupt_for_good(3);
     cluster.until(|cluster| !cluster.disk(3).list().unwrap().contains(&"log".into()));
     cluster.cut_power(3);
     cluster.take_restarts();

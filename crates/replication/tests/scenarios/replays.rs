@@ -1,0 +1,64 @@
+//! A replica that checks its state by replaying its own disk.
+
+use draftmesh_replication::{Disk, Error};
+
+use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::divergence::recovers_from;
+use crate::random_faults::for_seeds;
+
+#[test]
+fn a_leader_that_goes_bad_while_both_followers_are_away_damages_no_disk() {
+    for_seeds("0..4", |seed| {
+        let mut cluster = Cluster::serving(3, seed);
+        let [corrupt, copy, sound] = cluster.roles();
+        cluster.hold(copy);
+        cluster.run(COMPACT_EVERY + ms(300 * (seed % 12)));
+        cluster.corrupt_state(corrupt);
+        cluster.kill(sound);
+        cluster.run(COMPACT_EVERY);
+        cluster.heal();
+        cluster.run(ms(8_000));
+        assert!(cluster.anchors().all(|anchor| cluster.stored(anchor).kept.is_empty()));
+        cluster.start(sound);
+        recovers_from(&mut cluster, sound);
+    });
+}
+
+#[test]
+fn a_lone_replica_whose_memory_goes_bad_is_cured_when_it_next_compacts_its_log() {
+    let mut cluster = Cluster::serving(1, 0);
+    cluster.run(COMPACT_EVERY);
+    cluster.corrupt_state(0);
+    cluster.run(COMPACT_EVERY);
+    assert!(matches!(cluster.take_restarts()[..], [(0, Error::Damaged { .. })]));
+    recovers_from(&mut cluster, 0);
+}
+
+/// The only other voter needs a copy, and the leader has no one to compare its state with.
+fn needing_a_copy() -> (Cluster, [usize; 2]) {
+    let mut cluster = Cluster::serving(3, 0);
+    let [leader, behind, dead] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.run(COMPACT_EVERY);
+    cluster.kill(dead);
+    (cluster, [leader, behind])
+}
+
+#[test]
+fn a_sound_leader_with_no_witness_is_copied_at_once() {
+    let (mut cluster, survivors) = needing_a_copy();
+    cluster.heal();
+    assert!(cluster.commits_through(&survivors) < ms(2_000));
+}
+
+#[test]
+fn a_leader_whose_stored_snapshot_has_gone_bad_is_still_copied_and_stores_a_good_one() {
+    let (mut cluster, survivors @ [leader, _]) = needing_a_copy();
+    let disk = cluster.disk(leader);
+    let snapshot = disk.list().unwrap().into_iter().find(|name| name.starts_with("snapshot"));
+    disk.open(&snapshot.unwrap()).unwrap().write(0, b"rot").unwrap();
+    cluster.heal();
+    cluster.recovers_on(&survivors);
+    cluster.run(COMPACT_EVERY);
+    assert!(!cluster.stored(leader).notes.is_empty());
+}
