@@ -239,7 +239,7 @@ since changed; [a table below](#old-words) translates them.
 - [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
 - [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
-- [181](bug-181-sound-replica-is-overwritten.md) (open): a sound voter that falls behind a corrupt leader is overwritten.
+- [181](bug-181-sound-replica-is-overwritten.md): a sound voter that fell behind a corrupt leader was overwritten.
 - [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
 - [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
@@ -265,6 +265,7 @@ since changed; [a table below](#old-words) translates them.
 - [217](bug-217-gateway-copied-while-it-runs.md) (open): a gateway that was running when its virtual machine was copied can be taken for dead.
 - [220](bug-220-liars-slow-one-anchor.md) (open): at peak, lying peers can slow one anchor's replies by about 1.2 times or more.
 - [223](bug-223-late-resume-restarts-a-stream.md) (open): a resume that comes too late can restart a stream that a silent gateway still holds.
+- [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

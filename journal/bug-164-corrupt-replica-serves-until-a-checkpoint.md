@@ -47,7 +47,7 @@ after every command and across a snapshot. The trial on a real process was not r
 
 ## Cost
 A stream is charged 64 bytes more, and 8 for every 32 tokens. Each lookup hashes the description, and each read up to 62 tokens more than it returns. Reading the newest token takes
-0.1 µs, or 2.3 µs with 20 log probabilities, however long the reply is, and a lookup takes 0.4 µs. A lone anchor has no one to compare with, so it withholds a damaged stream until it restarts, or until the stream expires if a snapshot has the damage.
+0.1 µs, or 2.3 µs with 20 log probabilities, however long the reply is, and a lookup takes 0.4 µs. A lone anchor has no one to compare with, so it withholds a damaged stream until it restarts, which it does by itself when it [next compacts its log](bug-181-sound-replica-is-overwritten.md).
 
 The other checksums cost the following, in the tests' optimized build on a busy machine.
 

@@ -1,4 +1,4 @@
-# Bug 181: a sound voter that falls behind a corrupt leader is overwritten (open)
+# Bug 181: a sound voter that fell behind a corrupt leader was overwritten
 
 ## How it showed
 An independent check of [bug 180](bug-180-a-copy-outvotes-the-sound-replica.md) corrupted the leader in simulated time, had a follower copy it, and stopped the only sound
@@ -7,33 +7,52 @@ voter for 3 s. The other two served the damage, and the sound voter copied it wh
 ## Cause
 A dispute ended as soon as the voters that answered were in agreement. The absent voter then lost its vote, and the log that it needed was compacted.
 
-## What is fixed
+## Fix
 A replica remembers which voters differ from it. While one of them is away the dispute goes on, that voter keeps its vote, and no snapshot is taken.
 
 A leader also compares its state before a follower installs a copy of it. Once the copy has been sent, it logs a checkpoint and asks the other voters for their digests.
 So the dispute is known before the copy counts, and the third voter may go away at any time after that. Digests no longer wait for an earlier comparison, which an absent voter holds up for a second.
 
-## What is still open
-If the third voter is already away when the copy is made, the leader has no one to compare with. It cannot commit without the follower, so holding the copy back would make an outage
-of two ordinary faults, and keeping the log for every absent voter would keep erased text. It sends the copy, and the third voter later copies the damage too. The same goes for a third voter that
-does not answer in time, or has already moved on to a later checkpoint.
+Each disk records the dispute, and a leader names the voters that differ when it has a copy installed. So neither restarts with `--trust-disk` nor the election of the copy end the dispute.
 
-A dispute is remembered only in memory. With `--trust-disk`, a voter whose disk is damaged and its copy can both restart while the sound voter is stopped, and then they agree and serve.
-Recording the dispute on the disk would close that case, and has not been tried.
+If the third voter is already away, or does not answer in time, the leader compares its state with its own disk. It replays the stored snapshot and the log into a second machine, and digests both.
+Every replica does the same before a new snapshot replaces its log, or the damage could reach the disk first. A replica that differs from its disk restarts from it, and its copy is never installed.
+A stored snapshot that cannot be read counts for nothing, so that a bad disk stops no replica whose memory is sound. Damage that the replay repeats or cannot see is [bug 236](bug-236-damage-that-a-replay-repeats.md).
 
 ## Test
 - `a_sound_voter_that_is_stopped_during_a_dispute_is_not_overwritten_when_it_returns`
 - `if_the_corrupt_voter_dies_during_a_dispute_a_recovery_has_the_sound_one_and_its_copy_serve`
 - `a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_keeps_its_state`
 - `a_sound_voter_that_goes_away_just_after_a_corrupt_leader_is_copied_keeps_its_state`
-- `a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_state` and
-  `with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_restart` show the rest, and are expected to fail.
+- `with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_restart`
+- `a_copy_that_is_elected_goes_on_with_a_dispute_that_only_its_corrupt_leader_has_seen`
+- `a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_state`
+- `a_leader_that_goes_bad_while_both_followers_are_away_damages_no_disk`
+- `a_leader_whose_stored_snapshot_has_gone_bad_is_still_copied_and_stores_a_good_one`
+
+The tests of disputes need damage that reaches a disk, which a fault in memory no longer does. They now use damage that the replay repeats, so they ask what they asked before.
 
 ## Cost
 Stopping the corrupt voter no longer ends a dispute in which the third is a copy. It has to be started on an empty disk, or a recovery has to be forced.
 Text that was erased just before a dispute [stays on the disks](bug-166-stopped-anchor-keeps-text.md) until that is over.
 A follower that needs a snapshot waits for one more commit and one digest, or for about a second if the third voter answers heartbeats but gives no digest.
-After such a wait, copies go unchecked for twice as long. A first version without that pause, which also waited for voters that needed a copy themselves, starved two followers of five in the scenarios with random faults.
+After such a wait, copies are compared only with the disk for twice as long. A first version without that pause, which also waited for voters that needed a copy themselves, starved two followers of five in the scenarios with random faults.
+
+Every snapshot now costs a replay on another thread, and memory for a second state and for the stored snapshot's bytes. With snapshots of 80 MB an anchor's peak was 370 to 450 MiB, where it had been 240 to 280.
+A copy that no voter can vouch for waits for a replay too, for at most 10 s and 20 times the time of a digest. A damaged leader restarts, so without `--trust-disk` nothing is served until the absent voter is back.
+The log's header and the request to install a snapshot each have one more field.
+
+## Large states on real processes
+Three anchors held snapshots of 80 MB under 8 clients, on a machine with four times as much work as cores. A follower was paused past a snapshot, once in each of three ways. The build with the replay was a development build,
+and the one before it a release build, so the times overstate the cost.
+
+| the third voter | the follower served again, before the replay | with the replay |
+|---|---|---|
+| runs, so the others serve meanwhile | 1.5 s | 8.9 s |
+| is paused | 1.6 s | 3.2 s |
+| is paused, and a token is altered in the leader's memory | 2.0 s, with no difference reported | only when the third voter was back |
+
+In the last case the leader reported that it differed from its disk, and restarted. All three served 4.2 s after the third voter's return, with the right reply. No other difference was reported in over 1,700 replies.
 
 ## Independent check
 Three real anchors, idle and under load, had each disk emptied in turn, lost power together, were paused past a snapshot, restarted as two voters, and were recovered from a fresh copy.
@@ -44,5 +63,6 @@ A second check ran a release build with that comparison, under 16 clients on a b
 for 4 s, and made the third voter stutter or hang during the catch-up. No anchor reported a difference, and no reply that was compared was wrong. An emptied anchor served within 1.3 s, or within 4.5 s while the third voter stuttered.
 In two runs a paused anchor never returned. Both processes ended in the same instant, as the shell that had started the runs exited, and a run that kept its shell had no such case.
 With five voters, two that were emptied or paused together served again within about a second, even while a third hung. Larger states were not tried, memory was not corrupted, and the fix was not switched off.
+The record on the disk and the replay came after both checks.
 
 The scenarios' check that replicas agree now panics after each step of the simulation, and no longer inside a replica's task. By reading, it is as strict: every replica runs within that one step, and a conflict is never forgotten.
