@@ -250,7 +250,7 @@ since changed; [a table below](#old-words) translates them.
 - [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.
 - [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream that fits on no anchor waits without limit.
 - [194](bug-194-slow-disks-stretch-the-grace.md): on slow disks, a stream that no one read ran on long after its grace.
-- [195](bug-195-hung-gateway-is-killed.md) (open): a client that waited on a hung gateway loses its reply when that gateway is killed.
+- [195](bug-195-hung-gateway-is-killed.md): a client that waited on a hung gateway lost its reply when that gateway was killed.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
 - [201](bug-201-twin-machines.md): a gateway on a copy of a running virtual machine could be taken for dead.
 - [202](bug-202-machine-never-identified.md): an anchor that was once short of descriptors never saw a gateway exit again.
@@ -262,9 +262,14 @@ since changed; [a table below](#old-words) translates them.
 - [212](bug-212-slow-stream-beside-rare-crashes.md): an anchor that crashed every few minutes ended a slow, harmless stream.
 - [213](bug-213-short-grace-cancels-an-opening.md): with a short `--grace`, a client lost its reply if its gateway was cut off before the first answer.
 - [216](bug-216-read-of-events-leaves-the-grace-running.md): a response that was resumed by its id late in its grace could still be cancelled.
-- [217](bug-217-gateway-copied-while-it-runs.md) (open): a gateway that was running when its virtual machine was copied can be taken for dead.
+- [217](bug-217-gateway-copied-while-it-runs.md): a gateway that was running when its virtual machine was copied could be taken for dead.
 - [220](bug-220-liars-slow-one-anchor.md) (open): at peak, lying peers can slow one anchor's replies by about 1.2 times or more.
-- [223](bug-223-late-resume-restarts-a-stream.md) (open): a resume that comes too late can restart a stream that a silent gateway still holds.
+- [223](bug-223-late-resume-restarts-a-stream.md): a resume that came too late could restart a stream that a silent gateway still held.
+- [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
+- [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
+- [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams while that is silent.
+- [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
+- [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): on very slow disks, a stream that no one reads still stops late.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 
 ## Old words

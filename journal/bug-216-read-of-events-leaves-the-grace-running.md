@@ -8,10 +8,12 @@ For a key that is over its limit on traffic, a gateway can first wait twice, for
 so a client that had come back in time lost the rest. The same happened if the gateway died before it had asked.
 
 ## Fix
-`StreamAction::Hold` starts the grace again, and is logged for that purpose even if the gateway already holds the stream. A `--grace` of less than those waits can still run out during them.
+`StreamAction::Hold` starts the grace again, and is logged for that purpose even if the gateway already holds the stream. A `--grace` of less than those waits can still run out during them,
+so the gateway also releases no stream that a client waits to begin reading, and then revives it.
 
 ## Test
 `a_read_of_a_responses_events_starts_its_grace_again`, in the ledger, fails without the fix.
+In the gateway, there is `a_response_is_not_released_while_a_client_waits_to_begin_reading_it`.
 
 ## Cost
 Nearly every read of the events of a running response waits for a commit, unless the response is in the background. A read or a repeat that the gateway then refuses, such as one that conflicts,

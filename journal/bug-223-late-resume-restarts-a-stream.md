@@ -1,8 +1,8 @@
-# Bug 223 (open): a resume that comes too late can restart a stream
+# Bug 223: a resume that comes too late could restart a stream
 
 The fix of [bug 81](bug-81-pause-before-the-answer.md) caused this, and that of [bug 213](bug-213-short-grace-cancels-an-opening.md) added a second way to it.
 
-## How it shows
+## How it showed
 [The API's description](../docs/api.md) says that only a client that stayed connected restarts a stopped stream, and that a resume ends with `stream_cancelled`.
 An independent check paused a stream's gateway until the grace had ended, so that the stream was stopped but not released. It then resumed the stream on a second gateway, and got the whole reply in two cases, with real processes:
 
@@ -12,10 +12,16 @@ An independent check paused a stream's gateway until the grace had ended, so tha
 Only the stream's own key can do this, and it gets the tokens that it had asked for. A stream that every gateway has released stays cancelled.
 
 ## Cause
-The gateway cannot tell whether the stream was abandoned before its request arrived, or while that request waited. It assumes the second, since the other mistake loses a reply.
+The gateway could not tell whether the stream was abandoned before its request arrived, or while that request waited. It assumed the second, since the other mistake loses a reply.
 
-## What a fix needs
-None has been tried. The ledger knows which gateways hold a stream, and its answer could say whether the one that asks is among them.
+## Fix
+The answer to a request now says whether its gateway holds the stream, which it does only if the ledger heard from it before the stream was abandoned. A gateway that was paused or cut off
+while it waited revives the stream only then. A late resume at the silent gateway itself can still pass for an early one, which is [bug 230](bug-230-late-resume-at-the-same-gateway.md).
 
 ## Test
-`a_late_repeat_revives_nothing_although_its_gateway_is_cut_off_for_a_whole_grace` shows the second case, and is expected to fail.
+`a_late_repeat_revives_nothing_although_its_gateway_is_cut_off_for_a_whole_grace`, which was expected to fail, and `a_resume_is_told_whether_its_gateway_had_asked_before_the_stream_was_abandoned` in the ledger.
+The scripted anchors in the tests of bugs 81 and 213 now say that the gateway holds the stream, as real ones do.
+
+## Cost
+The link's description of a stream has one more field. A resume counts from when the ledger hears it, so one that reaches a second gateway in time, but is held up there until the grace has ended, gets `stream_cancelled`.
+That was already so unless the first gateway was silent.

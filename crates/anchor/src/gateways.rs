@@ -97,20 +97,14 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     tracing::info!(%reason, "a gateway's link ended");
 }
 
-/// A dead gateway releases nothing itself, so an anchor on its machine does that for it. This must not
+/// A dead gateway releases nothing itself, so an anchor on its machine reports its exit. This must not
 /// wait for another gateway to link, since an operator may have stopped them all.
-pub(crate) async fn release_for_exited(ledger: Ledger, links: Links) {
+pub(crate) async fn report_exits(ledger: Ledger, links: Links) {
     let mut serving = ledger.serving();
     while serving.wait_for(|&is_serving| is_serving).await.is_ok() {
-        let exited = ledger.awaited_holders().into_iter().filter(|&it| links.has_exited(it));
-        exited.for_each(|gateway| release_all(&ledger, gateway));
+        let exited = ledger.watched_gateways().into_iter().filter(|&it| links.has_exited(it));
+        exited.for_each(|gateway| ledger.report_exit(gateway));
         sleep(REVIEW_HOLDS_EVERY).await;
-    }
-}
-
-fn release_all(ledger: &Ledger, exited: GatewayId) {
-    for (stream, epoch) in ledger.abandoned_by(exited, MAX_ABANDONED) {
-        ledger.release(exited, stream, epoch);
     }
 }
 
@@ -327,9 +321,12 @@ impl Connection {
             FromGateway::Hello(gateway) => {
                 self.gateway = gateway;
                 self.service.links.watch_for_exit(gateway);
+                if self.service.links.has_exited(gateway) {
+                    self.service.ledger.report_copy(gateway);
+                }
             }
             FromGateway::Exited(gateways) => {
-                gateways.into_iter().for_each(|it| release_all(&self.service.ledger, it))
+                gateways.into_iter().for_each(|it| self.service.ledger.report_exit(it))
             }
             FromGateway::Release(streams) => {
                 for (stream, epoch) in streams {
@@ -343,6 +340,7 @@ impl Connection {
     /// Has the gateway hold the running streams that it follows, and asks it about the abandoned ones.
     async fn review_holds(&mut self) -> Result<(), CloseReason> {
         self.review_holds = Instant::now() + REVIEW_HOLDS_EVERY;
+        self.service.ledger.report_link(self.gateway);
         self.service.ledger.note_holder(self.gateway, self.follower.streams());
         let abandoned = self.service.ledger.abandoned_by(self.gateway, MAX_ABANDONED);
         if !abandoned.is_empty() {
@@ -353,7 +351,7 @@ impl Connection {
 
     /// This gateway can see whether another on its machine has exited.
     async fn ask_about_neighbours(&mut self) -> Result<(), CloseReason> {
-        let mut neighbours = Vec::from_iter(self.service.ledger.awaited_holders());
+        let mut neighbours = self.service.ledger.watched_gateways();
         neighbours.retain(|&it| it != self.gateway && it.machine() == self.gateway.machine());
         if neighbours.is_empty() {
             Ok(())

@@ -272,8 +272,8 @@ impl Anchor {
 
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
-        let releasing = gateways::release_for_exited(ledger.clone(), links);
-        parts.spawn(releasing.then(|()| std::future::pending()));
+        let reporting = gateways::report_exits(ledger.clone(), links);
+        parts.spawn(reporting.then(|()| std::future::pending()));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             let watching = pins::watch(folder.clone(), ledger.clone(), network);

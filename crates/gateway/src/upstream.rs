@@ -31,12 +31,13 @@ use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use abandonment::Opening;
 pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
 pub(crate) use unstored::Receipt;
 
-use self::abandonment::{IfAbandoned, Opening};
+use self::abandonment::IfAbandoned;
 use self::catch_up::CatchUps;
 use self::router::AnchorRouter;
 use crate::Settings;
@@ -210,7 +211,8 @@ impl Upstream {
     }
 
     /// Asks again if the gateway was paused before the answer came. After a pause or a broken link, the
-    /// stream may have been started and abandoned while its client waited here, so it counts as running.
+    /// stream may have been started and abandoned while its client waited here, so it counts as running
+    /// if the ledger had heard from this gateway by then.
     async fn ask_to_open(&self, opening: &OpenStream) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let (asked, links_broken) = (Instant::now(), self.router().links_broken());
@@ -226,7 +228,7 @@ impl Upstream {
             match outcome {
                 Err(Refusal::Unavailable) if woke.is_some_and(|it| it.elapsed() < TIME_TO_WAKE) => {
                 }
-                Ok(opened) if opened.abandoned && (was_paused || was_cut_off()) => {
+                Ok(opened) if opened.held_by_asker && (was_paused || was_cut_off()) => {
                     return Ok(Opened { ended: false, abandoned: false, ..opened });
                 }
                 outcome => return outcome,

@@ -190,6 +190,12 @@ pub(crate) struct Heartbeat {
     pub held: Vec<(StreamId, GatewayId)>,
     /// Streams that were abandoned in these epochs, and for which these gateways have no client.
     pub released: Vec<(StreamId, Epoch, GatewayId)>,
+    /// Gateways that have had a link to this anchor since the last such report.
+    pub linked: Vec<GatewayId>,
+    /// Gateways whose locks a node on their machine has found free.
+    pub exited: Vec<GatewayId>,
+    /// Gateways that made a link although their locks were already free.
+    pub copied: Vec<GatewayId>,
 }
 
 /// An anchor's load, as its scheduler reported it. The report includes only the streams that the

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::serving::{End, Refusal};
-use protocol::{AccountId, AnchorId, Epoch, StreamId};
+use protocol::{AccountId, AnchorId, Epoch, GatewayId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Placement;
@@ -57,6 +57,8 @@ pub(crate) enum Decision {
     CompleteModelChange { to: Fingerprint },
     /// Lists an orphan that no anchor can run under `at`, so that its last owner can be drained.
     Park { stream: StreamId, epoch: Epoch, at: AnchorId },
+    /// Ends the grace period that the exit of a silent gateway began, and releases its streams.
+    EndGrace { gateway: GatewayId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

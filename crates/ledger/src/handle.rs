@@ -1,6 +1,7 @@
 //! [`Ledger`], the handle through which the rest of an anchor uses the ledger.
 
 mod admin;
+mod gateways;
 mod keys;
 mod roster;
 mod streams;

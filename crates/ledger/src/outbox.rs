@@ -37,6 +37,9 @@ struct Contents {
     to_revive: BTreeSet<StreamId>,
     held: BTreeSet<(StreamId, GatewayId)>,
     released: BTreeSet<(StreamId, Epoch, GatewayId)>,
+    linked: BTreeSet<GatewayId>,
+    exited: BTreeSet<GatewayId>,
+    copied: BTreeSet<GatewayId>,
     /// How many gateways follow each stream through this anchor.
     followers: BTreeMap<StreamId, usize>,
     /// Followed at some time since the last report, though perhaps no longer.
@@ -77,6 +80,19 @@ impl Outbox {
     /// If a release is lost, the gateway is asked again.
     pub(crate) fn release(&self, stream: StreamId, epoch: Epoch, gateway: GatewayId) {
         note(&mut self.contents().released, (stream, epoch, gateway));
+    }
+
+    pub(crate) fn report_link(&self, gateway: GatewayId) {
+        note(&mut self.contents().linked, gateway);
+    }
+
+    /// If the report is lost, the gateway is still watched, and its exit is seen again.
+    pub(crate) fn report_exit(&self, gateway: GatewayId) {
+        note(&mut self.contents().exited, gateway);
+    }
+
+    pub(crate) fn report_copy(&self, gateway: GatewayId) {
+        note(&mut self.contents().copied, gateway);
     }
 
     pub(crate) fn report_peers(&self, peers: PeerSupply) {
@@ -142,6 +158,9 @@ impl Outbox {
             to_revive: take(&mut contents.to_revive).into_iter().collect(),
             held: take(&mut contents.held).into_iter().collect(),
             released: take(&mut contents.released).into_iter().collect(),
+            linked: take(&mut contents.linked).into_iter().collect(),
+            exited: take(&mut contents.exited).into_iter().collect(),
+            copied: take(&mut contents.copied).into_iter().collect(),
             followed: followed.into_iter().collect(),
             ..Heartbeat::default()
         }
@@ -158,6 +177,7 @@ impl Outbox {
         }
         heartbeat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
         heartbeat.held.into_iter().for_each(|hold| note(&mut contents.held, hold));
+        heartbeat.copied.into_iter().for_each(|gateway| note(&mut contents.copied, gateway));
         heartbeat
             .followed
             .into_iter()

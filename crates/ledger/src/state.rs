@@ -13,6 +13,7 @@ mod crashes;
 mod damage;
 mod decisions;
 mod entries;
+mod exits;
 mod expiring;
 mod holders;
 mod revival;
@@ -45,6 +46,7 @@ pub(crate) use self::charges::Charges;
 pub(crate) use self::checksums::SPAN_TOKENS;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
 use self::entries::Entry;
+use self::exits::Liveness;
 pub(crate) use self::expiring::ENTRY_BYTES;
 use self::expiring::Expiring;
 use self::roster::Roster;
@@ -101,6 +103,8 @@ pub(crate) struct State {
     revivals: BTreeSet<StreamId>,
     /// The gateways that may have a client for each running or abandoned stream.
     holders: OrdMap<StreamId, BTreeSet<GatewayId>>,
+    /// When each gateway was last heard, and whether it has exited.
+    gateways: BTreeMap<GatewayId, Liveness>,
     /// The streams, running or ended, that are to be erased once their client is done with them.
     unstored: OrdMap<StreamId, LatestReader>,
     /// What has been erased or has expired, by [`StreamId::completion`].
@@ -336,11 +340,7 @@ impl State {
             {
                 Outcome::Answer(Err(Refusal::Revoked))
             }
-            Command::Resume(stream, _, gateway) => {
-                self.mark_followed(stream);
-                self.hold(stream, gateway);
-                Outcome::Answer(self.describe(stream))
-            }
+            Command::Resume(stream, _, gateway) => Outcome::Answer(self.resume(stream, gateway)),
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, account) => {
                 Outcome::Answer(self.act(stream, action, account.unwrap_or_default()))
@@ -441,11 +441,7 @@ impl State {
             return Outcome::Answer(Err(Refusal::Unavailable));
         }
         if let Some(answer) = self.find(request.lookup()).transpose() {
-            return Outcome::Answer(answer.and_then(|_| {
-                self.mark_followed(stream);
-                self.hold(stream, request.gateway);
-                self.describe(stream)
-            }));
+            return Outcome::Answer(answer.and_then(|_| self.resume(stream, request.gateway)));
         }
         if !self.is_pending(stream) {
             self.refusals.remove(stream);
@@ -507,6 +503,7 @@ impl State {
         }
         // An evicted anchor's cancellations are ignored, since their ids may have been used again.
         heartbeat.cancelled.iter().for_each(|&stream| self.cancel(stream));
+        self.update_gateways(&heartbeat);
         heartbeat.to_revive.iter().for_each(|&stream| self.ask_for_revival(stream));
         for &(stream, standby) in &heartbeat.mirrored {
             if let Some(mut stream) = self.running.get_mut(stream) {

@@ -8,6 +8,7 @@ mod crashing_streams;
 mod decisions;
 mod drafts;
 mod draining;
+mod exits;
 mod expiry;
 mod failover;
 mod failure_detection;

@@ -297,7 +297,7 @@ pub enum ToGateway {
     /// Abandoned streams that this gateway has opened or followed, with their last epochs. This is
     /// repeated until the gateway has released each of them, or had it revived.
     Abandoned(Vec<(StreamId, Epoch)>),
-    /// Other gateways on this gateway's machine that hold abandoned streams.
+    /// Other gateways on this gateway's machine that have not been seen to exit.
     Neighbours(Vec<GatewayId>),
 }
 
@@ -343,6 +343,8 @@ pub struct Opened {
     pub ended: bool,
     /// It has been [abandoned](End::Abandoned) and may yet be revived, so it has not ended.
     pub abandoned: bool,
+    /// It is abandoned, and the gateway whose `Open` this answers had asked for it before that.
+    pub held_by_asker: bool,
     /// The level that the ledger applied. It is stricter than the request's if an earlier turn of
     /// the chat was.
     pub privacy: Privacy,

@@ -11,23 +11,23 @@ use tokio::time::sleep;
 use crate::cluster::{Cluster, GRACE, Gateway, host, opening};
 
 /// A gateway on a machine that has no anchor.
-fn elsewhere(run: u32) -> GatewayId {
+pub(crate) fn elsewhere(run: u32) -> GatewayId {
     GatewayId::new(NonZeroU32::new(2), run)
 }
 
-async fn linked(id: GatewayId) -> Gateway {
+pub(crate) async fn linked(id: GatewayId) -> Gateway {
     let mut gateway = Gateway::served_by(1).await;
     gateway.send(FromGateway::Hello(id)).await;
     gateway
 }
 
-async fn holding_a_stream(id: GatewayId) -> Gateway {
+pub(crate) async fn holding_a_stream(id: GatewayId) -> Gateway {
     let mut gateway = linked(id).await;
     gateway.open(opening(1)).await.unwrap();
     gateway
 }
 
-async fn is_read_as_ended() -> bool {
+pub(crate) async fn is_read_as_ended() -> bool {
     let (mut reader, stream, action) =
         (Gateway::served_by(2).await, StreamId(1), StreamAction::Find);
     reader.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
@@ -95,15 +95,18 @@ fn an_anchor_sees_that_a_gateway_has_exited_though_no_other_is_linked() {
 
 #[test]
 fn an_abandoned_stream_ends_once_a_neighbour_sees_that_its_gateway_has_exited() {
-    Cluster::start().run(async {
-        drop(holding_a_stream(elsewhere(7)).await);
-        let mut neighbour = linked(elsewhere(8)).await;
-        neighbour.until(|it| it.neighbours == [elsewhere(7)]).await;
-        assert!(!is_read_as_ended().await);
-        neighbour.send(FromGateway::Exited(vec![elsewhere(7)])).await;
-        sleep(GRACE / 4).await;
-        assert!(is_read_as_ended().await);
-    });
+    for reported_after in [GRACE / 8, 2 * GRACE] {
+        Cluster::start().run(async move {
+            drop(holding_a_stream(elsewhere(7)).await);
+            let mut neighbour = linked(elsewhere(8)).await;
+            neighbour.until(|it| it.neighbours == [elsewhere(7)]).await;
+            sleep(reported_after).await;
+            assert!(!is_read_as_ended().await);
+            neighbour.send(FromGateway::Exited(vec![elsewhere(7)])).await;
+            sleep(GRACE + GRACE / 4).await;
+            assert!(is_read_as_ended().await);
+        });
+    }
 }
 
 /// Bug 200. The reader's gateway is cut off as soon as it has been told that the stream is running.
@@ -141,22 +144,6 @@ fn a_gateway_on_a_copy_of_the_anchors_virtual_machine_is_not_taken_for_dead() {
     assert!(!has_ended, "a gateway on a twin machine was taken for dead");
 }
 
-/// Bug 217. The copy is beside the anchors. The original has the same id, and is later cut off.
-#[test]
-#[should_panic(expected = "the exit of its copy was taken for its own")]
-fn a_gateway_is_not_taken_for_dead_when_its_copy_on_another_virtual_machine_exits() {
-    let has_ended = Cluster::start().run(async {
-        let copy = GatewayLock::take(&Simulated, 7);
-        let original = copy.gateway;
-        drop(copy);
-        let _reader = linked(elsewhere(9)).await;
-        drop(holding_a_stream(original).await);
-        sleep(GRACE + GRACE / 2).await;
-        is_read_as_ended().await
-    });
-    assert!(!has_ended, "the exit of its copy was taken for its own");
-}
-
 /// Bug 150.
 #[test]
 #[should_panic(expected = "it is still in progress")]
@@ -168,19 +155,4 @@ fn a_stream_ends_soon_after_the_grace_when_its_gateways_machine_is_lost() {
         is_read_as_ended().await
     });
     assert!(has_ended, "it is still in progress");
-}
-
-/// Bug 195. The client never left, and repeats its request as soon as its connection breaks.
-#[test]
-#[should_panic(expected = "its repeat found the stream stopped")]
-fn a_client_that_waited_on_a_hung_gateway_can_resume_when_that_is_killed() {
-    let repeat = Cluster::start().run(async {
-        let lock = GatewayLock::take(&Simulated, 7);
-        let mut other = linked(elsewhere(8)).await;
-        drop(holding_a_stream(lock.gateway).await);
-        sleep(GRACE + GRACE / 2).await;
-        drop(lock);
-        other.open(opening(1)).await.unwrap()
-    });
-    assert!(!repeat.abandoned && !repeat.ended, "its repeat found the stream stopped");
 }

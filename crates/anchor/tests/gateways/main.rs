@@ -4,6 +4,7 @@ mod abandonment;
 mod caches;
 mod cluster;
 mod evictions;
+mod exits;
 mod mirroring;
 mod other_model;
 mod pauses;

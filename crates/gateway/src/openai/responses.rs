@@ -138,7 +138,7 @@ pub(crate) async fn retrieve(
     if !query.stream {
         return stored.describe(stored.act(StreamAction::Find).await?).await;
     }
-    let head = stored.hold().await?;
+    let (head, opening) = stored.hold().await?;
     let seen = query.starting_after.map_or(0, |last| u64::from(last) + 1);
     let beyond_the_end = |total: u64| {
         let message = format!("this response's latest event is number {}", total - 1);
@@ -150,6 +150,7 @@ pub(crate) async fn retrieve(
     }
     let (stream_headers, reply) =
         (stream_headers(&head.opened), stored.reread(&head, whole_copies(true)).await?);
+    drop(opening);
     let mut events = ResponseEvents::new(reply, head, seen);
     if total.is_none() {
         events.skip_seen().await.map_err(beyond_the_end)?;

@@ -41,10 +41,10 @@ impl IfAbandoned {
 }
 
 /// Keeps a stream from being released while a client waits for it to be opened.
-pub(super) struct Opening(Arc<Upstream>, StreamId);
+pub(crate) struct Opening(Arc<Upstream>, StreamId);
 
 impl Opening {
-    pub(super) fn new(upstream: Arc<Upstream>, stream: StreamId) -> Self {
+    pub(crate) fn new(upstream: Arc<Upstream>, stream: StreamId) -> Self {
         upstream.router().begin_opening(stream);
         Self(upstream, stream)
     }

@@ -107,3 +107,19 @@ async fn a_gateway_asks_to_hold_a_response_whose_events_are_read_but_not_one_tha
         assert_eq!(matches!(action, StreamAction::Hold(_)), is_held);
     }
 }
+
+/// Bug 216. The stream is abandoned after the anchor has answered, and before the gateway follows it.
+#[tokio::test(start_paused = true)]
+async fn a_response_is_not_released_while_a_client_waits_to_begin_reading_it() {
+    for is_repeat in [false, true] {
+        let mut rig = Rig::start().await;
+        let (id, stream, _) = abandoned_response(&mut rig).await;
+        assert!(is_released(&mut rig, stream).await);
+        let _response = match is_repeat {
+            true => rig.send(CREATE, &KEY, request().to_string().into_bytes()),
+            false => rig.send(&format!("GET /v1/responses/{id}?stream=true"), &KEY, Vec::new()),
+        };
+        rig.hear().await;
+        assert!(!is_released(&mut rig, stream).await);
+    }
+}

@@ -77,7 +77,7 @@ async fn a_request_whose_gateway_is_cut_off_before_the_answer_outlasts_a_short_g
 
 /// Answers a request with the news that its stream has been abandoned, and expects the whole reply.
 async fn assert_is_revived(mut rig: Rig, stream: StreamId, response: JoinHandle<Response>) {
-    let abandoned = Opened { ended: true, abandoned: true, ..opened() };
+    let abandoned = Opened { ended: true, abandoned: true, held_by_asker: true, ..opened() };
     let anchor = loop {
         match rig.hear().await {
             (anchor, FromGateway::Open { request_id, .. }) => {
@@ -97,8 +97,18 @@ async fn assert_is_revived(mut rig: Rig, stream: StreamId, response: JoinHandle<
 
 /// Bug 223. No anchor hears the repeat before the stream is abandoned, so it comes too late.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late repeat restarted the stream")]
 async fn a_late_repeat_revives_nothing_although_its_gateway_is_cut_off_for_a_whole_grace() {
+    assert_a_cut_off_repeat_revives_nothing(false).await;
+}
+
+/// Bug 230. The gateway still holds the stream for an earlier connection, which the client closed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late repeat restarted the stream")]
+async fn a_late_repeat_revives_nothing_although_it_waits_on_the_gateway_that_holds_its_stream() {
+    assert_a_cut_off_repeat_revives_nothing(true).await;
+}
+
+async fn assert_a_cut_off_repeat_revives_nothing(held_by_asker: bool) {
     let mut rig = Rig::start().await;
     (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
     let mut response = rig.ask(&[("idempotency-key", "one")], json!({"stream": false}));
@@ -112,7 +122,8 @@ async fn a_late_repeat_revives_nothing_although_its_gateway_is_cut_off_for_a_who
         };
         match heard {
             (anchor, FromGateway::Open { request_id, .. }) => {
-                let outcome = Ok(Opened { ended: true, abandoned: true, ..opened() });
+                let outcome =
+                    Ok(Opened { ended: true, abandoned: true, held_by_asker, ..opened() });
                 rig.say(anchor, ToGateway::Answer { request_id, outcome });
             }
             (anchor, FromGateway::Follow { stream, .. }) => {

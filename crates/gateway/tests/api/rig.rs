@@ -260,6 +260,7 @@ pub(crate) fn opened() -> Opened {
         committed: Position(1000),
         ended: false,
         abandoned: false,
+        held_by_asker: false,
         privacy: Default::default(),
         format: Default::default(),
         label: Default::default(),

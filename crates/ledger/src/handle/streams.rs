@@ -1,11 +1,10 @@
 //! Opening streams, committing their tokens, and reading them.
 
-use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, StreamAction};
-use protocol::{AccountId, AnchorId, Append, Epoch, GatewayId, Position, StandbyStream, StreamId};
+use protocol::{AccountId, AnchorId, Append, Position, StandbyStream, StreamId};
 use replication::Preview;
 use tokio::time::timeout;
 
@@ -36,11 +35,12 @@ impl Ledger {
                     return Ok(None);
                 }
             }
-            let resume = Command::Resume(request.stream, request.account, request.gateway);
-            match self.replica.propose(resume).await {
-                Ok(Outcome::Answer(answer)) => answer.map(Some),
-                _ => Err(Refusal::Unavailable),
+            let resume = || Command::Resume(request.stream, request.account, request.gateway);
+            let opened = self.ask(resume()).await?;
+            if opened.abandoned && self.is_reopened_by_an_exit(request.stream).await {
+                return self.ask(resume()).await.map(Some);
             }
+            Ok(Some(opened))
         });
         answer.await.inspect_err(|refusal| self.local.metrics.refused(refusal))
     }
@@ -118,22 +118,31 @@ impl Ledger {
         self.while_serving(async {
             if matches!(action, StreamAction::Find | StreamAction::Hold(_)) {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-                let state = self.local.state();
-                let opened = state.check_key(account).and_then(|()| state.describe(stream))?;
-                if !matches!(action, StreamAction::Hold(it) if state.needs_hold(stream, it)) {
-                    return Ok(opened);
+                let describe = || {
+                    let state = self.local.state();
+                    state.check_key(account).and_then(|()| state.describe(stream))
+                };
+                let opened = describe()?;
+                let StreamAction::Hold(gateway) = action else { return Ok(opened) };
+                let is_reopened = opened.abandoned && self.is_reopened_by_an_exit(stream).await;
+                if !is_reopened && !self.local.state().needs_hold(stream, gateway) {
+                    return describe();
                 }
             }
             if action == StreamAction::Erase {
                 Tombstones::of(&self.local.state(), &self.settings)
                     .check_erasure(stream, account.unwrap_or_default())?;
             }
-            match self.replica.propose(Command::Act(stream, action, account)).await {
-                Ok(Outcome::Answer(answer)) => answer,
-                _ => Err(Refusal::Unavailable),
-            }
+            self.ask(Command::Act(stream, action, account)).await
         })
         .await
+    }
+
+    async fn ask(&self, command: Command) -> Result<Opened, Refusal> {
+        match self.replica.propose(command).await {
+            Ok(Outcome::Answer(answer)) => answer,
+            _ => Err(Refusal::Unavailable),
+        }
     }
 
     async fn while_serving<T>(
@@ -160,30 +169,6 @@ impl Ledger {
     /// Ends a running stream, with the next heartbeat.
     pub fn cancel(&self, stream: StreamId) {
         self.local.outbox.cancel(stream);
-    }
-
-    /// Notes that `gateway` has clients for these streams, so that none of them is given up before
-    /// it has been asked.
-    pub fn note_holder(&self, gateway: GatewayId, streams: impl IntoIterator<Item = StreamId>) {
-        let state = self.local.state();
-        for stream in streams.into_iter().filter(|&stream| state.lacks_holder(stream, gateway)) {
-            self.local.outbox.hold(stream, gateway);
-        }
-    }
-
-    /// Up to `most` abandoned streams for which `gateway` may have clients, with their last epochs.
-    pub fn abandoned_by(&self, gateway: GatewayId, most: usize) -> Vec<(StreamId, Epoch)> {
-        self.local.state().abandoned_by(gateway).take(most).collect()
-    }
-
-    /// Notes that `gateway` has no client for a stream that was abandoned in `epoch`.
-    pub fn release(&self, gateway: GatewayId, stream: StreamId, epoch: Epoch) {
-        self.local.outbox.release(stream, epoch, gateway);
-    }
-
-    /// The gateways that have yet to release an abandoned stream, or to ask for it.
-    pub fn awaited_holders(&self) -> BTreeSet<GatewayId> {
-        self.local.state().awaited_holders()
     }
 
     /// Says that `standby` has caught up with a stream's KV cache, which makes the stream cheap to

@@ -31,9 +31,11 @@ pub(super) fn abandonments(
     let is_abandoned = |stream: &Running| !stream.request.background && is_overdue(stream.followed);
     let abandoned = state.running().iter().filter(|(_, stream)| is_abandoned(stream));
     let unwanted = state.unwanted().filter(|&(_, last_wanted)| is_overdue(last_wanted));
+    let exits = state.exits_in_grace().filter(|&(_, seen)| is_overdue(seen));
     abandoned
         .map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed })
         .chain(unwanted.map(|(stream, last_wanted)| Decision::Erase { stream, last_wanted }))
+        .chain(exits.map(|(gateway, _)| Decision::EndGrace { gateway }))
         .collect()
 }
 

@@ -21,6 +21,7 @@ impl State {
                 self.record(decision, events);
             }
             self.forget_moot_revivals();
+            self.forget_idle_gateways();
             self.target.end_overdue_probation(self.now);
         }
         Outcome::Recorded
@@ -59,7 +60,9 @@ impl State {
                 self.running.get(&stream).filter(|stream| stream.followed == followed)?;
                 self.end(stream, End::Abandoned);
                 events.push(Event::Abandoned(stream));
+                self.release_for_exited(stream);
             }
+            Decision::EndGrace { gateway } => self.end_grace(gateway)?,
             Decision::Revive { stream, to } => self.revive(stream, self.check_destination(to)?)?,
             Decision::Erase { stream, last_wanted } => {
                 self.unstored.get(&stream).filter(|it| it.last_wanted == Some(last_wanted))?;

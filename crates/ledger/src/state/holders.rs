@@ -5,12 +5,11 @@
 //! holder has done so, the stream is cancelled for good. Until then it may be revived, so it does not
 //! count as ended, and its storage is not given up.
 //!
-//! A dead gateway's streams are released for it, but only by a node that has seen on its machine that
-//! it has exited (`link/src/locks.rs`). A guess would take the reply from a client that never left.
+//! A dead gateway's streams are released for it, once a node has seen it [exit](super::exits).
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use protocol::serving::{Opened, Refusal};
 use protocol::{Epoch, GatewayId, StreamId};
 
 use super::{Running, State};
@@ -22,14 +21,17 @@ const ANSWER_TIME: Duration = Duration::from_secs(5);
 impl State {
     /// Whether a gateway that reads this stream has yet to be recorded as its holder.
     pub(crate) fn lacks_holder(&self, stream: StreamId, gateway: GatewayId) -> bool {
-        let is_holder = self.holders.get(&stream).is_some_and(|it| it.contains(&gateway));
-        !is_holder && (self.ended.get(stream).is_none() || self.awaits_revival(stream))
+        !self.is_holder(stream, gateway)
+            && (self.ended.get(stream).is_none() || self.awaits_revival(stream))
     }
 
-    /// Whether a new reader at `gateway` has to be logged, to add a holder or to restart the grace.
+    /// Whether a new reader at `gateway` has to be logged, to add a holder, to restart the grace
+    /// or to revive the stream.
     pub(crate) fn needs_hold(&self, stream: StreamId, gateway: GatewayId) -> bool {
         let is_in_grace = |it: &Running| !it.request.background && it.followed < self.now;
-        self.lacks_holder(stream, gateway) || self.running.get(&stream).is_some_and(is_in_grace)
+        self.lacks_holder(stream, gateway)
+            || self.awaits_its_client(stream)
+            || self.running.get(&stream).is_some_and(is_in_grace)
     }
 
     /// The abandoned streams that `gateway` has neither released nor asked for, with their last epochs.
@@ -37,14 +39,20 @@ impl State {
         &self,
         gateway: GatewayId,
     ) -> impl Iterator<Item = (StreamId, Epoch)> {
-        let held = self.holders.iter().filter(move |(_, holders)| holders.contains(&gateway));
-        held.filter_map(|(&stream, _)| Some((stream, self.unclaimed_epoch(stream)?)))
+        self.held_by(gateway).filter_map(|stream| Some((stream, self.unclaimed_epoch(stream)?)))
     }
 
-    /// The gateways that have yet to release an abandoned stream, or to ask for it.
-    pub(crate) fn awaited_holders(&self) -> BTreeSet<GatewayId> {
-        let waiting = self.holders.iter().filter(|&(&it, _)| self.unclaimed_epoch(it).is_some());
-        waiting.flat_map(|(_, holders)| holders).copied().collect()
+    pub(super) fn held_by(&self, gateway: GatewayId) -> impl Iterator<Item = StreamId> {
+        self.holders.iter().filter(move |(_, it)| it.contains(&gateway)).map(|(&stream, _)| stream)
+    }
+
+    fn is_holder(&self, stream: StreamId, gateway: GatewayId) -> bool {
+        self.holders.get(&stream).is_some_and(|it| it.contains(&gateway))
+    }
+
+    /// Whether this stream is abandoned, and `gateway` has yet to release it or to ask for it.
+    pub(super) fn is_awaited_holder(&self, stream: StreamId, gateway: GatewayId) -> bool {
+        self.unclaimed_epoch(stream).is_some() && self.is_holder(stream, gateway)
     }
 
     /// How many streams are running, or have been abandoned while a client may still wait for them.
@@ -73,11 +81,29 @@ impl State {
     pub(super) fn hold(&mut self, stream: StreamId, gateway: GatewayId) {
         if self.running.contains_key(&stream) || self.awaits_revival(stream) {
             self.holders.entry(stream).or_default().insert(gateway);
+            self.watch(gateway);
         }
+    }
+
+    /// Answers a request from `gateway` for a stream that exists.
+    pub(super) fn resume(
+        &mut self,
+        stream: StreamId,
+        gateway: GatewayId,
+    ) -> Result<Opened, Refusal> {
+        self.mark_followed(stream);
+        self.hold_for_a_reader(stream, gateway);
+        Ok(Opened {
+            held_by_asker: self.is_awaited_holder(stream, gateway),
+            ..self.describe(stream)?
+        })
     }
 
     /// Restarts the grace too, since the gateway may wait or die before it asks for any tokens.
     pub(super) fn hold_for_a_reader(&mut self, stream: StreamId, gateway: GatewayId) {
+        if self.awaits_its_client(stream) {
+            self.ask_for_revival(stream);
+        }
         self.hold(stream, gateway);
         if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
@@ -85,7 +111,7 @@ impl State {
     }
 
     /// Ignored if the stream has run since `epoch`, as the gateway may then have a new client.
-    fn release(&mut self, stream: StreamId, epoch: Epoch, gateway: GatewayId) {
+    pub(super) fn release(&mut self, stream: StreamId, epoch: Epoch, gateway: GatewayId) {
         if self.unclaimed_epoch(stream) != Some(epoch) {
             return;
         }

@@ -2,7 +2,8 @@
 //!
 //! Its client may have gone, or its gateway may be paused or cut off. So an abandoned stream gives up
 //! its anchor, but keeps its request until its [holders](super::holders) have said which it is. A
-//! gateway that returns with the client still connected asks for it to be revived.
+//! gateway that returns with the client still connected asks for it to be revived. If that gateway
+//! [exits](super::exits) instead, the client may ask through another.
 
 use std::sync::Arc;
 

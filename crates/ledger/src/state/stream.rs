@@ -291,6 +291,7 @@ fn describe(request: &StreamRequest, owner: AnchorId, reply: &[Token]) -> Opened
         committed: Position::after(reply),
         ended: false,
         abandoned: false,
+        held_by_asker: false,
         privacy: request.privacy,
         format: generation.format.clone(),
         label: request.label.clone(),

@@ -215,6 +215,35 @@ fn text_expires_on_time_and_no_sooner_when_each_slow_round_has_a_new_leader() {
     }
 }
 
+/// Runs rounds of one length until a stream that no one follows stops, and checks when that was.
+fn assert_stops_on_time(round: Duration, leader_restarts_after: Option<Duration>) {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    let mut ran_for = Duration::ZERO;
+    while cluster.progress(1).unwrap().1.is_none() {
+        if Some(ran_for) == leader_restarts_after {
+            cluster.planner = Planner::new(&cluster.settings);
+        }
+        slow_round(&mut cluster, round);
+        ran_for += round;
+    }
+    assert!(ran_for <= GRACE + 5 * SECOND, "it stopped late, after {ran_for:?}");
+}
+
+/// Bug 231.
+#[test]
+#[should_panic(expected = "it stopped late")]
+fn a_stream_stops_on_time_although_every_commit_takes_seconds() {
+    assert_stops_on_time(3 * SECOND, None);
+}
+
+/// Bug 231.
+#[test]
+#[should_panic(expected = "it stopped late")]
+fn a_stream_stops_on_time_on_slow_disks_although_the_leader_has_just_restarted() {
+    assert_stops_on_time(SECOND / 2, Some(GRACE / 2));
+}
+
 #[test]
 fn outages_with_a_moment_of_service_between_them_use_up_no_retention() {
     let mut cluster = Cluster::new();

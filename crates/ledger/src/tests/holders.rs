@@ -7,7 +7,7 @@ use super::*;
 
 /// The gateway that every request in these tests comes from.
 pub(super) const OPENER: GatewayId = GatewayId(0);
-const OTHER: GatewayId = GatewayId(u64::MAX);
+pub(super) const OTHER: GatewayId = GatewayId(u64::MAX);
 
 pub(super) fn release(cluster: &mut Cluster, stream: u128, gateway: GatewayId) {
     cluster.send(1, |heartbeat| heartbeat.released = vec![(StreamId(stream), Epoch(0), gateway)]);
@@ -71,7 +71,7 @@ fn a_gateway_that_finds_a_stream_awaiting_revival_holds_it() {
     assert!(cluster.state.lacks_holder(StreamId(1), OTHER));
     cluster.send(1, |heartbeat| heartbeat.held = vec![(StreamId(1), OTHER)]);
     cluster.run(GRACE + SECOND, &[0, 1, 2]);
-    assert_eq!(Vec::from_iter(cluster.state.awaited_holders()), [OPENER, OTHER]);
+    assert_eq!([OPENER, OTHER].map(|it| cluster.state.abandoned_by(it).count()), [1, 1]);
 }
 
 /// Bug 216. The reader's gateway dies, or is slow, before it has asked for any tokens.

@@ -85,6 +85,12 @@ fn history() -> Vec<Command> {
         (cluster.log, cluster.report) = (Some(Vec::new()), MEASURED);
         (cluster.settings.retention, cluster.settings.grace) = (SECOND, 2 * SECOND);
     });
+    let [hung, copied] = [2, 3].map(protocol::GatewayId);
+    cluster.send(1, |it| (it.linked, it.copied) = (vec![hung, copied], vec![copied]));
+    cluster.run(SECOND + TICK, &[0, 1, 2]);
+    cluster.send(1, |heartbeat| heartbeat.exited = vec![hung, copied]);
+    cluster.run(2 * SECOND + TICK, &[0, 1, 2]);
+
     let short = |opening: &OpenStream| request_with(opening, vec![Token(7); 4]);
     cluster.submit_all((0..12).map(|stream| short(&opening(stream))));
     for odd in [

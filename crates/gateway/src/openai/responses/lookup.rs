@@ -22,7 +22,7 @@ use crate::openai::headers::stream_headers;
 use crate::openai::memory_estimate::{self, ReplySize};
 use crate::openai::sse::EventSource;
 use crate::state::Gateway;
-use crate::upstream::{Reply, StreamError};
+use crate::upstream::{Opening, Reply, StreamError};
 
 /// The response that a request's path names, for one caller. It may not exist: the ledger has not
 /// been asked yet.
@@ -65,8 +65,14 @@ impl StoredResponse {
     }
 
     /// Finds the response for a client that will read it to its end.
-    pub(super) async fn hold(&self) -> Result<ResponseHead, ApiError> {
-        self.act(self.gateway.upstream.hold()).await
+    pub(super) async fn hold(&self) -> Result<(ResponseHead, Opening), ApiError> {
+        let opening = self.opening();
+        Ok((self.act(self.gateway.upstream.hold()).await?, opening))
+    }
+
+    /// Must be kept until there is a reader. The waits before that can outlast a short grace.
+    fn opening(&self) -> Opening {
+        Opening::new(self.gateway.upstream.clone(), self.stream)
     }
 
     /// The response and a reader of it, if it exists, for a request that repeats its idempotency key.
@@ -76,6 +82,7 @@ impl StoredResponse {
         model: Option<String>,
         streamed: bool,
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
+        let _opening = self.opening();
         let Some(head) = self.head(self.gateway.upstream.hold()).await? else { return Ok(None) };
         if head.label.digest != request.digest || model.is_some_and(|it| it != head.opened.model) {
             return Err(Refusal::Conflict.into());

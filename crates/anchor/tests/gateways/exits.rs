@@ -1,0 +1,147 @@
+//! Clients of a gateway that hangs and then dies, and gateways on a copy of a virtual machine.
+
+use link::{GatewayLock, Simulated};
+use protocol::serving::{End, FromGateway, Opened, StreamAction};
+use protocol::{GatewayId, Position, StreamId};
+use tokio::time::sleep;
+
+use crate::abandonment::{elsewhere, holding_a_stream, is_read_as_ended, linked};
+use crate::cluster::{Cluster, GRACE, opening};
+
+/// Opens a stream through a gateway, which then stays silent until that stream has been abandoned.
+async fn hang(gateway: GatewayId) {
+    drop(holding_a_stream(gateway).await);
+    sleep(GRACE + GRACE / 2).await;
+}
+
+fn is_stopped(opened: &Opened) -> bool {
+    opened.abandoned || opened.ended
+}
+
+/// Bug 195. The client never left, and repeats its request as soon as its connection breaks.
+#[test]
+fn a_client_that_waited_on_a_hung_gateway_can_resume_when_that_is_killed() {
+    let repeat = Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let mut other = linked(elsewhere(8)).await;
+        hang(lock.gateway).await;
+        drop(lock);
+        other.open(opening(1)).await.unwrap()
+    });
+    assert!(!is_stopped(&repeat), "its repeat found the stream stopped");
+}
+
+/// Bug 195. Only the successor can see the exit, and the request reaches the anchor before its report.
+#[test]
+fn such_a_client_can_read_its_response_through_the_successor_of_a_lone_gateway() {
+    Cluster::start().run(async {
+        hang(elsewhere(7)).await;
+        let (mut successor, stream) = (linked(elsewhere(8)).await, StreamId(1));
+        successor.until(|it| it.neighbours == [elsewhere(7)]).await;
+        let action = StreamAction::Hold(elsewhere(8));
+        successor.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+        successor.send(FromGateway::Exited(vec![elsewhere(7)])).await;
+        assert!(!is_stopped(&successor.answer().await.unwrap()));
+        successor.replies.insert(1, Default::default());
+        successor.send(FromGateway::Revive { stream, from: Position(0) }).await;
+        successor.until_all_end().await;
+        assert!(matches!(successor.replies[&1].end, Some(End::Finished(..))));
+    });
+}
+
+#[test]
+fn a_repeat_revives_nothing_while_the_gateway_is_only_silent_or_a_grace_after_its_exit() {
+    Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let mut other = linked(elsewhere(8)).await;
+        hang(lock.gateway).await;
+        assert!(other.open(opening(1)).await.unwrap().abandoned);
+        drop(lock);
+        sleep(GRACE + GRACE / 2).await;
+        assert!(other.open(opening(1)).await.unwrap().ended);
+    });
+}
+
+/// Bug 227. The client hangs up as its gateway falls silent, which nothing in the cluster observes.
+#[test]
+#[should_panic(expected = "a client that had left for longer than the grace got its reply")]
+fn a_client_that_left_a_hung_gateway_long_before_that_was_killed_cannot_resume() {
+    let repeat = Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        hang(lock.gateway).await;
+        drop(lock);
+        sleep(GRACE / 4).await;
+        linked(elsewhere(8)).await.open(opening(1)).await.unwrap()
+    });
+    assert!(is_stopped(&repeat), "a client that had left for longer than the grace got its reply");
+}
+
+/// Bug 228.
+#[test]
+#[should_panic(expected = "its repeat found the stream stopped")]
+fn a_client_that_waited_on_a_hung_gateway_can_resume_when_that_dies_unseen() {
+    let repeat = Cluster::start().run(async {
+        hang(elsewhere(7)).await;
+        linked(GatewayId::new(None, 8)).await.open(opening(1)).await.unwrap()
+    });
+    assert!(!is_stopped(&repeat), "its repeat found the stream stopped");
+}
+
+/// Bug 217. The copy is beside the anchors. The original has the same id, and is later cut off.
+#[test]
+fn a_gateway_is_not_taken_for_dead_when_its_copy_on_another_virtual_machine_exits() {
+    let has_ended = Cluster::start().run(async {
+        let copy = GatewayLock::take(&Simulated, 7);
+        let original = copy.gateway;
+        drop(copy);
+        let _reader = linked(elsewhere(9)).await;
+        hang(original).await;
+        is_read_as_ended().await
+    });
+    assert!(!has_ended, "the exit of its copy was taken for its own");
+}
+
+/// Bug 217. The copy's successor reports the exit, while the original is linked and has no stream.
+#[test]
+fn nor_is_it_when_no_anchor_runs_beside_that_copy() {
+    Cluster::start().run(async {
+        let (mut original, mut successor) =
+            (linked(elsewhere(7)).await, linked(elsewhere(8)).await);
+        successor.until(|it| it.neighbours == [elsewhere(7)]).await;
+        successor.send(FromGateway::Exited(vec![elsewhere(7)])).await;
+        sleep(2 * GRACE).await;
+        original.open(opening(1)).await.unwrap();
+        drop(original);
+        sleep(3 * GRACE).await;
+        assert!(!is_read_as_ended().await);
+    });
+}
+
+/// Bug 229. The original is not heard again before its stream is given up.
+#[test]
+#[should_panic(expected = "the exit of its copy was taken for its own")]
+fn a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent() {
+    let has_ended = Cluster::start().run(async {
+        let copy = GatewayLock::take(&Simulated, 7);
+        hang(copy.gateway).await;
+        drop(copy);
+        sleep(2 * GRACE).await;
+        is_read_as_ended().await
+    });
+    assert!(!has_ended, "the exit of its copy was taken for its own");
+}
+
+/// Bug 229. The copy has no client for the stream, and says so in the original's name.
+#[test]
+#[should_panic(expected = "its copy released its stream")]
+fn a_silent_gateway_keeps_its_streams_while_its_copy_runs() {
+    let has_ended = Cluster::start().run(async {
+        hang(elsewhere(7)).await;
+        let mut copy = linked(elsewhere(7)).await;
+        copy.until(|it| !it.abandoned.is_empty()).await;
+        copy.send(FromGateway::Release(copy.abandoned.clone())).await;
+        sleep(GRACE / 4).await;
+        is_read_as_ended().await
+    });
+    assert!(!has_ended, "its copy released its stream");
+}

@@ -1,0 +1,72 @@
+//! Which gateways hold each stream, and which have exited.
+
+use std::time::Duration;
+
+use protocol::{Epoch, GatewayId, StreamId};
+use tokio::time::timeout;
+
+use super::Ledger;
+
+/// How long it may take for a gateway's exit to be seen, reported and committed.
+const EXIT_REPORTED_WITHIN: Duration = Duration::from_secs(1);
+
+impl Ledger {
+    /// Notes that `gateway` has clients for these streams, so that none of them is given up before
+    /// it has been asked.
+    pub fn note_holder(&self, gateway: GatewayId, streams: impl IntoIterator<Item = StreamId>) {
+        let state = self.local.state();
+        for stream in streams.into_iter().filter(|&stream| state.lacks_holder(stream, gateway)) {
+            self.local.outbox.hold(stream, gateway);
+        }
+    }
+
+    /// Up to `most` abandoned streams for which `gateway` may have clients, with their last epochs.
+    pub fn abandoned_by(&self, gateway: GatewayId, most: usize) -> Vec<(StreamId, Epoch)> {
+        self.local.state().abandoned_by(gateway).take(most).collect()
+    }
+
+    /// Notes that `gateway` has no client for a stream that was abandoned in `epoch`.
+    pub fn release(&self, gateway: GatewayId, stream: StreamId, epoch: Epoch) {
+        self.local.outbox.release(stream, epoch, gateway);
+    }
+
+    /// The gateways whose locks are to be looked at.
+    pub fn watched_gateways(&self) -> Vec<GatewayId> {
+        self.local.state().watched_gateways().collect()
+    }
+
+    /// Notes that `gateway` has a link to this anchor. Call it several times a second.
+    pub fn report_link(&self, gateway: GatewayId) {
+        self.local.outbox.report_link(gateway);
+    }
+
+    /// Notes that a node on its machine has found the lock of `gateway` free.
+    pub fn report_exit(&self, gateway: GatewayId) {
+        self.local.outbox.report_exit(gateway);
+    }
+
+    /// Notes that `gateway` runs although its lock is free, so it was a copy of it that exited.
+    pub fn report_copy(&self, gateway: GatewayId) {
+        self.local.outbox.report_copy(gateway);
+    }
+
+    /// Whether a client may have this abandoned stream revived. Waits for a moment to find out, since
+    /// a client can notice that its gateway has died before any node does.
+    pub(super) async fn is_reopened_by_an_exit(&self, stream: StreamId) -> bool {
+        let is_open = || {
+            let state = self.local.state();
+            state.awaits_its_client(stream)
+                || state.awaits_revival(stream)
+                || state.running().contains_key(&stream)
+        };
+        let may_open = || self.local.state().has_a_watched_holder(stream);
+        let mut changes = self.local.changes();
+        let settled = async {
+            while may_open() && !is_open() {
+                changes.changed().await.expect("the sender is in `local`");
+            }
+        };
+        timeout(EXIT_REPORTED_WITHIN, settled).await.ok();
+        is_open()
+    }
+}
