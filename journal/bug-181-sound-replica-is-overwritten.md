@@ -31,6 +31,8 @@ A stored snapshot that cannot be read counts for nothing, so that a bad disk sto
 - `a_leader_whose_stored_snapshot_has_gone_bad_is_still_copied_and_stores_a_good_one`
 
 The tests of disputes need damage that reaches a disk, which a fault in memory no longer does. They now use damage that the replay repeats, so they ask what they asked before.
+The names in a request to install, the replay before a snapshot and the replay before a copy were each switched off in turn, and each time at least one of these tests failed.
+With the whole fix, the scenario with random faults passed 150 more seeds, those that change members or force recoveries passed 50 more each, and the two tests with no witness passed 26 more.
 
 ## Cost
 Stopping the corrupt voter no longer ends a dispute in which the third is a copy. It has to be started on an empty disk, or a recovery has to be forced.

@@ -13,6 +13,8 @@ A lone anchor is also ignored if the recorded membership is of a later generatio
 ## Test
 `a_gateway_that_starts_uses_no_pilot_from_before_a_recovery_that_its_server_recorded`
 
+With the new rule switched off, that test failed, since the gateway counted the restored pilot as serving. The test of bug 177's rule beside it still passed.
+
 ## Cost
 That of bug 177, which now also applies after a forced recovery.
 
