@@ -40,7 +40,7 @@ Text that was erased just before a dispute [stays on the disks](bug-166-stopped-
 A follower that needs a snapshot waits for one more commit and one digest, or for about a second if the third voter answers heartbeats but gives no digest.
 After such a wait, copies are compared only with the disk for twice as long. A first version without that pause, which also waited for voters that needed a copy themselves, starved two followers of five in the scenarios with random faults.
 
-Every snapshot now costs a replay on another thread, and memory for a second state and for the stored snapshot's bytes. With snapshots of 80 MB an anchor's peak was 370 to 450 MiB, where it had been 240 to 280.
+Every snapshot now costs a replay on another thread, and memory for a second state and for the stored snapshot's bytes. With snapshots of 80 MB the leader's peak was 533 MiB, where it had been about 320. A full ledger was not tried.
 A copy that no voter can vouch for waits for a replay too, for at most 10 s and 20 times the time of a digest. A damaged leader restarts, so without `--trust-disk` nothing is served until the absent voter is back.
 The log's header and the request to install a snapshot each have one more field.
 
@@ -55,6 +55,7 @@ and the one before it a release build, so the times overstate the cost.
 | is paused, and a token is altered in the leader's memory | 2.0 s, with no difference reported | only when the third voter was back |
 
 In the last case the leader reported that it differed from its disk, and restarted. All three served 4.2 s after the third voter's return, with the right reply. No other difference was reported in over 1,700 replies.
+A second run, with more of bug 164's checksums and on a still busier machine, ended the same way. There the first case took 1.3 and 5.8 s, against 1.2 and 3.5 s before the replay.
 
 ## Independent check
 Three real anchors, idle and under load, had each disk emptied in turn, lost power together, were paused past a snapshot, restarted as two voters, and were recovered from a fresh copy.
