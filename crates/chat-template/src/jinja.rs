@@ -7,6 +7,7 @@ use std::time::Duration;
 use jiff::civil::Date;
 use minijinja::value::ValueKind;
 use minijinja::{Environment, ErrorKind, Value};
+use model::PromptOptions;
 use regex::Regex;
 use sandbox::{Limits, Pool, Service, Stopped};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ const NAME: &str = "chat";
 const LIMITS: Limits = Limits::new(Duration::from_millis(500), 32 << 20);
 /// Bounds the time that tokenizing the prompt takes. It is many times the text of the longest context.
 const MAX_PROMPT_BYTES: usize = 4 << 20;
+/// The same limits for a rendering that must be quick.
+const QUICK_LIMITS: Limits = Limits::new(Duration::from_millis(20), 2 << 20);
+const QUICK_PROMPT_BYTES: usize = 128 << 10;
 /// The longest error message that is kept from a template. It may be shown to the caller, or
 /// written to the log.
 const MAX_REASON_BYTES: usize = 200;
@@ -43,16 +47,22 @@ impl Jinja {
     pub(crate) fn render(
         &self,
         variables: &serde_json::Value,
-        date: Date,
+        options: &PromptOptions,
     ) -> Result<String, Error> {
-        let call = || self.0.call(0, (variables.to_string(), date), LIMITS);
+        let is_limited = options.must_be_quick;
+        let limits = if is_limited { QUICK_LIMITS } else { LIMITS };
+        let call = || self.0.call(0, (variables.to_string(), options.date.0), limits);
         // Try once more if the worker was unavailable. It may have been killed while it was idle,
         // and the next call starts a new process.
         let answer = match call() {
             Err(Stopped::Unavailable(_)) => call(),
             answer => answer,
         };
-        answer?.map_err(Error::Refused)
+        match answer {
+            Err(Stopped::OutOfTime | Stopped::OutOfMemory) if is_limited => Err(Error::Slow),
+            Ok(Ok(prompt)) if is_limited && prompt.len() > QUICK_PROMPT_BYTES => Err(Error::Slow),
+            answer => answer?.map_err(Error::Refused),
+        }
     }
 }
 

@@ -32,13 +32,17 @@ pub enum Error {
     /// It took too much time or memory.
     #[error(transparent)]
     Stopped(#[from] Stopped),
+    /// It had to be quick, and needs more time or memory than that allows.
+    #[error("it is not quick")]
+    Slow,
 }
 
 impl From<Error> for Unservable {
     fn from(error: Error) -> Self {
         let message = format!("The model's chat template cannot render this chat: {error}.");
         let is_temporary = matches!(error, Error::Stopped(Stopped::Unavailable(_)));
-        Self { field: "messages", message, exceeds_context: false, is_temporary }
+        let is_slow = matches!(error, Error::Slow);
+        Self { field: "messages", message, exceeds_context: false, is_temporary, is_slow }
     }
 }
 
@@ -185,7 +189,7 @@ impl ChatTemplate {
     ) -> Result<Vec<Piece>, Error> {
         variables::check_arguments(messages)?;
         let variables = self.variables(messages, options, add_generation_prompt);
-        Ok(self.marks.split(&self.jinja.render(&variables, options.date.0)?))
+        Ok(self.marks.split(&self.jinja.render(&variables, options)?))
     }
 }
 

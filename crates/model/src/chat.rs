@@ -48,6 +48,9 @@ pub struct Chat {
     /// request, and gets the prompt that was recorded first.
     #[serde(skip)]
     pub date: PromptDate,
+    /// See [`PromptOptions::must_be_quick`]. This too is set by whoever tokenizes the chat.
+    #[serde(skip)]
+    pub must_be_quick: bool,
 }
 
 impl Chat {
@@ -70,6 +73,7 @@ impl Chat {
             tools: Tools::default(),
             reasoning_effort: None,
             date: PromptDate::default(),
+            must_be_quick: false,
         }
     }
 
@@ -133,6 +137,7 @@ impl Chat {
                 json: self.json_schema.is_some(),
                 reasoning_effort: self.reasoning_effort.as_deref(),
                 date: self.date,
+                must_be_quick: self.must_be_quick,
             };
             return tokenizer.encode_prompt(&self.messages, &options);
         }
@@ -172,7 +177,7 @@ impl Chat {
                 "This model's maximum context length is {context_tokens} tokens, and the messages \
                  take {prompt_tokens}. {advice}"
             );
-            Err(Unservable { field, message, exceeds_context: true, is_temporary: false })
+            Err(Unservable { exceeds_context: true, ..Unservable::new(field, message) })
         };
         match self.max_tokens {
             _ if room == 0 => too_long("messages", "Shorten them to leave room for a reply."),
@@ -197,11 +202,14 @@ pub struct Unservable {
     pub exceeds_context: bool,
     /// The fault is this machine's, so the same chat may be served elsewhere or later.
     pub is_temporary: bool,
+    /// The only fault is that the chat had to be [quick](PromptOptions::must_be_quick), and is not.
+    pub is_slow: bool,
 }
 
 impl Unservable {
     pub(crate) fn new(field: &'static str, message: impl Into<String>) -> Self {
-        Self { field, message: message.into(), exceeds_context: false, is_temporary: false }
+        let message = message.into();
+        Self { field, message, exceeds_context: false, is_temporary: false, is_slow: false }
     }
 }
 

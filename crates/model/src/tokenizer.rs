@@ -58,6 +58,8 @@ pub struct PromptOptions<'a> {
     pub reasoning_effort: Option<&'a str>,
     /// For a template that tells the model what day it is.
     pub date: PromptDate,
+    /// Give up, with [`Unservable::is_slow`], as soon as the template costs more than an ordinary one.
+    pub must_be_quick: bool,
 }
 
 /// The day on which a prompt is rendered.

@@ -1,4 +1,10 @@
 //! Tokenizing what callers send, so that no caller's prompt delays another's tokens.
+//!
+//! A template can make even a short prompt slow, and only rendering it tells. So a short prompt is first
+//! given only what an ordinary one takes. If that is too little, it starts again in a queue for slow ones.
+
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -44,8 +50,22 @@ pub struct RequestTokenizer {
     context_tokens: usize,
     tokenizing: Tokenizing,
     ordinary: FairQueue,
+    slow: FairQueue,
     long: FairQueue,
     trials: FairQueue,
+}
+
+/// Why a try at tokenizing has no result.
+enum Failure {
+    Refused(Refusal),
+    /// It had to be quick, and was not.
+    Slow,
+}
+
+impl From<Unservable> for Failure {
+    fn from(error: Unservable) -> Self {
+        if error.is_slow { Self::Slow } else { Self::Refused(invalid(error)) }
+    }
 }
 
 impl RequestTokenizer {
@@ -55,11 +75,12 @@ impl RequestTokenizer {
         context_tokens: usize,
         tokenizing: Tokenizing,
     ) -> Self {
-        // A template can make even a short prompt slow, so no account may use all of a queue's threads.
-        let ordinary = FairQueue::new(2048, 4).with_width_per_account(2).with_width_for_costly(1);
+        // A rendering may take 2 MiB in the first queue, and 32 MiB in the next two.
+        let ordinary = FairQueue::new(2048, 12).with_width_per_account(2).with_width_for_costly(1);
+        let slow = FairQueue::new(1024, 3).with_width_per_account(1);
         let long = FairQueue::new(64, 2).with_width_per_account(1);
         let trials = FairQueue::new(4096, TRIALS).with_width_per_account(TRIALS_PER_ACCOUNT);
-        Self { tokenizer, context_tokens, tokenizing, ordinary, long, trials }
+        Self { tokenizer, context_tokens, tokenizing, ordinary, slow, long, trials }
     }
 
     pub(super) fn vocabulary(&self) -> &dyn Tokenizer {
@@ -72,12 +93,8 @@ impl RequestTokenizer {
     ) -> Result<StreamRequest, Refusal> {
         let deadline = Instant::now() + VERDICT_WAIT;
         opening.chat.date = PromptDate::today();
-        let chat = &opening.chat;
-        let bytes = chat.messages.len() * size_of::<Message>() + protocol::encoded_len(&opening);
-        let queue = if bytes > LONG_BYTES { &self.long } else { &self.ordinary };
         let opening = Arc::new(opening);
-        let tokenized = queue.run(opening.account, self.tokenize(opening.clone())).await;
-        let (request, common_tokens) = tokenized.unwrap_or(Err(BUSY))?;
+        let (request, common_tokens) = self.tokenize(opening.clone()).await?;
         let scope = StreamRequest::scope_of(&opening);
         let is_untried = match self.tokenizing {
             Tokenizing::OnThreads => request.needs_trial(scope, &*self.tokenizer),
@@ -105,14 +122,40 @@ impl RequestTokenizer {
 
     async fn tokenize(&self, opening: Arc<OpenStream>) -> Result<(Request, u32), Refusal> {
         let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
-        let work = move || {
+        let (account, messages) = (opening.account, opening.chat.messages.len());
+        let bytes = messages * size_of::<Message>() + protocol::encoded_len(&*opening);
+        let work = move |must_be_quick| {
             let seed = ledger::fallback_seed(opening.stream);
-            let request =
-                opening.chat.prepare_untried(&*tokenizer, context_tokens, seed).map_err(invalid)?;
+            let chat = Chat { must_be_quick, ..opening.chat.clone() };
+            let request = chat.prepare_untried(&*tokenizer, context_tokens, seed)?;
             let common_tokens = common_tokens(&opening, &request.prompt, &*tokenizer);
             Ok((request, common_tokens))
         };
-        self.perform(work).await
+        self.in_turn(account, bytes, work).await
+    }
+
+    /// Does `work` in the queue for a request of this many `bytes`, and tells it whether it must be quick.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        account: AccountId,
+        bytes: usize,
+        work: impl Fn(bool) -> Result<T, Failure> + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
+        let work = Arc::new(work);
+        let tries: &[_] = match bytes > LONG_BYTES {
+            true => &[(&self.long, false)],
+            false => &[(&self.ordinary, true), (&self.slow, false)],
+        };
+        for &(queue, must_be_quick) in tries {
+            let work = work.clone();
+            let attempt = self.perform(move || Ok(work(must_be_quick)));
+            match queue.run(account, attempt).await.ok_or(BUSY)?? {
+                Ok(result) => return Ok(result),
+                Err(Failure::Refused(refusal)) => return Err(refusal),
+                Err(Failure::Slow) => {}
+            }
+        }
+        unreachable!("the last try need not be quick")
     }
 
     async fn try_grammar(
@@ -145,21 +188,18 @@ impl RequestTokenizer {
         account: AccountId,
         task: TokenizerTask,
     ) -> Result<Tokenized, Refusal> {
-        let queue =
-            if protocol::encoded_len(&task) > LONG_BYTES { &self.long } else { &self.ordinary };
-        let tokenizer = self.tokenizer.clone();
-        let empty =
-            Tokenized { context_tokens: self.context_tokens as u32, ..Tokenized::default() };
-        let work = move || match task {
-            TokenizerTask::Encode(mut chat) => {
-                chat.date = PromptDate::today();
-                Ok(Tokenized { tokens: chat.prompt(&*tokenizer).map_err(invalid)?.0, ..empty })
+        let (tokenizer, bytes) = (self.tokenizer.clone(), protocol::encoded_len(&task));
+        let work = move |must_be_quick| match &task {
+            TokenizerTask::Encode(chat) => {
+                let chat = Chat { date: PromptDate::today(), must_be_quick, ..Chat::clone(chat) };
+                Ok((chat.prompt(&*tokenizer)?.0, String::new()))
             }
             TokenizerTask::Decode(tokens) => {
-                Ok(Tokenized { text: decode(&tokens, &*tokenizer)?, ..empty })
+                Ok((Vec::new(), decode(tokens, &*tokenizer).map_err(Failure::Refused)?))
             }
         };
-        queue.run(account, self.perform(work)).await.unwrap_or(Err(BUSY))
+        let (tokens, text) = self.in_turn(account, bytes, work).await?;
+        Ok(Tokenized { tokens, text, context_tokens: self.context_tokens as u32 })
     }
 
     async fn perform<T: Send + 'static>(
@@ -199,7 +239,9 @@ fn decode(tokens: &[Token], tokenizer: &dyn Tokenizer) -> Result<String, Refusal
     Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
-fn invalid(Unservable { field, message, exceeds_context, is_temporary }: Unservable) -> Refusal {
+fn invalid(
+    Unservable { field, message, exceeds_context, is_temporary, .. }: Unservable,
+) -> Refusal {
     let field = field.into();
     if is_temporary {
         Refusal::Unavailable
@@ -207,202 +249,5 @@ fn invalid(Unservable { field, message, exceeds_context, is_temporary }: Unserva
         Refusal::TooLong { field, message }
     } else {
         Refusal::Invalid { field, message }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::StreamExt;
-    use futures::stream::FuturesUnordered;
-    use protocol::{CallerId, StreamId};
-    use stand_in::Weights;
-    use tokio::time::timeout;
-
-    use super::*;
-
-    fn new_tokenizer(tokenizing: Tokenizing) -> Arc<RequestTokenizer> {
-        Arc::new(RequestTokenizer::new(Weights::built_in().tokenizer(), 1 << 16, tokenizing))
-    }
-
-    fn long_prompt(caller: CallerId) -> OpenStream {
-        let content = "library ".repeat(LONG_BYTES / 8);
-        OpenStream::new(StreamId(0), caller, Chat::new(vec![Message::new(Role::User, content)]))
-    }
-
-    /// How many of the `flood`'s prompts are tokenized before one that came after them all.
-    async fn served_first(flood: impl Iterator<Item = CallerId>) -> usize {
-        let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
-        let latecomer = CallerId(2);
-        let ask = async |caller| (caller, tokenizer.prepare(long_prompt(caller)).await);
-        let mut answers: FuturesUnordered<_> = flood.chain([latecomer]).map(ask).collect();
-        let mut served = 0;
-        loop {
-            let (caller, answer) = answers.next().await.unwrap();
-            if caller == latecomer {
-                assert_eq!(answer.err(), None);
-                return served;
-            }
-            served += usize::from(answer.is_ok());
-        }
-    }
-
-    /// Tokenizing cannot begin until every prompt has been offered a place.
-    fn with_all_offered_first<T>(test: impl Future<Output = T>) -> T {
-        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build();
-        runtime.unwrap().block_on(async {
-            let (release, gate) = std::sync::mpsc::channel::<()>();
-            spawn_blocking(move || gate.recv());
-            let mut test = std::pin::pin!(tokio::task::unconstrained(test));
-            assert!(futures::poll!(&mut test).is_pending());
-            drop(release);
-            test.await
-        })
-    }
-
-    #[test]
-    fn a_flood_of_long_prompts_delays_another_callers_by_one() {
-        assert_eq!(with_all_offered_first(served_first([CallerId(1); 200].into_iter())), 1);
-    }
-
-    /// How long a short prompt waits, if it comes when `accounts` have for some time been sending short
-    /// prompts that take 0.7 s each.
-    async fn wait_beside_slow_prompts(accounts: u64, after: Duration) -> Duration {
-        let tokenizer = &new_tokenizer(Tokenizing::Inline);
-        let slow = (2..2 + accounts).flat_map(|other| [CallerId(other); 50]).map(|other| {
-            let rendering = async { tokio::time::sleep(Duration::from_millis(700)).await };
-            tokenizer.ordinary.run(other.into(), rendering)
-        });
-        let ask = async {
-            tokio::time::sleep(after).await;
-            let chat = Chat::new(vec![Message::new(Role::User, "Are you open?")]);
-            let began = Instant::now();
-            tokenizer.prepare(OpenStream::new(StreamId(0), CallerId(1), chat)).await.unwrap();
-            began.elapsed()
-        };
-        tokio::join!(futures::future::join_all(slow), ask).1
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn short_prompts_that_are_slow_to_render_do_not_delay_another_accounts() {
-        assert_eq!(wait_beside_slow_prompts(1, Duration::from_millis(10)).await, Duration::ZERO);
-        assert_eq!(wait_beside_slow_prompts(8, Duration::from_secs(10)).await, Duration::ZERO);
-    }
-
-    /// Bug 176.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "it waited for other accounts' prompts")]
-    async fn the_first_slow_prompts_of_a_few_accounts_do_not_delay_another_accounts() {
-        let wait = wait_beside_slow_prompts(4, Duration::from_millis(10)).await;
-        assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
-    }
-
-    /// Has `caller` render a short prompt for each of `millis`, one after another.
-    async fn render(tokenizer: &RequestTokenizer, caller: u64, millis: impl Iterator<Item = u64>) {
-        for millis in millis {
-            let rendering = async { tokio::time::sleep(Duration::from_millis(millis)).await };
-            tokenizer.ordinary.run(CallerId(caller).into(), rendering).await.unwrap();
-        }
-    }
-
-    /// The longest wait of caller 1's quick prompts, once four accounts have for some time been
-    /// sending prompts that take each of `millis` in turn.
-    async fn longest_wait_beside(tokenizer: &RequestTokenizer, millis: &[u64]) -> Duration {
-        let prompts = || millis.iter().copied().cycle().take(40);
-        let flood = (2..6).flat_map(|other| [other; 2]).map(|it| render(tokenizer, it, prompts()));
-        let ask = async {
-            tokio::time::sleep(Duration::from_secs(15)).await;
-            let mut longest = Duration::ZERO;
-            for _ in 0..100 {
-                let began = Instant::now();
-                tokenizer.ordinary.run(CallerId(1).into(), async {}).await.unwrap();
-                longest = longest.max(began.elapsed());
-                tokio::time::sleep(Duration::from_millis(130)).await;
-            }
-            longest
-        };
-        tokio::join!(futures::future::join_all(flood), ask).1
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn quick_prompts_between_slow_ones_do_not_let_them_delay_another_accounts() {
-        let tokenizer = &new_tokenizer(Tokenizing::Inline);
-        assert_eq!(longest_wait_beside(tokenizer, &[700, 1, 1]).await, Duration::ZERO);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn one_slow_prompt_does_not_keep_an_account_behind_the_slow_prompts_of_others() {
-        let tokenizer = &new_tokenizer(Tokenizing::Inline);
-        render(tokenizer, 1, [700, 1].into_iter()).await;
-        assert_eq!(longest_wait_beside(tokenizer, &[700]).await, Duration::ZERO);
-    }
-
-    /// Asks for a new schema as caller 1, while each of `others` has trials that take five seconds.
-    async fn ask_during_slow_trials(
-        tokenizer: &Arc<RequestTokenizer>,
-        others: impl Iterator<Item = CallerId>,
-    ) -> Option<Refusal> {
-        let chat = Chat {
-            json_schema: Some(r#"{"type": "object"}"#.into()),
-            ..Chat::new(vec![Message::new(Role::User, "Describe a loan.")])
-        };
-        let opening = OpenStream::new(StreamId(0), CallerId(1), chat);
-        let slow_trials = others.flat_map(|other| [other; TRIALS_PER_ACCOUNT]).map(|other| {
-            tokenizer.trials.run(other.into(), tokio::time::sleep(Duration::from_secs(5)))
-        });
-        let ask = timeout(Duration::from_secs(2), tokenizer.prepare(opening));
-        let (_, answer) = tokio::join!(futures::future::join_all(slow_trials), ask);
-        answer.unwrap().err()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_schema_with_no_verdict_in_time_is_told_to_retry_and_is_served_then() {
-        let tokenizer = &new_tokenizer(Tokenizing::Inline);
-        let own = [CallerId(1)].into_iter();
-        assert_eq!(ask_during_slow_trials(tokenizer, own).await, Some(UNTRIED));
-        assert_eq!(ask_during_slow_trials(tokenizer, std::iter::empty()).await, None);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_new_schema_does_not_wait_for_the_trials_of_a_hundred_other_accounts() {
-        let tokenizer = &new_tokenizer(Tokenizing::Inline);
-        assert_eq!(ask_during_slow_trials(tokenizer, (2..102).map(CallerId)).await, None);
-    }
-
-    #[tokio::test]
-    async fn a_schema_that_has_passed_its_trial_is_new_to_another_caller_or_salt() {
-        let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
-        let chat = Chat {
-            json_schema: Some(r#"{"const": "Ann Onymous"}"#.into()),
-            ..Chat::new(vec![Message::new(Role::User, "Who has the atlas?")])
-        };
-        let opening = |caller| OpenStream::new(StreamId(0), CallerId(caller), chat.clone());
-        let (request, _) = tokenizer.tokenize(opening(1).into()).await.unwrap();
-        let deadline = Instant::now() + Duration::from_secs(3600);
-        tokenizer.try_grammar(opening(1).into(), request.clone(), deadline).await.unwrap();
-        let salted = OpenStream { cache_salt: Some("salt".into()), ..opening(1) };
-        let is_new = |it| request.needs_trial(StreamRequest::scope_of(&it), tokenizer.vocabulary());
-        assert_eq!([opening(1), opening(2), salted].map(is_new), [false, true, true]);
-    }
-
-    #[test]
-    fn only_the_operators_system_prompt_is_common_and_a_salt_keeps_even_that_apart() {
-        let tokenizer = Weights::built_in().tokenizer();
-        let common = |question: &str, operator_prompt, cache_salt| {
-            let system = Message::new(Role::System, "We close at eight. ".repeat(9));
-            let chat = Chat::new(vec![system, Message::new(Role::User, question)]);
-            let prompt = tokenizer.encode_chat(&chat.messages);
-            let usual = OpenStream::new(StreamId(0), CallerId::of_patron(1), chat);
-            let opening = OpenStream { operator_prompt, cache_salt, ..usual };
-            prompt[..common_tokens(&opening, &prompt, &*tokenizer) as usize].to_vec()
-        };
-        let shared = common("Where is the atlas?", true, None);
-        assert!(shared.len() > 30 && shared == common("Who wrote Emma?", true, None));
-        assert_eq!(common("Who wrote Emma?", false, None), []);
-        assert_eq!(common("Who wrote Emma?", true, Some("salt".into())), []);
-    }
-
-    #[test]
-    fn an_accounts_patrons_have_one_share_of_the_queue_between_them() {
-        assert_eq!(with_all_offered_first(served_first((0..200).map(CallerId::of_patron))), 1);
     }
 }

@@ -41,6 +41,23 @@ fn a_chat_on_which_the_template_runs_wild_is_refused_and_the_next_is_served() {
 }
 
 #[test]
+fn a_rendering_that_must_be_quick_gives_up_early_and_succeeds_without_that_limit() {
+    let quick = PromptOptions { must_be_quick: true, ..Default::default() };
+    let template =
+        |it| template(&format!("{{% if messages[0].content == 'Go' %}}{it}{{% endif %}}{PLAIN}"));
+    let is_slow = |it: &ChatTemplate| {
+        it.render(&question("Go"), &quick).is_err_and(|it| Unservable::from(it).is_slow)
+    };
+    assert!(is_slow(&template(SPIN)));
+    for large in ["{% set text = 'x' * (messages|length * 4000000) %}", "{{ 'x' * 200000 }}"] {
+        let template = template(large);
+        assert!(is_slow(&template), "{large}");
+        template.render(&question("Go"), &Default::default()).unwrap();
+        assert_eq!(prompt(&template, &question("Hi"), &quick), "<s>user:Hi</s><s>assistant:");
+    }
+}
+
+#[test]
 fn the_largest_chats_that_a_request_can_hold_are_within_the_limits() {
     let many =
         vec![Message::new(Role::User, ""); (512 << 10) / r#"{"role":"user","content":""},"#.len()];
