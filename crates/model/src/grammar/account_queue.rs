@@ -4,23 +4,25 @@
 //! share only the processors, and an account with many replies gets no more of those than an account
 //! with [`THREADS`] replies.
 //!
-//! Within an account, replies that rebuild often get only some of the threads, those whose time has been
-//! extended get only one of these, and a reply that waits for a worker holds none. So no kind delays the
-//! account's less costly replies.
+//! Within an account, replies that have overrun lately get only some of the threads, those whose time has
+//! been extended get one of their own, and a reply that waits for a worker holds none. Nothing tells
+//! whether a reply that has overrun will need an extension. So such replies take turns by grammar, and one
+//! costly grammar delays no other, however many replies it has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use super::session::Session;
+use super::session::{Cost, Session};
 use super::workers::Reply;
 
-/// The most calls that one account's replies make at once.
-const THREADS: usize = 4;
-/// How many of those calls may be for replies that have overrun lately.
+/// The most calls that one account's replies make at once, within the usual limit on time.
+const USUAL_CALLS: usize = 4;
+/// How many of those calls may be for replies that have overrun lately. Each grammar gets only one.
 const COSTLY_CALLS: usize = 2;
-/// How many of those in turn may be for replies whose time has been extended.
+/// The most calls whose time has been extended. They have the lowest priority.
 const EXTENDED_CALLS: usize = 1;
+const THREADS: usize = USUAL_CALLS + EXTENDED_CALLS;
 /// A thread ends after it has had nothing to do for this long.
 const IDLE_TIME: Duration = Duration::from_secs(2);
 
@@ -52,38 +54,46 @@ struct State {
     turns: VecDeque<Turn>,
     threads: usize,
     idle_threads: usize,
-    costly_calls: usize,
-    extended_calls: usize,
+    /// The cost of each call that is being made.
+    running: Vec<Cost>,
 }
 
 /// A reply's next call.
 struct Turn {
     reply: Arc<Reply>,
-    is_costly: bool,
-    is_extended: bool,
+    cost: Cost,
     not_before: Instant,
 }
 
 impl Turn {
     fn new(reply: &Arc<Reply>, session: &Session) -> Self {
         let not_before = Instant::now() + session.pause();
-        let (is_costly, is_extended) = (session.is_costly(), session.is_extended());
-        Self { reply: reply.clone(), is_costly, is_extended, not_before }
+        Self { reply: reply.clone(), cost: session.cost(), not_before }
     }
 }
 
 impl State {
     /// Takes the first turn that may begin.
     fn take_turn(&mut self, now: Instant) -> Option<Turn> {
-        let has_room = |turn: &Turn| {
-            (!turn.is_costly || self.costly_calls < COSTLY_CALLS)
-                && (!turn.is_extended || self.extended_calls < EXTENDED_CALLS)
-        };
-        let at = self.turns.iter().position(|turn| turn.not_before <= now && has_room(turn))?;
-        self.turns.remove(at).inspect(|turn| {
-            self.costly_calls += usize::from(turn.is_costly);
-            self.extended_calls += usize::from(turn.is_extended);
-        })
+        let may_begin = |turn: &Turn| turn.not_before <= now && self.has_room_for(turn.cost);
+        let turn = self.turns.remove(self.turns.iter().position(may_begin)?)?;
+        if let Cost::Costly(_) = turn.cost {
+            // Its grammar has had a turn, so the other replies with that grammar go to the back.
+            self.turns.make_contiguous().sort_by_key(|other| other.cost == turn.cost);
+        }
+        self.running.push(turn.cost);
+        Some(turn)
+    }
+
+    fn has_room_for(&self, cost: Cost) -> bool {
+        let count = |cost| self.running.iter().filter(|it| **it == cost).count();
+        let usual = self.running.len() - count(Cost::Extended);
+        let costly = usual - count(Cost::Ordinary);
+        match cost {
+            Cost::Ordinary => usual < USUAL_CALLS,
+            Cost::Costly(_) => usual < USUAL_CALLS && costly < COSTLY_CALLS && count(cost) == 0,
+            Cost::Extended => count(cost) < EXTENDED_CALLS,
+        }
     }
 }
 
@@ -131,7 +141,7 @@ impl AccountQueue {
 
     fn serve(&self) {
         let mut next = self.next_turn(self.state());
-        while let Some(Turn { reply, is_costly, is_extended, .. }) = next {
+        while let Some(Turn { reply, cost, .. }) = next {
             reply.make_call();
             let mut session = reply.session();
             session.is_queued = session.has_call();
@@ -139,8 +149,8 @@ impl AccountQueue {
             drop(session);
             drop(reply);
             let mut state = self.state();
-            state.costly_calls -= usize::from(is_costly);
-            state.extended_calls -= usize::from(is_extended);
+            let at = state.running.iter().position(|it| *it == cost);
+            state.running.swap_remove(at.expect("its turn has been taken"));
             state.turns.extend(unfinished);
             next = self.next_turn(state);
         }
@@ -178,6 +188,7 @@ impl AccountQueue {
 
 #[cfg(test)]
 mod tests {
+    use super::Cost::{Costly, Extended, Ordinary};
     use super::*;
     use crate::grammar::{Grammar, GrammarWorkers};
     use crate::{Token, Vocabulary};
@@ -217,58 +228,75 @@ mod tests {
         assert!(reply.upgrade().is_none());
     }
 
+    /// A queue in which a reply of each of these costs may begin at `now`.
+    fn queued(costs: impl IntoIterator<Item = Cost>, now: Instant) -> State {
+        let vocabulary = OneLetter::default();
+        let turn = |cost| {
+            let reply = Grammar::new("start: /a+/", &vocabulary).reply.clone();
+            Turn { reply, cost, not_before: now }
+        };
+        State { turns: costs.into_iter().map(turn).collect(), ..State::default() }
+    }
+
+    fn begin(state: &mut State, now: Instant) -> Vec<Cost> {
+        std::iter::from_fn(|| state.take_turn(now)).map(|turn| turn.cost).collect()
+    }
+
+    /// For how many rounds a reply of cost `last` waits behind the `flood`. In each round, every call that
+    /// has begun runs until its time is up.
+    fn rounds_behind(flood: impl IntoIterator<Item = Cost>, last: Cost) -> Option<usize> {
+        let now = Instant::now();
+        let mut state = queued(flood.into_iter().chain([last]), now);
+        (0..100).position(|_| {
+            state.running.clear();
+            begin(&mut state, now).contains(&last)
+        })
+    }
+
     #[test]
     fn replies_that_rebuild_or_wait_for_a_worker_leave_threads_for_the_others() {
-        let (grammar, now) = (Grammar::new("start: /a+/", &OneLetter::default()), Instant::now());
-        let turn = |is_costly, not_before| Turn {
-            reply: grammar.reply.clone(),
-            is_costly,
-            is_extended: false,
-            not_before,
-        };
-        let mut state = State::default();
-        state.turns.extend((0..THREADS).map(|_| turn(true, now)));
-        state.turns.extend([turn(false, now + IDLE_TIME), turn(false, now)]);
-        let begun = std::iter::from_fn(|| state.take_turn(now)).map(|turn| turn.is_costly);
-        assert_eq!(begun.collect::<Vec<_>>(), [true, true, false]);
+        let now = Instant::now();
+        let mut state = queued((0..THREADS as u64).map(Costly).chain([Ordinary; 2]), now);
+        state.turns[THREADS].not_before += IDLE_TIME;
+        assert_eq!(begin(&mut state, now), [Costly(0), Costly(1), Ordinary]);
     }
 
     #[test]
     fn replies_whose_time_has_been_extended_leave_a_thread_for_those_that_only_rebuild() {
-        let (grammar, now) = (Grammar::new("start: /a+/", &OneLetter::default()), Instant::now());
-        let turn = |is_extended| Turn {
-            reply: grammar.reply.clone(),
-            is_costly: true,
-            is_extended,
-            not_before: now,
-        };
-        let mut state = State::default();
-        state.turns.extend([true, true, true, false].map(turn));
-        let begun = std::iter::from_fn(|| state.take_turn(now)).map(|turn| turn.is_extended);
-        assert_eq!(begun.collect::<Vec<_>>(), [true, false]);
+        let now = Instant::now();
+        let mut state = queued([Extended, Extended, Extended, Costly(0)], now);
+        assert_eq!(begin(&mut state, now), [Extended, Costly(0)]);
     }
 
     #[test]
+    fn the_thread_for_extended_calls_makes_no_others() {
+        let now = Instant::now();
+        assert_eq!(begin(&mut queued([Ordinary; THREADS], now), now), [Ordinary; USUAL_CALLS]);
+    }
+
+    #[test]
+    fn the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar() {
+        let now = Instant::now();
+        let mut state = queued([Extended, Costly(0)].repeat(15), now);
+        begin(&mut state, now);
+        state.turns.extend(queued([Costly(1)], now).turns);
+        assert_eq!(begin(&mut state, now), [Costly(1)]);
+    }
+
+    #[test]
+    fn grammars_take_turns_however_many_replies_each_has() {
+        assert_eq!(rounds_behind([Costly(0), Costly(1)].repeat(15), Costly(2)), Some(1));
+    }
+
+    /// Bug 185. Each of the costly replies has a grammar of its own.
+    #[test]
     #[should_panic(expected = "it waits for the new costly replies")]
     fn a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time() {
-        let [costly, cheap] = [(); 2].map(|()| Grammar::new("start: /a+/", &OneLetter::default()));
-        let (mut state, now) = (State::default(), Instant::now());
-        for grammar in [&costly; 30].into_iter().chain([&cheap]) {
-            let reply = grammar.reply.clone();
-            state.turns.push_back(Turn {
-                reply,
-                is_costly: true,
-                is_extended: false,
-                not_before: now,
-            });
-        }
-        // In each round, every call that has begun runs until its time is up.
-        let rounds = (0..).position(|_| {
-            (state.costly_calls, state.extended_calls) = (0, 0);
-            let mut begun = std::iter::from_fn(|| state.take_turn(now));
-            begun.any(|turn| Arc::ptr_eq(&turn.reply, &cheap.reply))
-        });
-        assert!(rounds <= Some(1), "it waits for the new costly replies, for {rounds:?} rounds");
+        let rounds = rounds_behind((0..30).map(Costly), Costly(30));
+        assert!(
+            matches!(rounds, Some(0 | 1)),
+            "it waits for the new costly replies, for {rounds:?} rounds"
+        );
     }
 
     #[test]

@@ -18,6 +18,7 @@
 mod tests;
 
 use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -69,6 +70,7 @@ pub(super) struct Session {
     /// The remaining tokens that the grammar forces, as an earlier answer listed them.
     pub(super) forced: Vec<Token>,
     source: Arc<str>,
+    source_hash: u64,
     limits: GrammarLimits,
     reply: Vec<Token>,
     /// The answers so far, each under the path of draft tokens that it is for.
@@ -129,6 +131,16 @@ pub(super) enum Start {
     WithRoom(usize),
 }
 
+/// How long a reply's calls may take. Its account's queue goes by this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cost {
+    Ordinary,
+    /// It has overrun lately. The number is a hash of its grammar.
+    Costly(u64),
+    /// Its calls may take longer than the usual limit.
+    Extended,
+}
+
 /// What a session must remember of a call to make sense of its response.
 pub(super) struct Call {
     pub(super) limits: Limits,
@@ -140,6 +152,8 @@ pub(super) struct Call {
 
 impl Session {
     pub(super) fn new(source: &str, limits: GrammarLimits) -> Self {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(source.as_bytes());
         Self {
             is_queued: false,
             account: 0,
@@ -147,6 +161,7 @@ impl Session {
             is_optional: false,
             forced: Vec::new(),
             source: source.into(),
+            source_hash: hasher.finish(),
             limits,
             reply: Vec::new(),
             answers: BTreeMap::new(),
@@ -237,13 +252,23 @@ impl Session {
         }
     }
 
+    pub(super) fn cost(&self) -> Cost {
+        if self.is_extended() {
+            Cost::Extended
+        } else if self.is_costly() {
+            Cost::Costly(self.source_hash)
+        } else {
+            Cost::Ordinary
+        }
+    }
+
     /// Whether it has overrun lately. Its calls may then be long ones, and drafts get no masks.
-    pub(super) fn is_costly(&self) -> bool {
+    fn is_costly(&self) -> bool {
         self.is_in_doubt() || self.reply.len() < self.drafts_from
     }
 
     /// Whether its calls may take longer than the usual limit.
-    pub(super) fn is_extended(&self) -> bool {
+    fn is_extended(&self) -> bool {
         self.extensions() > 0
     }
 
