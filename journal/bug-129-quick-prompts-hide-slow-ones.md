@@ -10,7 +10,7 @@ Accounts whose last prompt was slow share one of the tokenizer's four threads. O
 A quick prompt clears the mark only once, since a pause of the machine can make anyone's prompt slow. An account that is slow again keeps the mark until it has had
 no slow prompt for a minute.
 
-Accounts with no mark can still fill the threads with their first two rounds of slow prompts, or with prompts that take just under 0.2 s. That is [bug 176](bug-176-first-slow-prompts-delay-others.md).
+Accounts with no mark could still fill the threads with their first two rounds of slow prompts, or with prompts that take just under 0.2 s. That was [bug 176](bug-176-first-slow-prompts-delay-others.md).
 
 ## Test
 `quick_prompts_between_slow_ones_do_not_let_them_delay_another_accounts`, in which the wait was 0.57 s without the fix and is none with it, and

@@ -1,24 +1,52 @@
 # Bug 185: a key's new costly replies delay its replies that rebuild
 
-This bug is open. It is what is left of [bug 156](bug-156-extended-replies-delay-others.md).
+This bug is open, for a key with two or more costly schemas. It is what is left of [bug 156](bug-156-extended-replies-delay-others.md).
 
 ## How it showed
 One key began 30 replies whose masks take about 2 s. Another reply of that key, which only rebuilds, took 104 s in place of 1.7 s, on a very busy machine.
 Its text was right. The key's ordinary replies and other keys' replies were not delayed. But a costly schema should harm no request but its own.
 
 ## Cause
-All of an account's replies that have overrun take turns on two threads. A costly one moves to the thread for extended calls only once it has used up its first 1.2 s of CPU time.
+All of an account's replies that had overrun took turns on two threads. A costly one moves to the thread for extended calls only once it has used up its first 1.2 s of CPU time.
 Until then, nothing tells it from one that only rebuilds. So 30 of them hold both threads for at least 18 s.
 
-## What was considered
-None of these was built.
+## Fix for one costly schema
+Replies that have overrun now take turns by grammar, and one grammar may hold only one of the two threads. Extended calls have a fifth thread, at the lowest priority, and no longer hold one of the two.
+So one costly schema leaves a thread for the account's others, however many replies it has. Only the order of calls has changed, and it has no part in how a reply ends.
+
+On a real anchor, one key began 30 replies with masks of about 2 s, and then a reply that rebuilds, which takes 6 to 10 s alone. Its text was the same in every run.
+The machine had three to five runnable threads for each core, so the figures are rough.
+
+| the 30 replies have | before, s | longest pause before, s | after, s | longest pause after, s |
+|---|---|---|---|---|
+| one schema | 146 to 198 | 61 | 7 to 12 | 3.5 |
+| three schemas | 120 | 10 | 116 | 8 |
+| 30 schemas | 89 | 18 | 103 | 15 |
+
+The scripts of bugs 15, 16 and 19 were run again, and held.
+
+The cost is that an account's replies with one schema rebuild one at a time, and not two. An account can make five calls at once, and not four. There has been no independent check yet.
+
+## What is left
+Two or more costly schemas still fill both threads. And a reply still waits for the costly replies that have its own schema.
+
+Two further orders were built and taken out. Each let a reply go first once it had shown that it only rebuilds: by getting a mask within its first 1.2 s, or else within 0.11 s.
+Beside one schema, the reply still took 31 to 89 s with the first, and 82 s with the second. Costly calls were seen on both threads, so the costly replies had passed as well: their first masks are cheap.
+Beside 30 schemas that began after its first rebuild, it took 108 and 129 s, against 148 s with no change.
+
+These were not built.
 
 - More threads would let one account take more processors from the others, which is worse.
-- A shorter first turn would shorten the delay, but it would still grow with the number of replies. And replies that only rebuild would be taken for costly ones more often.
+- A shorter first turn would shorten the delay, but it would still grow with the number of schemas. And replies that only rebuild would be taken for costly ones more often.
 - Sharing the two threads by the time that each reply has used would need a call to be suspended, with its memory, while another runs. The sandbox cannot do that.
 
 ## Test
-`a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time` is expected to fail.
+- `the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar`
+- `grammars_take_turns_however_many_replies_each_has`
+- `replies_that_have_overrun_have_the_same_cost_only_if_they_have_the_same_grammar`
+- `the_thread_for_extended_calls_makes_no_others`
+
+`a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time` is still expected to fail. Its 30 costly replies now have a grammar each.
 
 ## A long pause of the costly reply itself
 With a real vocabulary, one reply [paused for 210 s](bug-141-cpu-time-decides-a-costly-reply.md#independent-check) before it ended with `schema_too_costly`. That breaks no promise.

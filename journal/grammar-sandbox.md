@@ -31,7 +31,7 @@ paused machine makes no schema invalid.
 keeps the total under 740 MiB (at first 1 GiB) by ending the largest worker of the account that holds the most. That loses only a cache: the reply compiles its grammar again and replays its text. If it had made fewer than
 32 tokens with that worker, it first waits until twice its size is a fair share, since otherwise large grammars would evict one another for ever.
 
-**How to share the processors.** The kernel shares them between processes, so an account may make only four calls at once, however many replies it has. Workers run at nice 5,
+**How to share the processors.** The kernel shares them between processes, so an account may make only four calls at once, and [one whose time has been extended](bug-185-new-costly-replies-delay-a-rebuild.md), however many replies it has. Workers run at nice 5,
 and at nice 15 once they have been costly. Costly trials run only on idle processors, except for four at a time, so that a busy machine still refuses a lone costly schema within 2 s.
 That number was two at first. One account could then take both places, and on an overloaded machine another's valid schema got 429 in one test run of six.
 
