@@ -255,7 +255,7 @@ since changed; [a table below](#old-words) translates them.
 - [201](bug-201-twin-machines.md): a gateway on a copy of a running virtual machine could be taken for dead.
 - [202](bug-202-machine-never-identified.md): an anchor that was once short of descriptors never saw a gateway exit again.
 - [204](bug-204-gateways-ignore-a-pilot-after-a-removal.md): a pilot that removed a newcomer could be ignored by its own gateways.
-- [205](bug-205-revoked-operator-adds-a-key.md) (open): a revoked operator key can add a key through a restored pilot.
+- [205](bug-205-revoked-operator-adds-a-key.md): a revoked operator key could add a key through a restored pilot.
 - [206](bug-206-gateway-follows-a-pilot-after-a-recovery.md): after a forced recovery, an intact server's gateway could still use a restored pilot.
 - [210](bug-210-invitation-gives-too-much.md): an invitation could leak a server's key, and an inviter could choose where root writes.
 - [211](bug-211-multiple-wraps-around.md): a release build wrote numbers that were not multiples of `multipleOf`.
@@ -270,6 +270,7 @@ since changed; [a table below](#old-words) translates them.
 - [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams while that is silent.
 - [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
 - [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): on very slow disks, a stream that no one reads still stops late.
+- [232](bug-232-revoked-operator-revokes-honest-keys.md): a revoked operator key could revoke honest keys through a restored pilot.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 
 ## Old words

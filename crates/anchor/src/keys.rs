@@ -21,7 +21,8 @@ pub(crate) async fn synchronize(keyring: Keyring, ledger: Ledger) {
         let known = local.borrow_and_update().clone();
         let missing: Vec<_> =
             known.iter().filter(|grant| !recorded.covers(grant)).cloned().collect();
-        let is_behind = !missing.is_empty();
+        // A lone anchor's seals stay due until the cluster has grown.
+        let is_behind = !missing.is_empty() || recorded.awaits_seal();
         // Wait until this anchor has joined. Before that, the ledger may have the change and only
         // this replica lack it.
         if is_behind && ledger.has_joined() {

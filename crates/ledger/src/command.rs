@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
-use protocol::keys::{Grant, KeyChange, KeyRefusal};
+use protocol::keys::{Grant, KeyChange, KeyRefusal, Voters};
 use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
@@ -36,9 +36,9 @@ pub(crate) enum Command {
     Act(StreamId, StreamAction, Option<AccountId>),
     ChangeAnchor(AnchorId, AnchorChange),
     /// Adds and revokes the keys and join tokens that a node has found in its secrets folder.
-    RecordGrants(Vec<Grant>),
+    RecordGrants(Vec<Grant>, Voters),
     /// Adds and revokes keys for an operator, if the operator's own key is still in force.
-    ChangeKeys(KeyChange),
+    ChangeKeys(KeyChange, Voters),
     /// Says how many peers an anchor wants to admit with each limited join token. Replaces all of
     /// that anchor's earlier claims.
     ClaimTerminals(AnchorId, Vec<TerminalClaim>),
@@ -66,14 +66,14 @@ impl Command {
             Self::Submit(_)
             | Self::Resume(..)
             | Self::Act(..)
-            | Self::ChangeKeys(_)
+            | Self::ChangeKeys(..)
             | Self::ChangeModel(..)
             | Self::ChangePage(_) => true,
             Self::Join(_)
             | Self::Heartbeat(_)
             | Self::Decide(_)
             | Self::ChangeAnchor(..)
-            | Self::RecordGrants(_)
+            | Self::RecordGrants(..)
             | Self::ClaimTerminals(..)
             | Self::Invite(..)
             | Self::NoteRemoval(..)

@@ -32,7 +32,7 @@ use std::time::Duration;
 use imbl::{OrdMap, Vector};
 use model::{Logprobs, Token};
 use protocol::integrity::Checked;
-use protocol::keys::{Grant, Grants};
+use protocol::keys::Grants;
 use protocol::operating::AdminError;
 use protocol::page::Page;
 use protocol::serving::{End, Opened, Origin, Refusal, StreamAction};
@@ -345,11 +345,11 @@ impl State {
             Command::Act(stream, action, account) => {
                 Outcome::Answer(self.act(stream, action, account.unwrap_or_default()))
             }
-            Command::RecordGrants(grants) => {
-                Arc::make_mut(&mut self.grants).merge(grants.iter().map(Grant::committed));
+            Command::RecordGrants(grants, voters) => {
+                Arc::make_mut(&mut self.grants).record(grants, voters);
                 Outcome::Recorded
             }
-            Command::ChangeKeys(change) => self.change_keys(change),
+            Command::ChangeKeys(change, voters) => self.change_keys(change, voters),
             Command::ChangePage(change) => self.change_page(change),
             Command::Invite(address, taken) => {
                 Outcome::Invited(self.roster.invite(address, &taken))

@@ -2,13 +2,18 @@
 //!
 //! The ledger, each node's memory and each secrets folder hold a [`Grants`]. Nothing is ever removed
 //! from one, and a grant's [`Status`] only advances. So copies can be merged in any order, and no
-//! old copy can bring back a revoked key.
+//! old copy can bring back a revoked key. The one exception is a revocation that was ordered with a
+//! key that had itself been revoked, which `provisional` undoes.
+
+mod provisional;
 
 use std::fmt;
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
+use self::provisional::Provenance;
+pub use self::provisional::Voters;
 use crate::changes::ChangeId;
 use crate::integrity::CheckedMap;
 use crate::{AccountId, CallerId, JoinTokenId, Privacy};
@@ -82,12 +87,15 @@ pub struct Grant {
     #[serde(alias = "terms")]
     pub limits: KeyLimits,
     digest: String,
+    #[serde(default)]
+    provenance: Provenance,
 }
 
 impl Grant {
     /// Makes the grant for `secret`. It keeps only the secret's digest.
     pub fn new(name: &str, kind: Kind, limits: KeyLimits, secret: &str) -> Self {
-        Self { status: Status::Adding, name: name.into(), kind, limits, digest: digest(secret) }
+        let (digest, provenance) = (digest(secret), Provenance::default());
+        Self { status: Status::Adding, name: name.into(), kind, limits, digest, provenance }
     }
 
     /// Whether its secret is accepted.
@@ -108,7 +116,9 @@ impl Grant {
 
     /// The change that revokes it.
     pub fn revoked(&self) -> Self {
-        Self { status: Status::Revoking, ..self.clone() }
+        let mut revoked = Self { status: Status::Revoking, ..self.clone() };
+        revoked.provenance.revoked_by.clear();
+        revoked
     }
 
     /// The id of whoever holds this key. It is the same on every gateway.
@@ -170,25 +180,44 @@ pub struct Grants {
 impl Grants {
     /// Adds each of `grants` that is new or has a later status. Returns whether anything changed.
     pub fn merge(&mut self, grants: impl IntoIterator<Item = Grant>) -> bool {
-        let mut changed = false;
-        for grant in grants {
-            if !self.covers(&grant) {
-                self.digests.insert(grant.caller().into(), grant.digest.clone());
-                self.by_digest.insert(grant.digest.clone(), grant);
-                changed = true;
-            }
+        let fresh: Vec<_> = grants.into_iter().filter(|grant| !self.covers(grant)).collect();
+        if fresh.is_empty() {
+            return false;
         }
-        changed
+        let before = self.by_digest.clone();
+        for grant in fresh {
+            let grant = self.latest(&grant).unwrap_or(&grant).merged_with(&grant);
+            self.digests.insert(grant.caller().into(), grant.digest.clone());
+            self.by_digest.insert(grant.digest.clone(), grant);
+        }
+        self.undo_changes_by_sealed_keys();
+        self.by_digest != before
+    }
+
+    /// Commits `grants`, which come from a folder or an operator. Only the ledger calls this.
+    pub fn record(&mut self, grants: Vec<Grant>, voters: Voters) {
+        let held = self.clone();
+        self.merge(grants.iter().map(Grant::committed));
+        if voters == Voters::Several {
+            // A key that was already revoked here must not get credit for what has only now arrived.
+            self.seal(&held);
+            self.seal(&self.clone());
+        }
     }
 
     /// Applies an operator's change, either whole or not at all. Only the ledger calls this. So a
     /// change that is logged after its operator key was revoked is refused, even if the gateway had
     /// not heard of the revocation.
-    pub fn apply(&mut self, operator: CallerId, action: &KeyAction) -> Result<(), KeyRefusal> {
+    pub fn apply(
+        &mut self,
+        operator: CallerId,
+        action: &KeyAction,
+        voters: Voters,
+    ) -> Result<(), KeyRefusal> {
         if !self.is_operator(operator) {
             return Err(KeyRefusal::NotAnOperator);
         }
-        let fresh: Vec<_> = match action {
+        let mut fresh: Vec<_> = match action {
             KeyAction::Add(new) if self.named(&new.name).next().is_some() => {
                 return Err(KeyRefusal::NameTaken);
             }
@@ -203,7 +232,15 @@ impl Grants {
         if self.operators().all(|operator| fresh.iter().any(|it| it.digest == operator.digest)) {
             return Err(KeyRefusal::LastOperatorKey);
         }
-        self.merge(fresh);
+        if voters == Voters::One {
+            for Grant { provenance, .. } in &mut fresh {
+                match action {
+                    KeyAction::Add(_) => provenance.added_by = Some(operator),
+                    KeyAction::Revoke(_) => provenance.revoked_by = [operator].into(),
+                }
+            }
+        }
+        self.record(fresh, voters);
         Ok(())
     }
 
@@ -218,7 +255,7 @@ impl Grants {
 
     /// Whether this has `grant`, or a later copy of it.
     pub fn covers(&self, grant: &Grant) -> bool {
-        self.latest(grant) >= Some(grant)
+        self.latest(grant).is_some_and(|own| own == grant || *own == own.merged_with(grant))
     }
 
     /// This set's copy of `grant`.
@@ -291,23 +328,24 @@ fn digest(secret: &str) -> String {
 mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
+    use super::Voters::Several;
     use super::*;
 
-    fn operator(name: &str) -> Grant {
+    pub(super) fn operator(name: &str) -> Grant {
         Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name)
     }
 
-    fn revoke(name: &str) -> KeyAction {
+    pub(super) fn revoke(name: &str) -> KeyAction {
         KeyAction::Revoke(name.into())
     }
 
     #[test]
     fn of_two_operators_who_revoke_each_other_the_second_can_do_nothing_more() {
         let mut keys = Grants::from(["ann", "bob", "cy"].map(operator).to_vec());
-        assert_eq!(keys.apply(operator("ann").caller(), &revoke("bob")), Ok(()));
+        assert_eq!(keys.apply(operator("ann").caller(), &revoke("bob"), Several), Ok(()));
         let (before, bob) = (keys.clone(), operator("bob").caller());
         for action in [revoke("ann"), KeyAction::Add(operator("back door"))] {
-            assert_eq!(keys.apply(bob, &action), Err(KeyRefusal::NotAnOperator));
+            assert_eq!(keys.apply(bob, &action, Several), Err(KeyRefusal::NotAnOperator));
         }
         assert_eq!(keys, before);
     }
@@ -315,7 +353,7 @@ mod tests {
     #[test]
     fn an_operator_may_retire_its_own_key_unless_it_is_the_last() {
         let mut keys = Grants::from(["ann", "bob"].map(operator).to_vec());
-        let mut retire = |name| keys.apply(operator(name).caller(), &revoke(name));
+        let mut retire = |name| keys.apply(operator(name).caller(), &revoke(name), Several);
         assert_eq!(retire("ann"), Ok(()));
         assert_eq!(retire("bob"), Err(KeyRefusal::LastOperatorKey));
     }
@@ -356,7 +394,8 @@ mod tests {
     fn an_api_key_changes_nothing_and_a_name_is_given_once() {
         let api = |secret| Grant::new("app", Kind::ApiKey, KeyLimits::default(), secret);
         let mut keys = Grants::from(vec![operator("ann")]);
-        let mut add = |asker, new| keys.apply(operator(asker).caller(), &KeyAction::Add(new));
+        let mut add =
+            |asker, new| keys.apply(operator(asker).caller(), &KeyAction::Add(new), Several);
         assert_eq!(add("ann", api("one")), Ok(()));
         assert_eq!(add("ann", api("two")), Err(KeyRefusal::NameTaken));
         assert_eq!(add("one", operator("bob")), Err(KeyRefusal::NotAnOperator));

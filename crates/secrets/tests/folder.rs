@@ -132,3 +132,15 @@ fn a_gateway_that_may_not_replace_the_list_of_keys_still_records_a_revocation() 
     assert!(!root.path().join("gateway-grants.json").exists());
     assert!(folder.grants().unwrap().find(&api_key).is_none());
 }
+
+#[test]
+fn a_list_of_grants_that_records_no_authors_is_still_read() {
+    let (root, folder, _) = folder();
+    let (path, grants) = (root.path().join("grants.json"), folder.grants().unwrap());
+    let mut list = serde_json::to_value(&grants).unwrap();
+    for grant in list.as_array_mut().unwrap() {
+        grant.as_object_mut().unwrap().remove("provenance").unwrap();
+    }
+    fs::write(path, list.to_string()).unwrap();
+    assert_eq!(folder.grants().unwrap(), grants);
+}

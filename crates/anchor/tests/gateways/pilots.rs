@@ -8,7 +8,7 @@ use std::time::Duration;
 use link::{Identity, Links, Purpose, Simulated};
 use protocol::changes::{ChangeCount, ChangeId};
 use protocol::cluster::Membership;
-use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind};
+use protocol::keys::{Grant, Grants, KeyAction, KeyChange, KeyLimits, Kind};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId, ClusterId};
 use secrets::Keyring;
@@ -86,18 +86,32 @@ fn operator(name: &str) -> Grant {
     Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name)
 }
 
-fn ask(cluster: &mut Cluster, anchor: u32, asker: &str, action: KeyAction) {
-    let id = ChangeId { operator: operator(asker).caller(), after: ChangeCount(0), nonce: 1 };
-    cluster.with_gateway(anchor, async move |gateway| {
-        gateway.until(|gateway| gateway.grants.is_operator(id.operator)).await;
-        gateway.change_keys(KeyChange { id, action }).await.unwrap();
-    });
+/// Who asks for a change of keys, and for what.
+type Change = (&'static str, KeyAction);
+
+fn add(asker: &'static str, name: &str) -> Change {
+    (asker, KeyAction::Add(operator(name)))
 }
 
-/// See `journal/bug-205-revoked-operator-adds-a-key.md`.
-#[test]
-#[should_panic(expected = "the revoked operator has a key again")]
-fn a_key_that_a_revoked_operator_adds_on_a_restored_pilot_does_not_work_on_the_other_servers() {
+fn revoke(asker: &'static str, name: &str) -> Change {
+    (asker, KeyAction::Revoke(name.into()))
+}
+
+/// Each call for one ledger must name another anchor, since that keeps the changes' nonces apart.
+fn ask(cluster: &mut Cluster, anchor: u32, changes: Vec<Change>) {
+    for (nonce, (asker, action)) in (u128::from(anchor) << 32..).zip(changes) {
+        let id = ChangeId { operator: operator(asker).caller(), after: ChangeCount(0), nonce };
+        cluster.with_gateway(anchor, async move |gateway| {
+            gateway.until(|gateway| gateway.grants.is_operator(id.operator)).await;
+            gateway.change_keys(KeyChange { id, action }).await.unwrap();
+        });
+    }
+}
+
+/// Takes an image of a pilot whose operators are Ann and Bob. Keys are changed while it is still
+/// alone, once it has grown, and when it has been restored and is cut off. Returns the keys that the
+/// other servers have after it has rejoined them.
+fn keys_after_a_restore([alone, grown, restored]: [Vec<Change>; 3]) -> Grants {
     let folder_in_the_image = || {
         let folder = Folder::default();
         folder.keys.merge(["ann", "bob"].map(operator));
@@ -106,18 +120,19 @@ fn a_key_that_a_revoked_operator_adds_on_a_restored_pilot_does_not_work_on_the_o
     let folder = Rc::new(RefCell::new(folder_in_the_image()));
     let mut cluster = pilot(folder.clone());
     let image = cluster.disks[0].copy();
+    ask(&mut cluster, 0, alone);
     for newcomer in [1, 2] {
         cluster.sim.bounce(host(newcomer));
         cluster.with_gateway(newcomer, async |_| sleep(Duration::from_secs(3)).await);
     }
-    ask(&mut cluster, 1, "ann", KeyAction::Revoke("bob".into()));
+    ask(&mut cluster, 1, grown);
 
     cluster.cut_power(0);
     cluster.disks[0].roll_back(&image);
     folder.replace(folder_in_the_image());
     [1, 2].into_iter().for_each(|other| cluster.sim.partition(host(0), host(other)));
     cluster.sim.bounce(host(0));
-    ask(&mut cluster, 0, "bob", KeyAction::Add(operator("back door")));
+    ask(&mut cluster, 0, restored);
     cluster.run(async { sleep(Duration::from_secs(1)).await });
 
     // The real operator keeps the others' side, and so empties the pilot's data folder.
@@ -128,6 +143,24 @@ fn a_key_that_a_revoked_operator_adds_on_a_restored_pilot_does_not_work_on_the_o
     cluster.sim.bounce(host(0));
     cluster.run(async { sleep(Duration::from_secs(10)).await });
     let grants = cluster.with_gateway(1, async |gateway| gateway.grants.clone());
+    assert_eq!(folder.borrow().keys.all(), grants, "the pilot's folder differs from the ledger");
+    grants
+}
+
+#[test]
+fn a_key_that_a_revoked_operator_adds_on_a_restored_pilot_does_not_work_on_the_other_servers() {
+    let grants =
+        keys_after_a_restore([vec![], vec![revoke("ann", "bob")], vec![add("bob", "back door")]]);
     assert!(grants.find("ann").is_some() && grants.find("bob").is_none());
     assert!(grants.find("back door").is_none(), "the revoked operator has a key again");
+}
+
+#[test]
+fn a_revoked_operator_cannot_use_a_restored_pilot_to_withdraw_the_honest_keys() {
+    let alone = vec![add("bob", "cy"), add("ann", "dee"), revoke("ann", "bob")];
+    let restored = vec![add("bob", "second"), add("second", "third"), revoke("third", "ann")];
+    let grants = keys_after_a_restore([alone, vec![], restored]);
+    let is_in_force = |name| grants.find(name).is_some();
+    assert_eq!(["ann", "cy", "dee"].map(is_in_force), [true; 3], "an honest key is lost");
+    assert_eq!(["bob", "second", "third"].map(is_in_force), [false; 3]);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::changes::ChangeCount;
-use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal};
+use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal, Voters};
 use protocol::serving::Refusal;
 use tokio::sync::watch;
 
@@ -24,18 +24,25 @@ impl Ledger {
         Ok(self.local.state().change_count())
     }
 
-    /// Tries once to commit these additions and revocations. [`Self::grants`] shows whether it did.
+    /// Tries once to commit these additions and revocations, and any seal that is due.
+    /// [`Self::grants`] shows whether it did.
     pub async fn record_grants(&self, mut grants: Vec<Grant>) {
         let recorded = self.local.grants.borrow().clone();
         grants.retain(|grant| !recorded.covers(grant));
-        if !grants.is_empty() {
-            self.try_commit(Command::RecordGrants(grants)).await;
+        let voters = self.voters_so_far();
+        if !grants.is_empty() || voters == Voters::Several && recorded.awaits_seal() {
+            self.try_commit(Command::RecordGrants(grants, voters)).await;
         }
+    }
+
+    fn voters_so_far(&self) -> Voters {
+        // A replica that has no log yet may be about to found a ledger by itself.
+        if self.is_lone() || self.id().is_none() { Voters::One } else { Voters::Several }
     }
 
     /// Makes an operator's change, if the operator's key is in force when the change is applied.
     pub async fn change_keys(&self, change: KeyChange) -> Result<Result<(), KeyRefusal>, Refusal> {
-        match self.try_commit(Command::ChangeKeys(change)).await {
+        match self.try_commit(Command::ChangeKeys(change, self.voters_so_far())).await {
             Some(Outcome::KeysChanged(outcome)) => Ok(outcome),
             _ => Err(Refusal::Unavailable),
         }

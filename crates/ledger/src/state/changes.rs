@@ -5,7 +5,7 @@ use std::sync::Arc;
 use imbl::Vector;
 use protocol::changes::{ChangeCount, ChangeId};
 use protocol::integrity::Checked;
-use protocol::keys::{KeyChange, KeyRefusal};
+use protocol::keys::{KeyChange, KeyRefusal, Voters};
 use protocol::page::{Page, PageChange, PageRefusal};
 use serde::{Deserialize, Serialize};
 
@@ -29,9 +29,17 @@ impl State {
         ChangeCount(self.changes.forgotten + self.changes.latest.len() as u64)
     }
 
-    pub(super) fn change_keys(&mut self, KeyChange { id, action }: KeyChange) -> Outcome {
+    pub(super) fn change_keys(
+        &mut self,
+        KeyChange { id, action }: KeyChange,
+        voters: Voters,
+    ) -> Outcome {
         self.apply_once(id, Outcome::KeysChanged(Err(KeyRefusal::NotAnOperator)), |state| {
-            Outcome::KeysChanged(Arc::make_mut(&mut state.grants).apply(id.operator, &action))
+            Outcome::KeysChanged(Arc::make_mut(&mut state.grants).apply(
+                id.operator,
+                &action,
+                voters,
+            ))
         })
     }
 

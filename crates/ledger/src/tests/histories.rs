@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use protocol::keys::Voters;
 
 use super::*;
 use crate::command::Session;
@@ -51,7 +52,10 @@ fn any_step() -> impl Strategy<Value = Step> {
     let action = prop::sample::select(&[StreamAction::Cancel, StreamAction::Erase]);
     let grant = |(name, is_revoked): (u8, bool)| {
         let grant = super::changes::operator(&name.to_string());
-        Command::RecordGrants(vec![if is_revoked { grant.revoked() } else { grant }])
+        Command::RecordGrants(
+            vec![if is_revoked { grant.revoked() } else { grant }],
+            Voters::Several,
+        )
     };
     let command = prop_oneof![
         1 => (0..STREAMS, action).prop_map(|(stream, action)| Command::Act(StreamId(stream), action, None)),
