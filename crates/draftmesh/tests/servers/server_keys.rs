@@ -54,6 +54,15 @@ async fn while_posing<T>(
     }
 }
 
+/// Repeats a revocation that names no recipients, until it succeeds or is refused with this `doubt`.
+async fn revoke_unless(server: &Server, doubt: &str) {
+    until(async || {
+        let output = server.try_run(REVOKE).await;
+        output.status.success() || String::from_utf8_lossy(&output.stderr).contains(doubt)
+    })
+    .await;
+}
+
 /// Returns an address that leads to `server`, except for connections that ask for its own key.
 async fn diverting_to(thief: &Server, server: &Server) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -130,11 +139,7 @@ async fn a_thief_who_joined_before_the_removal_gets_no_certificates_though_none_
     first.run("anchors remove 2").await;
 
     let doubt = format!("does not know which server is at {}", thief.address());
-    until(async || {
-        let output = first.try_run(REVOKE).await;
-        output.status.success() || String::from_utf8_lossy(&output.stderr).contains(&doubt)
-    })
-    .await;
+    revoke_unless(&first, &doubt).await;
     assert!(thief.read("secrets/anchor.pem") == certificate, "the thief got a new one");
 }
 
@@ -178,11 +183,7 @@ async fn a_thief_who_takes_an_invited_servers_address_before_it_starts_gets_no_c
     until(async || thief.metric("draftmesh_serving").await == 1.0).await;
 
     let doubt = format!("more than one server has been at {}", thief.address());
-    until(async || {
-        let output = first.try_run(REVOKE).await;
-        output.status.success() || String::from_utf8_lossy(&output.stderr).contains(&doubt)
-    })
-    .await;
+    revoke_unless(&first, &doubt).await;
     assert!(thief.read("secrets/anchor.pem") == certificate, "the thief got a new one");
 }
 
