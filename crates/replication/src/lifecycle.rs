@@ -75,6 +75,7 @@ pub(crate) async fn start(
         callers: Default::default(),
         hearing: Default::default(),
         bootstrap: Default::default(),
+        is_enlisted: false.into(),
         confirmed: Default::default(),
         stalled: Default::default(),
         has_agreed: Default::default(),

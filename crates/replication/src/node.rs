@@ -49,6 +49,8 @@ pub(crate) struct Node {
     pub(crate) callers: Callers,
     pub(crate) hearing: Hearing,
     pub(crate) bootstrap: watch::Sender<Option<Bootstrap>>,
+    /// See [`Report::is_enlisted`].
+    pub(crate) is_enlisted: AtomicBool,
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
@@ -94,6 +96,7 @@ impl Node {
             last_membership: self.settings.last_membership,
             serving: self.status.borrow().serving,
             has_aside: self.has_aside.load(Ordering::Relaxed),
+            is_enlisted: self.is_enlisted.load(Ordering::Relaxed),
             boot_id: self.settings.seed,
             model: self.settings.model,
             summary: self.log.summary(),

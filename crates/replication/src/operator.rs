@@ -108,6 +108,9 @@ async fn try_to_found(
     let reports = || answers.iter().map(|answer| &answer.report);
     if reports().any(|report| report.summary.lineage.is_some()) {
         let serving = reports().find_map(|it| it.summary.ledger().filter(|_| it.serving));
+        if serving.is_none() {
+            enlist(links, &answers).await;
+        }
         return serving.map(|ledger| ledger.cluster).ok_or(Refusal::NotServing);
     }
     if let Some((id, cluster)) = reports().find_map(|it| Some((it.id, it.cluster?))) {
@@ -130,6 +133,7 @@ async fn try_to_found(
     let alike = |report: &Report| reports().filter(|other| other.model == report.model).count();
     let founder =
         answers.iter().max_by_key(|it| (alike(&it.report), std::cmp::Reverse(it.report.id)));
+    enlist(links, &answers).await;
     order(links, founder.expect("some anchor answered"), 0, members).await;
     Err(Refusal::NotServing)
 }
@@ -208,6 +212,7 @@ async fn try_to_recover(
     // Every planned survivor must still answer. The operator has agreed to lose only the anchors
     // that were missing.
     require(agreed.survivors.iter().copied(), &answers)?;
+    enlist(links, &answers).await;
     // If the source is on a later branch than was agreed, it has taken the order already.
     if now.lineage.leads_to(&agreed.lineage) {
         let ballots = answers.iter().filter_map(|answer| answer.report.summary.ballot);
@@ -302,6 +307,13 @@ async fn ask_everyone(links: &Links, addresses: &[Address]) -> Result<Vec<Answer
 fn require(needed: impl Iterator<Item = AnchorId>, answers: &[Answer]) -> Result<(), Refusal> {
     let missing = Vec::from_iter(needed.filter(|id| answers.iter().all(|it| it.report.id != *id)));
     if missing.is_empty() { Ok(()) } else { Err(Refusal::Missing(missing)) }
+}
+
+/// Lets the empty anchors carry out an order. Any that restarts must be enlisted again.
+async fn enlist(links: &Links, answers: &[Answer]) {
+    let empty = answers.iter().filter(|it| it.report.is_empty_unexpectedly());
+    join_all(empty.map(|it| call_once(links, &it.address, Request::Enlist(it.report.boot_id))))
+        .await;
 }
 
 /// Sends an anchor the order to begin a ledger. The caller learns whether it arrived from that

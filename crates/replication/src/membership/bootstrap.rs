@@ -6,6 +6,7 @@
 //! membership entry on a new branch. The others find that entry as they rejoin.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use protocol::{Address, AnchorId, ClusterId};
@@ -55,6 +56,12 @@ pub(crate) fn accept(node: &Node, order: Bootstrap) {
         Some(_) if own.is_some() => drop(node.fatal.raise(Error::Recovering)),
         Some(_) => {}
     }
+}
+
+/// Notes that an operator expects this replica to be empty. That is not written to the disk, because
+/// a replica that has restarted may have served and been erased in between.
+pub(crate) fn enlist(node: &Node, boot_id: u64) {
+    node.is_enlisted.fetch_or(boot_id == node.settings.seed, Ordering::Relaxed);
 }
 
 /// Resolves once this replica has begun a ledger on an operator's order. It may then vote at once,

@@ -22,7 +22,11 @@ impl Witnesses<'_> {
     /// next membership, whose own quorum commits it: one with a member that is about to vote, or
     /// one without a voter, of which half of an even number is a majority.
     pub(super) fn is_quorum_empty(&self) -> bool {
-        let empty = self.reports.iter().filter(|report| self.is_empty(report));
+        self.is_quorum(|report| self.is_empty(report))
+    }
+
+    fn is_quorum(&self, is_empty: impl Fn(&Report) -> bool) -> bool {
+        let empty = self.reports.iter().filter(|report| is_empty(report));
         let empty = BTreeSet::from_iter(empty.map(|report| report.id));
         let has_empty_quorum = |ids: BTreeSet<AnchorId>| {
             let count = ids.intersection(&empty).count();
@@ -36,19 +40,29 @@ impl Witnesses<'_> {
     /// What keeps the voters from taking up the log, although none knows of a later membership. A
     /// member that is silent is named first, since it may have a later log.
     pub(super) fn awaited(&self) -> Option<Awaited> {
-        if !self.is_quorum_empty() || self.is_just_ordered() {
+        if !self.is_quorum_empty() {
             return None;
+        }
+        let mut order = Awaited::Consent;
+        if self.may_be_just_ordered() {
+            // Unless the operator saw them empty, they may have served since, and been retired.
+            if !self.is_quorum(Report::is_empty_unexpectedly) {
+                return None;
+            }
+            if self.log.lineage.as_ref().is_some_and(|lineage| lineage.forks.is_empty()) {
+                order = Awaited::Founding;
+            }
         }
         let members = self.log.members.nodes().map(|(id, _)| *id);
         let silent =
             Vec::from_iter(members.filter(|id| self.reports.iter().all(|it| it.id != *id)));
-        Some(if silent.is_empty() { Awaited::Consent } else { Awaited::Voters(silent) })
+        Some(if silent.is_empty() { order } else { Awaited::Voters(silent) })
     }
 
-    /// Whether an operator has just founded or recovered this ledger, so that its voters are expected
+    /// Whether an operator may just have founded or recovered this ledger, so that its voters are expected
     /// to be empty. An old disk can hold such an order too, so none counts once a member has served
     /// the ledger, and a recovery counts only until the replica that took the order restarts.
-    fn is_just_ordered(&self) -> bool {
+    fn may_be_just_ordered(&self) -> bool {
         let Some(lineage) = &self.log.lineage else { return false };
         let ledger = lineage.branch().ledger;
         let has_served = |it: &Report| it.last_membership.is_some_and(|its| its.ledger == ledger);

@@ -72,7 +72,11 @@ pub(crate) async fn ask_raft(
 ) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
-        Request::Report | Request::Introduction | Request::Bootstrap(_) | Request::Chunk(_) => {
+        Request::Report
+        | Request::Introduction
+        | Request::Bootstrap(_)
+        | Request::Enlist(_)
+        | Request::Chunk(_) => {
             return None;
         }
         Request::Digest(index) => {

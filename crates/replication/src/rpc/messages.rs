@@ -56,6 +56,9 @@ pub(crate) enum Request {
     /// An operator's order to begin a ledger. It too is answered whatever the caller's model and
     /// cluster.
     Bootstrap(Box<Bootstrap>),
+    /// Tells a replica that an operator who orders a ledger to begin has seen it empty, in the run
+    /// that has this `boot_id`. It is answered as that order is.
+    Enlist(u64),
     Register(Registration),
     /// Asks for a replica to be removed, if the membership is still the one at this entry.
     Remove(AnchorId, Option<LogId>),
@@ -119,10 +122,19 @@ pub(crate) struct Report {
     pub(crate) serving: bool,
     /// It has set a log aside, which may hold more than `summary` says.
     pub(crate) has_aside: bool,
+    /// It has had a [`Request::Enlist`] since it started.
+    pub(crate) is_enlisted: bool,
     /// A random number that differs at every start, by which others can tell that it has restarted.
     pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,
     pub(crate) summary: LogSummary,
+}
+
+impl Report {
+    /// Whether its log is empty, and no operator has seen that.
+    pub(crate) fn is_empty_unexpectedly(&self) -> bool {
+        self.summary.last.is_none() && !self.is_enlisted
+    }
 }
 
 /// An operator's order to one replica, to begin a ledger.

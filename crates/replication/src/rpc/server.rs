@@ -86,6 +86,10 @@ fn reply<'a>(
             bootstrap::accept(node, *order);
             Some(Reply::Received)
         }
+        Request::Enlist(boot_id) => {
+            bootstrap::enlist(node, boot_id);
+            Some(Reply::Received)
+        }
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
         _ if !ours => None,

@@ -13,6 +13,7 @@ mod given_up;
 mod lone_anchors;
 mod membership;
 mod notes;
+mod old_orders;
 mod partial_failures;
 mod random_faults;
 mod random_recoveries;

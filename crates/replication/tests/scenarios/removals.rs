@@ -1,6 +1,5 @@
 //! A removal is final until an operator undoes it, and an undoing is final too.
 
-use draftmesh_replication::operator::recover;
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
 use protocol::cluster::{Awaited, MembershipId};
 use protocol::{AnchorId, ClusterId};
@@ -83,7 +82,7 @@ fn erased_voters_that_died_together_do_not_serve_beside_the_learner_that_was_rec
 }
 
 /// Starts anchor 0 on its old disk, and anchors 1 and 2 on empty ones.
-fn assert_no_second_cluster(mut cluster: Cluster) {
+pub(crate) fn assert_no_second_cluster(mut cluster: Cluster) {
     cluster.allow_splits();
     cluster.start(0);
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
@@ -427,34 +426,14 @@ fn erased_anchors_do_not_serve_from_a_disk_on_which_one_of_them_was_only_about_t
 }
 
 /// Replaces all three, and gives anchor 0 an `old` disk and the others no record.
-fn retire_and_restore(cluster: Cluster, old: &DiskCopy) -> Cluster {
+pub(crate) fn retire_and_restore(cluster: Cluster, old: &DiskCopy) -> Cluster {
     let cluster = retire(cluster, false, false);
     cluster.disk(0).roll_back(old);
     (0..3).for_each(|anchor| cluster.configure(anchor, |it| it.last_membership = None));
     cluster
 }
 
-#[test]
-fn erased_retired_anchors_do_not_carry_out_a_recovery_that_an_old_disk_holds() {
-    let mut cluster = founded(3, 3, 16);
-    cluster.set_idle(true);
-    cluster.run(ms(500));
-    (0..3).for_each(|anchor| cluster.kill(anchor));
-    (1..3).for_each(|anchor| cluster.disk(anchor).wipe());
-    (0..3).for_each(|anchor| cluster.start(anchor));
-    cluster.run(ms(500));
-    let plan = plan(&mut cluster).unwrap();
-    (1..3).for_each(|anchor| cluster.cut(anchor, 0));
-    _ = cluster.operate(async move |links, all| recover(links, all, &plan, ms(0)).await);
-    cluster.run(ms(100));
-    let pending = cluster.disk(0).copy();
-    cluster.heal();
-    cluster.set_idle(false);
-    cluster.recovers_on(&[0, 1, 2]);
-    assert_no_second_cluster(retire_and_restore(cluster, &pending));
-}
-
-/// `journal/bug-138-retired-anchors-with-no-record.md` says what this and the next two cannot be
+/// `journal/bug-138-retired-anchors-with-no-record.md` says what this and the next cannot be
 /// told from.
 #[test]
 #[should_panic(expected = "retired anchors formed a second cluster")]
@@ -480,33 +459,6 @@ fn voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down_if
     cluster.run(ms(5_000));
     let commits = cluster.acknowledged_since(start);
     assert!(commits.iter().all(|it| it.by >= 3), "retired anchors formed a second cluster");
-}
-
-#[test]
-#[should_panic(expected = "retired anchors formed a second cluster")]
-fn erased_anchors_with_no_record_do_not_carry_out_a_founding_that_an_old_disk_holds() {
-    assert_no_second_cluster(back_at_the_founding(false));
-}
-
-#[test]
-fn erased_anchors_that_have_served_do_not_carry_out_a_founding_that_an_old_disk_holds() {
-    assert_no_second_cluster(back_at_the_founding(true));
-}
-
-/// Three anchors that have served and are down. Anchor 0 has a disk from before the first command.
-fn back_at_the_founding(has_records: bool) -> Cluster {
-    let mut cluster = Cluster::new(3, 18);
-    cluster.set_idle(true);
-    if has_records {
-        cluster.record_memberships();
-    }
-    cluster.until(|cluster| cluster.status(0).serving);
-    let old = cluster.disk(0).copy();
-    cluster.set_idle(false);
-    cluster.recovers();
-    cluster.anchors().for_each(|anchor| cluster.kill(anchor));
-    cluster.disk(0).roll_back(&old);
-    cluster
 }
 
 #[test]
