@@ -108,12 +108,26 @@ impl Client {
         }
     }
 
+    /// Extends a message of uncommitted entries as far as the receiver's promotion, if that has been
+    /// logged since. The receiver may become the only one to have those entries on disk. It must
+    /// then know that it votes, because no other candidate could reach the floor.
+    fn add_promotion(&self, append: &mut AppendEntriesRequest<Types>) {
+        let Connections { applier, log, .. } = &self.connections;
+        if let Some(last) = append.entries.last().map(|entry| entry.log_id.index)
+            && last >= applier.count()
+        {
+            let (to, leader) = (self.connection.route.to, append.vote.leader_id);
+            append.entries.extend(log.up_to_promotion(last + 1, to, leader));
+        }
+    }
+
     /// Resolves once the request is queued, to a future of its result.
     async fn start_append(
         &self,
-        append: AppendEntriesRequest<Types>,
+        mut append: AppendEntriesRequest<Types>,
     ) -> Called<impl Future<Output = Called<AppendResult<Types>>> + use<>> {
         self.may_speak()?;
+        let last = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
         let channel = if self.heartbeats {
             &self.connection.control
         } else {
@@ -122,12 +136,14 @@ impl Client {
             let lately =
                 |heard: &Option<Instant>| heard.is_some_and(|at| at.elapsed() < DEAF_AFTER);
             timeout(LEASE, heard.wait_for(lately)).await.map_err(|_| unreachable())?.ok();
+            self.add_promotion(&mut append);
             &self.connection.bulk
         };
         let reply = channel.call(Request::Append(append));
-        Ok(async {
+        Ok(async move {
             let Ok(Reply::Appended(result)) = reply.await else { return Err(unreachable().into()) };
-            Ok(result.map_err(Into::into))
+            // Raft must not hear of entries that it did not ask to have sent.
+            Ok(result.map(|accepted| accepted.min(last)).map_err(Into::into))
         })
     }
 

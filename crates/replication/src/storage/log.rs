@@ -4,6 +4,7 @@
 //! commit, so a slow disk makes larger batches and no queue.
 
 mod branch;
+mod promotion;
 mod writer;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -44,25 +44,35 @@ fn an_anchor_that_lost_its_vote_has_it_back_by_the_time_it_serves() {
     cluster.recovers_on(&[dead, other]);
 }
 
+/// The disks of two voters stall at this `moment` of the third's return, and all then lose power.
+fn lose_power_during_a_return(moment: u64, stalled_for: u64) {
+    let mut cluster = Cluster::new(3, moment);
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |settings| settings.replace_after = ms(400));
+    }
+    cluster.recovers();
+    let [leader, returning, other] = cluster.roles();
+    cluster.kill(returning);
+    cluster.run(ms(1_000));
+    cluster.start(returning);
+    cluster.run(ms(moment));
+    [leader, other].into_iter().for_each(|anchor| cluster.disk(anchor).set_delay(ms(1_000)));
+    cluster.run(ms(stalled_for));
+    cluster.anchors().for_each(|it| cluster.restart_after(it, |disk| disk.set_delay(ms(2))));
+    cluster.recovers();
+}
+
 /// While it is consulted and has no vote, it could set a floor that no candidate can reach.
 #[test]
 fn a_loss_of_all_power_at_any_moment_of_a_voters_return_needs_no_operator() {
-    for moment in (0..400).step_by(40) {
-        let mut cluster = Cluster::new(3, moment);
-        for anchor in cluster.anchors() {
-            cluster.configure(anchor, |settings| settings.replace_after = ms(400));
-        }
-        cluster.recovers();
-        let [leader, returning, other] = cluster.roles();
-        cluster.kill(returning);
-        cluster.run(ms(1_000));
-        cluster.start(returning);
-        cluster.run(ms(moment));
-        [leader, other].into_iter().for_each(|anchor| cluster.disk(anchor).set_delay(ms(1_000)));
-        cluster.run(ms(50));
-        cluster.anchors().for_each(|it| cluster.restart_after(it, |disk| disk.set_delay(ms(2))));
-        cluster.recovers();
-    }
+    (0..400).step_by(40).for_each(|moment| lose_power_during_a_return(moment, 50));
+}
+
+/// The stall lasts until the promotion has been logged, behind entries that are not committed.
+#[test]
+fn a_returning_voter_that_alone_has_the_entries_before_its_promotion_can_be_elected() {
+    (0..400).step_by(20).for_each(|moment| lose_power_during_a_return(moment, 120));
+    (100..200).step_by(4).for_each(|moment| lose_power_during_a_return(moment, 50));
 }
 
 #[test]
