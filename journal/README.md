@@ -271,6 +271,7 @@ since changed; [a table below](#old-words) translates them.
 - [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
 - [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): on very slow disks, a stream that no one reads still stops late.
 - [232](bug-232-revoked-operator-revokes-honest-keys.md): a revoked operator key could revoke honest keys through a restored pilot.
+- [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 
 ## Old words

@@ -1,6 +1,6 @@
 # Bug 138: retired anchors that had no record of their successors formed a second cluster
 
-This is fixed wherever most voters have been erased, unless the old disk is from before the ledger's first command. It stays open for that, and where at most half of them have been erased.
+This is fixed wherever most voters have been erased. It stays open where at most half of them have been erased.
 
 ## How it showed
 Three voters had been replaced. One still had its disk from before that, the data folders of the other two had been erased, and all three were started again. In two cases they served from the old disk,
@@ -20,6 +20,10 @@ with and without a member that is about to vote, since the next membership is co
 
 Voters are expected to be empty just after a founding or a recovery. So the rule does not apply until some member has served that ledger, or the anchor that took the order to recover has restarted.
 
+That exception left two ways to a second cluster, if no one had a record. The old disk could be from before the ledger's first command. Or the source of a recovery could have been cut off ever since it took the order, while the others were
+recovered without it, replaced and erased. So `anchors found` and `anchors recover` now *enlist* each anchor that they find empty, and the exception covers only those. An anchor forgets that when it restarts, as it must before it can be erased.
+Both commands enlist it again for as long as they wait, so a crash in the middle of either needs nothing more than the command.
+
 ## What is left
 In each case the retired anchors have the same files, and get the same messages, as live ones that must serve. Their successors may be out of reach, so any rule serves in both runs or in neither.
 
@@ -27,9 +31,6 @@ In each case the retired anchors have the same files, and get the same messages,
 |---|---|
 | One is restored from a copy that was made while only two voted. The other of those two is erased, and has no later record. | An anchor gets a new machine while the third is dead (A10 and D4). |
 | All the voters died together, at most half are erased, and the learner that was recovered is out of reach. `anchors recover` warns of it ([bug 91](bug-91-returning-voters-split-the-ledger.md)). | A restart beside a dead learner (A10). |
-| The old disk is from before the ledger's first command, and no one has a record. The second cluster then begins empty. | A crash during the founding. |
-
-A recovery looks just ordered for as long as its source runs and hears nothing, so erased voters with no record would carry it out if that source had been cut off ever since. That is the third case again, and has no test of its own.
 
 `draftmesh secrets rotate --revoke-old` makes the other nodes refuse retired anchors.
 
@@ -41,17 +42,21 @@ A recovery looks just ordered for as long as its source runs and hears nothing, 
 - `erased_anchors_do_not_serve_from_a_disk_on_which_one_of_them_was_only_about_to_vote`
 - `erased_retired_anchors_do_not_carry_out_a_recovery_that_an_old_disk_holds`
 - `erased_anchors_that_have_served_do_not_carry_out_a_founding_that_an_old_disk_holds`
+- `erased_anchors_with_no_record_do_not_carry_out_a_founding_that_an_old_disk_holds`, which used to be expected to fail
+- `erased_retired_anchors_do_not_carry_out_a_recovery_whose_source_has_been_cut_off_ever_since`
+- `empty_survivors_that_restart_during_a_recovery_carry_it_out_when_it_is_ordered_again`
+- `founders_that_all_restart_with_one_log_ask_for_the_founding_again_and_then_serve`
 - `two_voters_that_lose_their_disks_do_not_serve_from_the_log_of_a_third_that_was_behind`
 
 These are expected to fail, one for each row above:
 
 - `erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted`
 - `voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down_if_one_is_erased`
-- `erased_anchors_with_no_record_do_not_carry_out_a_founding_that_an_old_disk_holds`
 
 ## Cost
 If most voters lose their disks at once, service waits for `anchors recover`. That is [bug 145](bug-145-two-lost-disks-need-an-operator.md), which also lists the tests that changed.
 If the source of a recovery restarts while most survivors are still empty, the command must be repeated. An anchor's status has one more reason to wait.
+So must `anchors found` or `anchors recover`, if the command has ended and most voters restart while they are still empty. The link has one more request, and a replica's report one more field.
 
 ## Independent check
 The first fix let empty voters serve if their records were current and every learner answered. It argued that records which were restored to match the old disk cannot be told from those of live members that have lost two disks,
@@ -66,3 +71,5 @@ The scripts of bugs 23 to 25 hold. So does that of bug 23 with the secrets folde
 A second check attacked the present rule with seeded searches in simulated time: foundings of two to five anchors, pilots that grow, replacements, and recoveries on a majority, amid crashes, partitions and slow disks, with and without
 `--trust-disk`. Each run lost at most one disk, let it catch up, and then lost at most one more. The only runs that waited for an operator had lost a disk before the third founder had an entry, which the first fix often survived.
 That is now part of [bug 145](bug-145-two-lost-disks-need-an-operator.md). The check also found bugs [147](bug-147-interrupted-founding-needs-an-operator.md) and [172](bug-172-partial-copy-hides-a-lost-disk.md), which both fixes had.
+
+The enlisting of empty anchors has not had an independent check.
