@@ -74,8 +74,12 @@ pub(crate) async fn remove(
     };
     // Two must stay, since each anchor needs another as its standby. But a lone voter loses nothing
     // with a newcomer that never came to be one.
-    let is_needed = member.ever_consulted || members.voter_ids().count() > 1;
-    if is_needed && members.nodes().filter(|(_, member)| !member.leaving).count() <= 2 {
+    let has_other_voters = members.voter_ids().count() > 1;
+    let is_needed = member.ever_consulted || has_other_voters;
+    // Nor can such a newcomer take the place of one that did. The voter's log would look as if it had
+    // never grown, and so would give way to the older log of the replica that was removed.
+    let stays = |it: &Member| !it.leaving && (it.ever_consulted || has_other_voters);
+    if is_needed && members.nodes().filter(|(_, member)| stays(member)).count() <= 2 {
         return Some(Removal::TooFew);
     }
     let leaving = Member { leaving: true, ..member.clone() };

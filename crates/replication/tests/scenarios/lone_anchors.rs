@@ -3,7 +3,7 @@
 use protocol::ClusterId;
 
 use crate::branches::{force_recovery, keep, keep_unasked};
-use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
 
 pub(crate) fn about_to_grow(seed: u64) -> Cluster {
@@ -60,4 +60,39 @@ fn the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk() {
     cluster.run(2 * COMPACT_EVERY);
     assert!(!cluster.disk(0).contains(b"given up"));
     cluster.take_restarts();
+}
+
+#[test]
+fn a_lone_anchor_does_not_give_up_its_log_for_that_of_a_newcomer_that_it_has_removed() {
+    let (mut removals, mut promotions) = (0, 0);
+    for moment in (0..440).step_by(40) {
+        let mut cluster = founded(1, 2, 1);
+        cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
+        cluster.restart_after(0, |_| {});
+        cluster.recovers_on(&[0]);
+        // Anchor 2 dies as soon as it is listed, and anchor 1 is removed at about the time of its promotion.
+        cluster.start(2);
+        cluster.until(|cluster| cluster.members(0)[1].contains(&2));
+        cluster.kill(2);
+        cluster.start(1);
+        cluster.until(|cluster| cluster.members(0)[1].contains(&1));
+        cluster.run(ms(moment));
+        cluster.tell(0, Action::Remove(1));
+        cluster.run(ms(1_000));
+        if cluster.members(0)[0] == [0, 1] {
+            promotions += 1;
+            continue;
+        }
+        removals += 1;
+        cluster.kill(1);
+        keep(&mut cluster, 0, "after the removal");
+        cluster.restart_after(0, |_| {});
+        cluster.recovers_on(&[0]);
+        cluster.start(1);
+        cluster.run(ms(2_000));
+        let restarts = cluster.take_restarts();
+        assert!(restarts.iter().all(|(anchor, _)| *anchor != 0), "it gave way, at {moment} ms");
+        assert_eq!(cluster.state(0).kept, ["after the removal"]);
+    }
+    assert!(removals > 0 && promotions > 0, "no removal came just before the promotion");
 }
