@@ -6,6 +6,7 @@ mod files;
 mod interrupted;
 mod models;
 mod replacing;
+mod restored_pilots;
 mod rig;
 mod server_keys;
 mod setup;
