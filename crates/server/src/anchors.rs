@@ -12,12 +12,9 @@ use protocol::{Address, AnchorId};
 use secrets::Folder;
 use tokio::time::{Instant, sleep};
 
-use crate::maintenance;
+use crate::maintenance::{self, LONGEST_SILENCE};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long the anchors may fail to answer before the command gives up. It covers several
-/// elections.
-const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
 /// The flags of `draftmesh anchors`.
 #[derive(clap::Args)]

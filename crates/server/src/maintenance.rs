@@ -2,6 +2,8 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
@@ -9,6 +11,47 @@ use link::{Links, Purpose, Receiver, Sender, Tcp};
 use protocol::Address;
 use protocol::maintenance::{Inspection, Reply, Request};
 use secrets::{Folder, Role};
+use tokio::time::{Instant, sleep};
+
+/// How long the anchors may fail to answer before a command gives up. It covers several elections.
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
+
+/// No anchor served at the moment at which each was asked.
+#[derive(Debug)]
+pub(crate) struct NoneServes;
+
+impl fmt::Display for NoneServes {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("no anchor is serving; `draftmesh status` says why")
+    }
+}
+
+/// Repeats a step for as long as an election or a short stall could explain its failure. The step
+/// must be harmless to repeat.
+pub(crate) async fn retrying<T>(step: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let (deadline, mut has_told) = (Instant::now() + LONGEST_SILENCE, false);
+    loop {
+        match step().await {
+            Err(error) if is_transient(&error) && Instant::now() < deadline => {
+                if !std::mem::replace(&mut has_told, true) {
+                    eprintln!("Trying again: {}", error.root_cause());
+                }
+            }
+            outcome => return outcome,
+        }
+        sleep(BETWEEN_ATTEMPTS).await;
+    }
+}
+
+/// A refused connection does not count, because it shows that the anchor is not running.
+fn is_transient(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(link::Error::Silent | link::Error::Closed) => true,
+        Some(link::Error::Io(error)) => error.kind() != io::ErrorKind::ConnectionRefused,
+        _ => error.is::<NoneServes>(),
+    }
+}
 
 /// Links that prove, with the certificate in `secrets`, that they come from a server.
 pub(crate) fn links(secrets: &Path) -> Result<Links> {
@@ -46,10 +89,13 @@ impl Session {
 
     /// Opens one to every anchor of the cluster, as the first of `known` that serves lists them.
     pub(crate) async fn open_all(links: &Links, known: &[Address]) -> Result<Vec<Self>> {
-        let answers = join_all(known.iter().map(|address| Self::open(links, address))).await;
-        let serving = answers.iter().flatten().find(|session| session.found.serving);
-        let serving = serving.context("no anchor is serving; `draftmesh status` says why")?;
-        let sessions = serving.found.anchors.values().map(|address| Self::open(links, address));
+        let find_serving = async || {
+            let answers = join_all(known.iter().map(|address| Self::open(links, address))).await;
+            answers.into_iter().flatten().find(|session| session.found.serving).context(NoneServes)
+        };
+        let serving = retrying(find_serving).await?;
+        let open = |address| retrying(async move || Self::open(links, address).await);
+        let sessions = serving.found.anchors.values().map(open);
         let advice = "nothing was changed; start it, or run `draftmesh anchors remove`";
         try_join_all(sessions).await.map_err(|error| anyhow!("{error:#}; {advice}"))
     }

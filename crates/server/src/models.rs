@@ -14,7 +14,7 @@ use protocol::Address;
 use protocol::maintenance::{Inspection, ModelChange, Request};
 use tokio::time::{Instant, sleep};
 
-use crate::maintenance::{Session, known_anchors, links};
+use crate::maintenance::{Session, known_anchors, links, retrying};
 
 /// How long an anchor may take to start. A large model takes minutes to load and to test itself.
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -211,7 +211,7 @@ async fn await_model(links: &Links, anchors: Vec<Address>, model: Fingerprint) -
 /// The model that the anchor at `address` runs, and would send to a new server. Fails if the cluster
 /// is changing to another.
 pub(crate) async fn settled_model(links: &Links, address: &Address) -> Result<Fingerprint> {
-    let found = Session::open(links, address).await?.found;
+    let found = retrying(async || Session::open(links, address).await).await?.found;
     ensure!(
         found.intended_model.is_none_or(|intended| intended == found.model),
         "the model is being changed; run this again once that has finished"

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 pub(crate) use self::installation::GATEWAY_PORT;
 use self::installation::{Installation, JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, PEER_PORT, addresses};
 use self::invitation::Invitation;
-use crate::maintenance::{Session, links};
+use crate::maintenance::{Session, links, retrying};
 use crate::models;
 use crate::secrets::rotate;
 
@@ -138,8 +138,9 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
         return flags.announce();
     }
     let cluster = replication::operator::found(&links, &anchors, models::START_TIMEOUT).await?;
+    let request = Request::RecordCluster(cluster);
     for anchor in &anchors {
-        Session::open(&links, anchor).await?.ask(&Request::RecordCluster(cluster)).await?;
+        retrying(async || Session::open(&links, anchor).await?.ask(&request).await).await?;
     }
     flags.announce()
 }
@@ -265,14 +266,16 @@ fn check_resolves(server: &str) -> Result<()> {
 
 /// Has the ledger choose the number of a new anchor. Asking again gives the same answer.
 async fn new_id(
-    session: &mut Session,
+    links: &Links,
+    inviter: &Address,
     address: &Address,
     taken: Vec<AnchorId>,
 ) -> Result<AnchorId> {
     let request = Request::Invite { address: address.clone(), taken };
     let deadline = Instant::now() + QUORUM_TIMEOUT;
     loop {
-        match session.ask(&request).await {
+        // Each attempt has a link of its own, since a stall may have broken the last.
+        match async { Session::open(links, inviter).await?.ask(&request).await }.await {
             Ok(answer) => return Ok(answer.context("the ledger chose no number")?.id),
             Err(error) if Instant::now() > deadline => return Err(error),
             Err(_) => sleep(Duration::from_millis(200)).await,
@@ -291,13 +294,12 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     let address = format!("{server}:{LINK_PORT}");
     let inviter = format!("{name}:{LINK_PORT}");
     let sent_model = models::settled_model(&links, &inviter).await?;
-    let mut session = Session::open(&links, &inviter).await?;
-    let listed = session.found.anchors.clone();
+    let listed = retrying(async || Session::open(&links, &inviter).await).await?.found.anchors;
     ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
     let known = listed.iter().find(|(_, listed)| **listed == address);
     let id = match known {
         Some((id, _)) => *id,
-        None => new_id(&mut session, &address, installation::founder_ids(&own)).await?,
+        None => new_id(&links, &inviter, &address, installation::founder_ids(&own)).await?,
     };
     let anchors = Vec::from_iter(listed.values().cloned());
     let settings = installation::settings_for(&own, &server, id, &anchors);

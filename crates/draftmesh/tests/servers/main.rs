@@ -10,6 +10,7 @@ mod restored_pilots;
 mod rig;
 mod server_keys;
 mod setup;
+mod stalls;
 mod stolen;
 
 use std::fs;

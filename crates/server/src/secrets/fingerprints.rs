@@ -14,7 +14,7 @@ use protocol::Address;
 use protocol::maintenance::Request;
 use secrets::{Folder, Role, ServerFingerprint};
 
-use crate::maintenance::{Session, links};
+use crate::maintenance::{Session, links, retrying};
 
 const ADVICE: &str = "run `draftmesh secrets fingerprint` on each server that you know to be yours, \
                       and name each in --recipients as HOST:PORT=FINGERPRINT";
@@ -81,7 +81,8 @@ impl Recipient {
 /// Fails if this folder or any recipient has met two servers at a recipient's address. The one that
 /// was pinned may then be a disk that was lost. Each is asked on a link that no thief can answer.
 pub(super) async fn ensure_unchanged(secrets: &Path, recipients: &[Recipient]) -> Result<()> {
-    let sessions = join_all(recipients.iter().map(|it| it.open(secrets))).await;
+    let sessions =
+        join_all(recipients.iter().map(|it| retrying(async || it.open(secrets).await))).await;
     let mut changed = Folder::at(secrets).pins()?.changed;
     changed.extend(sessions.iter().flatten().flat_map(|it| it.found.changed_servers.clone()));
     for Recipient { address, .. } in recipients {

@@ -16,7 +16,7 @@ use protocol::{Address, AnchorId};
 use tokio::time::{sleep, timeout};
 
 use super::fingerprints::{NO_SESSION, Recipient};
-use crate::maintenance::Session;
+use crate::maintenance::{NoneServes, Session, retrying};
 
 /// How long the ledger may take to commit again after a revocation. It covers several elections.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,7 +49,7 @@ pub(super) async fn undoubted(
     let further = listed_by(witnesses.iter()).into_iter().map(|(_, address)| address);
     witnesses.extend(open_some(further.filter(|it| !known.contains(it)).collect()).await);
     let listed = listed_by(witnesses.iter().filter(|witness| witness.found.serving));
-    ensure!(!listed.is_empty(), "no anchor is serving; `draftmesh status` says why");
+    ensure!(!listed.is_empty(), NoneServes);
 
     let lists = || witnesses.iter().flat_map(|it| lists_of(&it.found)).chain(&survivors);
     let (doubted, trusted): (Vec<_>, Vec<_>) =
@@ -103,6 +103,7 @@ fn lists_of(witness: &Inspection) -> impl Iterator<Item = &BTreeMap<AnchorId, Ad
 
 /// Opens a session with each recipient, once it has proved which server it is.
 pub(super) async fn open_each(secrets: &Path, recipients: &[Recipient]) -> Result<Vec<Session>> {
-    let sessions = try_join_all(recipients.iter().map(|it| it.open(secrets))).await;
+    let sessions =
+        try_join_all(recipients.iter().map(|it| retrying(async || it.open(secrets).await))).await;
     sessions.context(NO_SESSION)
 }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::fingerprints::{Recipient, ensure_unchanged};
 use super::recipients;
-use crate::maintenance::{Session, known_anchors, links};
+use crate::maintenance::{Session, known_anchors, links, retrying};
 
 /// How long to wait for nodes to notice new certificates. They read their folders five times a
 /// second.
@@ -103,7 +103,9 @@ impl Flags {
         if self.revoke_old && self.recipients.is_empty() {
             let known = known_anchors(&self.anchors, &self.dir).context("nothing was revoked")?;
             let survivors = Folder::at(&self.dir).survivors();
-            let addresses = recipients::undoubted(&links(&self.dir)?, &known, survivors).await?;
+            let links = links(&self.dir)?;
+            let undoubted = async || recipients::undoubted(&links, &known, survivors.clone()).await;
+            let addresses = retrying(undoubted).await?;
             let pinned = addresses.into_iter().map(|it| Recipient::pinned_in(&self.dir, it));
             self.recipients = pinned.collect::<Result<_>>()?;
             ensure_unchanged(&self.dir, &self.recipients).await?;
@@ -164,11 +166,13 @@ impl Flags {
         // Each goes on a new link, since an anchor that revokes certificates ends the old ones.
         if self.revoke_old {
             for recipient in &self.recipients {
-                recipient.open(&self.dir).await?.ask(&request).await?;
+                retrying(async || recipient.open(&self.dir).await?.ask(&request).await).await?;
             }
         } else {
+            let links = links(&self.dir)?;
             for Session { address, .. } in recipients {
-                Session::open(&links(&self.dir)?, address).await?.ask(&request).await?;
+                retrying(async || Session::open(&links, address).await?.ask(&request).await)
+                    .await?;
             }
         }
         Ok(())
