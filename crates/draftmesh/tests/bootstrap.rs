@@ -81,7 +81,17 @@ async fn erased_founders_found_nothing_by_themselves_and_a_gateway_never_changes
     assert!(operate(&nodes[0], &["found"], "").await.unwrap_err().contains("founded already"));
     // Delete the cluster's id, as if the secrets had been copied before the founding.
     std::fs::remove_file(folder.path().join("secrets/cluster-id")).unwrap();
-    assert!(operate(&nodes[0], &["found"], "").await.unwrap_err().contains("anchor-0 belongs to"));
+    // The refusal names the first anchor that answers, and anchor 0 may be the last to start.
+    let until_the_first_refuses = async {
+        loop {
+            let refusal = operate(&nodes[0], &["found"], "").await.unwrap_err();
+            assert!(refusal.contains("belongs to cluster"), "{refusal}");
+            if refusal.contains("anchor-0 belongs to") {
+                return;
+            }
+        }
+    };
+    timeout(TIMEOUT, until_the_first_refuses).await.unwrap();
 
     restart_erased().await;
     operate(&nodes[0], &["found"], "").await.unwrap();
