@@ -81,6 +81,7 @@ since changed; [a table below](#old-words) translates them.
 - [chaos.md](chaos.md): faults injected into real processes, and what their clients saw.
 - [simulation.md](simulation.md): simulating a whole cluster on one thread, so that a seed replays any failure.
 - [fault-coverage.md](fault-coverage.md): partial failures, dead anchors, retired machines and mixed versions.
+- [crowded-cores.md](crowded-cores.md): why some end-to-end tests failed on a very busy machine.
 - [one-checker.md](one-checker.md): sharing one client, checker and list of faults between the simulation and the tests
   on real processes.
 - [planted-bugs.md](planted-bugs.md): seventeen bugs that were added on purpose, to check that the simulation catches
@@ -273,6 +274,9 @@ since changed; [a table below](#old-words) translates them.
 - [232](bug-232-revoked-operator-revokes-honest-keys.md): a revoked operator key could revoke honest keys through a restored pilot.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
+- [223](bug-223-late-resume-restarts-a-stream.md) (open): a resume that comes too late can restart a stream that a silent gateway still holds.
+- [257](bug-257-commands-give-up-at-a-stall.md): an operator's command gave up at an election, or at a stall of a second.
+- [258](bug-258-pilot-yields-to-a-removed-newcomer.md): a pilot gave up its ledger for that of a newcomer that it had removed.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

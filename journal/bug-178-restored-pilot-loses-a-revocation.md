@@ -19,4 +19,6 @@ Until the operator chooses, the other side may still accept the key, as it may l
 A restored pilot on whose dashboard a key was added or revoked waits for the operator, even if its folder did get the change.
 
 ## Independent check
-A reading of the fix found no fault, and the case above was not run again. A key that is added on such a pilot is [bug 205](bug-205-revoked-operator-adds-a-key.md).
+A second check ran the case with real processes, and put the secrets folder back to the image after the revocation, as if it had never been written. With the fix switched off, the pilot rejoined and the key worked again,
+in three runs of three. With the fix it kept its disk and reported the split, in five of five. That run is now `a_restored_pilot_keeps_a_revocation_that_never_reached_its_secrets_folder`.
+A key that is added on such a pilot is [bug 205](bug-205-revoked-operator-adds-a-key.md).

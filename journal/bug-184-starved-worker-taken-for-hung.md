@@ -22,4 +22,6 @@ If several of a reply's workers die or hang before one mask, a further one that 
 A schema's trial and a chat template's call keep to 10 s, so on such a machine a new request may be refused for the moment.
 
 ## Independent check
-The check read the change, and ran nothing against it. A silent or lost worker never counts as an overrun, so on an anchor it can delay a reply but not end one. It found no fault.
+A second check stopped the workers of a real anchor with `SIGSTOP`, in the middle of a reply with a large schema. When every new worker was held for 15 s, the reply went on after 25 s, and when each was held for 25 s, after 57 s.
+It also went on after five workers had been killed and the sixth held for a minute, and after the template had been held too. Each time the text was that of an undisturbed run.
+The start of a new template still has 10 s, but a template never runs at the lowest priority. The check did not run the tests with the fix switched off.

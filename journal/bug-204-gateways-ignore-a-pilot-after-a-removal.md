@@ -17,4 +17,6 @@ An anchor that has told a gateway that it is alone reports every change of its m
 None worth measuring. In this case a gateway may still ignore the pilot for those 250 ms.
 
 ## Independent check
-The fix was only read, and no fault was found. The new status is sent only while the anchor serves, and only on a change from a membership in which it was alone, so it cannot repeat without end. Nothing was run.
+The test fails with the fix switched off. A second check tried 150 more removals in simulated time, with three speeds of disk, a second newcomer, and a power cut of the pilot, the newcomer or both.
+The newcomer served in 35 of them. In 28 the pilot never seemed to be an old copy. The other seven gave no verdict, because an anchor asked to be restarted, which that harness does not do.
+Following those up led to [bug 258](bug-258-pilot-yields-to-a-removed-newcomer.md), which this fix did not cause.

@@ -1,0 +1,22 @@
+# Tests on crowded cores
+
+Some end-to-end tests had failed now and then at load averages of 190 to 400. They were run again on two cores, beside four busy loops, on a machine whose own load average was about 120.
+Two of them were also run while their anchors were paused at random, for up to 1.3 s.
+
+| what failed | cause | what was done |
+|---|---|---|
+| a revocation, with "no anchor is serving", and `init` and `invite` | The command gave up at the first election or stall. | [Bug 257](bug-257-commands-give-up-at-a-stall.md) was fixed. |
+| the two `failover` tests, with a 503 | The leader could not keep its lease. | Nothing. See below. |
+| `erased_founders_found_nothing_by_themselves_and_a_gateway_never_changes_cluster` | It expected anchor 0 to answer as soon as any anchor had started. | It now waits for anchor 0's refusal, and requires every attempt until then to be refused too. |
+| `a_change_of_model_that_is_killed_at_each_step_can_be_run_again` | Its long reply, which is there to hold the change up, lasts only for a time, and ended before the repeated command was ready. The anchors then restarted under the command. | Nothing yet. The tests that call `waiting_change` rely on such a reply too. |
+| `many_flooders_share_one_limit_evenly` | It fails under a limit of 256 open files, which a test beside it used to set. | That had been [mended already](fault-coverage.md#a-test-that-changed-the-whole-process). It passed all of 24 runs. |
+| `anchors found`, with a timeout | This did not happen again, in 9 crowded runs and over 40 with pauses. | Nothing. |
+
+## The lease
+With up to eight clusters on the two cores, and about 50 threads ready to run there, two of eight runs of a `failover` test got a 503. In both, the leader stopped serving about twice a second,
+and there were two or more elections in the last 6 s. A new request needs two commits, and each attempt is dropped when its anchor stops serving, so none got through in 4 s.
+
+A leader has one heartbeat in flight to each follower, and dates the answer from when it was sent. Its lease of 300 ms should therefore lapse once a round trip takes about half of that, which would explain why the
+leaders stopped serving far more often than their followers. A longer lease would slow every failover, so it was left as it is.
+
+With two clusters on those cores, and about 15 threads ready to run, all of 12 runs passed. On two cores, nextest runs one cluster at a time, and `cargo test` runs two.
