@@ -178,6 +178,10 @@ impl replication::Machine for Applier {
         self.0.may_vote(anchor)
     }
 
+    fn has_own_model(&self) -> bool {
+        self.0.state().target.model == Some(self.0.model.fingerprint)
+    }
+
     fn snapshot(&self) -> State {
         self.0.state().clone()
     }

@@ -75,6 +75,8 @@ pub enum Awaited {
     Choice(Vec<AnchorId>),
     /// The voters' copies of the ledger differ, and no majority says which is right.
     Agreement,
+    /// These voters have another model than this anchor, and neither side serves.
+    Model(Vec<AnchorId>),
 }
 
 impl fmt::Display for Awaited {
@@ -116,6 +118,11 @@ impl fmt::Display for Awaited {
             Self::Agreement => "the voters' copies of the ledger differ and none has a majority; \
                 if this lasts, stop the anchor that you suspect, empty its --data, and start it again"
                 .into(),
+            Self::Model(others) => format!(
+                "waiting for the anchors to have one model, since some differ from {}; either \
+                 side may be right, so restart those that were given the wrong --model",
+                names(others)
+            ),
         };
         formatter.write_str(&sentence)
     }

@@ -87,6 +87,10 @@ impl Applier {
         lock(&self.applied).machine.may_vote(learner)
     }
 
+    pub(crate) fn has_own_model(&self) -> bool {
+        lock(&self.applied).machine.has_own_model()
+    }
+
     pub(crate) fn has_changed_since_checkpoint(&self) -> bool {
         lock(&self.applied).changed_since_checkpoint
     }

@@ -17,7 +17,7 @@ pub enum Error {
     /// Another process has the disk.
     #[error("another anchor is using this --data folder; give each anchor its own")]
     DiskInUse,
-    /// The other anchors run a model with a different fingerprint.
+    /// The other anchors serve the ledger's model, and this one's has a different fingerprint.
     #[error(
         "refused by the other anchors: this one has another model fingerprint; \
          give it the same model and --corpus as they have"

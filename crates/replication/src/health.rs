@@ -73,7 +73,10 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             None if !node.rivals.borrow().is_empty() => {
                 Awaited::Choice(node.rivals.borrow().clone())
             }
-            None => Awaited::Quorum(metrics.membership_config.voter_ids().collect()),
+            None => match lock(&node.other_models).clone() {
+                others if !others.is_empty() => Awaited::Model(others),
+                _ => Awaited::Quorum(metrics.membership_config.voter_ids().collect()),
+            },
             Some(_) if stalled => Awaited::Commit,
             Some(_) => Awaited::CatchUp,
         };

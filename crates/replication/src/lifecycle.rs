@@ -84,6 +84,7 @@ pub(crate) async fn start(
         has_aside: has_aside.into(),
         awaited: Default::default(),
         rivals: Default::default(),
+        other_models: Default::default(),
         crashed: Default::default(),
         checkpoint: Default::default(),
         failure: FatalError::default(),

@@ -44,6 +44,12 @@ pub trait Machine: Send + 'static {
         true
     }
 
+    /// Whether the state records this replica's model as the cluster's. A replica with another model
+    /// stops only on the word of one that serves and says so.
+    fn has_own_model(&self) -> bool {
+        true
+    }
+
     /// The present state. No command is applied while this runs, so it must be cheap. The result is
     /// encoded on another thread.
     fn snapshot(&self) -> Self::Snapshot;
@@ -71,6 +77,7 @@ pub(crate) trait ErasedMachine: Send {
     fn client_test(&self) -> fn(&[u8]) -> bool;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
+    fn has_own_model(&self) -> bool;
     fn snapshot(&self) -> Encoder;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed>;
     fn twin(&self) -> Box<dyn ErasedMachine>;
@@ -91,6 +98,10 @@ impl<M: Machine> ErasedMachine for M {
 
     fn may_vote(&self, learner: AnchorId) -> bool {
         Machine::may_vote(self, learner)
+    }
+
+    fn has_own_model(&self) -> bool {
+        Machine::has_own_model(self)
     }
 
     fn snapshot(&self) -> Encoder {

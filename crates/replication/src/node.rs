@@ -72,6 +72,8 @@ pub(crate) struct Node {
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
     /// The replicas that have lately called this one, and whose logs are rivals of its own.
     pub(crate) rivals: watch::Sender<Vec<AnchorId>>,
+    /// The voters that have another model, while this replica has no leader.
+    pub(crate) other_models: Mutex<Vec<AnchorId>>,
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
     pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
     /// The membership as of the last entry in the log. Until Raft runs, as the others report it.
@@ -89,16 +91,18 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn report(&self) -> Report {
+        let serving = self.status.borrow().serving;
         Report {
             id: self.settings.id,
             anchors: self.settings.anchors.clone(),
             cluster: self.settings.cluster,
             last_membership: self.settings.last_membership,
-            serving: self.status.borrow().serving,
+            serving,
             has_aside: self.has_aside.load(Ordering::Relaxed),
             is_enlisted: self.is_enlisted.load(Ordering::Relaxed),
             boot_id: self.settings.seed,
             model: self.settings.model,
+            serves_model: serving && self.applier.has_own_model(),
             summary: self.log.summary(),
         }
     }

@@ -1,6 +1,7 @@
-//! Every anchor is stopped, and started again with another model.
+//! Anchors are stopped, and started again with another model.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -18,9 +19,8 @@ struct Site {
 }
 
 impl Site {
-    /// A cluster that ran the model `old`, finished stream 1 and began stream 2. Its anchors were then
-    /// started with `new`, and have all refused. Also returns the fingerprint that they gave for `old`.
-    fn refused() -> (Self, Fingerprint) {
+    /// A cluster that runs the model `old`, has finished stream 1 and has begun stream 2.
+    fn busy() -> Self {
         let next_start = Rc::new(Cell::new(("old", Duration::ZERO)));
         let cancel_replies_of = Rc::new(Cell::new(None));
         let (start, cancelled) = (next_start.clone(), cancel_replies_of.clone());
@@ -37,31 +37,45 @@ impl Site {
                 gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
             }
         });
-        let mut site = Self { cluster, next_start, cancel_replies_of };
+        Self { cluster, next_start, cancel_replies_of }
+    }
+
+    /// A busy cluster whose anchors were started with `new`, and have all refused. Also returns the
+    /// fingerprint that they gave for `old`.
+    fn refused() -> (Self, Fingerprint) {
+        let mut site = Self::busy();
         site.restart("new", Duration::ZERO);
         let old = site.until_all_refuse();
         (site, old)
     }
 
+    /// The error of the next anchor to exit, if any does within `seconds`.
+    fn next_exit(&mut self, seconds: usize) -> Option<String> {
+        let steps = std::iter::repeat_with(|| self.cluster.sim.step());
+        steps.take(1_000 * seconds).find_map(Result::err).map(|error| error.to_string())
+    }
+
     fn until_all_refuse(&mut self) -> Fingerprint {
         let mut message = String::new();
         for _ in 0..3 {
-            let steps = std::iter::repeat_with(|| self.cluster.sim.step());
-            let error = steps.take(60_000).find_map(Result::err);
-            message = error.expect("an anchor did not refuse").to_string();
+            message = self.next_exit(60).expect("an anchor did not refuse");
             assert!(message.contains("has replies to finish (1)"), "{message}");
         }
         message.split_once("--cancel-replies-of ").unwrap().1.parse().unwrap()
     }
 
     fn restart(&mut self, model: &'static str, date: Duration) {
-        (0..3).for_each(|anchor| self.cluster.cut_power(anchor));
+        self.restart_some(0..3, model, date);
+    }
+
+    fn restart_some(&mut self, anchors: Range<u32>, model: &'static str, date: Duration) {
+        anchors.clone().for_each(|anchor| self.cluster.cut_power(anchor));
         self.next_start.set((model, date));
         self.cluster.weights.replace(match model {
             "old" => Weights::built_in(),
             _ => Weights::from_corpus(&Weights::built_in().prose(1, 50_000)).unwrap(),
         });
-        (0..3).for_each(|anchor| self.cluster.sim.bounce(host(anchor)));
+        anchors.for_each(|anchor| self.cluster.sim.bounce(host(anchor)));
     }
 }
 
@@ -90,6 +104,38 @@ fn anchors_refuse_another_model_until_the_old_one_has_finished_its_replies() {
     site.restart("new", 102 * RETENTION);
     let opened = site.cluster.with_gateway(0, async |gateway| gateway.open(opening(3)).await);
     assert_eq!(opened.unwrap().model, "new");
+}
+
+/// Bug 251.
+#[test]
+fn an_anchor_with_the_ledgers_model_outlasts_a_majority_that_was_started_with_another() {
+    for is_restarted_too in [false, true] {
+        let mut site = Site::busy();
+        if is_restarted_too {
+            site.restart("old", Duration::ZERO);
+            site.cluster.sim.step().unwrap();
+        }
+        site.restart_some(1..3, "new", Duration::ZERO);
+        // The two are refused if they can elect a leader. If only the first has the latest entry, all wait.
+        while let Some(message) = site.next_exit(10) {
+            assert!(message.contains("has replies to finish (1)"), "{message}");
+        }
+        assert!(site.cluster.sim.is_host_running(host(0)));
+        site.restart_some(1..3, "old", RETENTION);
+        site.cluster.with_gateway(0, async |gateway| {
+            gateway.follow(2).await;
+            gateway.until_all_end().await;
+            assert_eq!(gateway.replies[&2].tokens, truth(2));
+        });
+    }
+}
+
+#[test]
+fn an_anchor_stops_once_the_others_serve_another_model_than_its_own() {
+    let mut site = Site::busy();
+    site.restart_some(0..1, "new", Duration::ZERO);
+    let message = site.next_exit(60).expect("the anchor did not stop");
+    assert!(message.contains("this one has another model fingerprint"), "{message}");
 }
 
 #[test]

@@ -34,7 +34,7 @@ use crate::membership::bootstrap;
 use crate::membership::survey::{Admission, Survey};
 use crate::node::Node;
 use crate::rpc::messages::{Registered, Registration, Reply, Request};
-use crate::{Error, Settings};
+use crate::{Error, Settings, lock};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
@@ -109,11 +109,14 @@ async fn lower_floor(node: &Node) -> Error {
 }
 
 /// Resolves if this replica is removed, or is left behind by a forced recovery. It has to ask,
-/// because the leader does not tell it but only stops calling. It also resolves if most voters have
+/// because the leader does not tell it but only stops calling. It also resolves if most voters serve
 /// another model, which a replica with a trusted disk cannot know if it has started before them.
 pub(crate) async fn await_removal(node: &Node) -> Error {
     let mut status = node.status.subscribe();
     loop {
+        if status.borrow().leader.is_some() {
+            lock(&node.other_models).clear();
+        }
         _ = status.wait_for(|status| status.leader.is_none()).await;
         sleep(LEADERLESS_FOR).await;
         if status.borrow().leader.is_none() {
@@ -123,6 +126,7 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
                 if survey.refusal() == Some(Error::OtherModel) {
                     return Err(Error::OtherModel);
                 }
+                *lock(&node.other_models) = survey.other_models();
                 register(node, &survey, false).await
             };
             if let Err(refusal) = asking.await {
@@ -141,6 +145,13 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
         if let Some(refusal) = survey.refusal() {
             sleep(LINGER).await;
             return Err(refusal);
+        }
+        if survey.is_outnumbered() {
+            if node.raft.get().is_none() {
+                node.set_awaited(Some(Awaited::Model(survey.other_models())));
+            }
+            sleep(BETWEEN_SURVEYS).await;
+            continue;
         }
         check_id_is_free(settings, &survey)?;
         let is_new = !settings.join.is_empty() && node.log.summary().last.is_none();

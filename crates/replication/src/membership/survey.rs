@@ -264,10 +264,23 @@ impl<'a> Survey<'a> {
         let most_voters = |are: &dyn Fn(&Report) -> bool| {
             self.reports.values().filter(|report| are(report)).count() > self.voters().len() / 2
         };
-        if most_voters(&|report| report.model != self.node.settings.model) {
+        // The majority may be the side that was started with the wrong model. Only the ledger can tell.
+        let is_served = self.other_models().iter().any(|id| self.reports[id].serves_model);
+        if self.is_outnumbered() && is_served {
             return Some(Error::OtherModel);
         }
         most_voters(&|report| self.is_foreign(report)).then_some(Error::OtherCluster)
+    }
+
+    /// The voters that have another model than this replica.
+    pub(super) fn other_models(&self) -> Vec<AnchorId> {
+        let others = self.reports.iter().filter(|(_, it)| it.model != self.node.settings.model);
+        others.map(|(id, _)| *id).collect()
+    }
+
+    /// Whether they are a majority.
+    pub(super) fn is_outnumbered(&self) -> bool {
+        self.other_models().len() > self.voters().len() / 2
     }
 
     /// The terms on which this voter may take part. `None` if it needs another round.

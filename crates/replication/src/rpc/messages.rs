@@ -127,6 +127,8 @@ pub(crate) struct Report {
     /// A random number that differs at every start, by which others can tell that it has restarted.
     pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,
+    /// It serves, and the ledger records its model as the cluster's.
+    pub(crate) serves_model: bool,
     pub(crate) summary: LogSummary,
 }
 

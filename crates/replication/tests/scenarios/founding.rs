@@ -91,6 +91,26 @@ fn an_anchor_with_a_trusted_disk_and_another_model_is_refused_although_it_starte
     cluster.until(|cluster| cluster.failure(0) == Some(Error::OtherModel));
 }
 
+/// Bug 251. The two cannot serve, since their models differ from each other too.
+#[test]
+fn an_anchor_says_so_and_waits_while_most_have_other_models_that_they_do_not_serve() {
+    let mut cluster = Cluster::serving(3, 3);
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    cluster.until(|cluster| !cluster.status(0).serving);
+    for anchor in [1, 2] {
+        cluster.configure(anchor, |it| it.model = Fingerprint([anchor as u8; 16]));
+        cluster.start(anchor);
+    }
+    cluster.always(ms(10_000), |cluster| cluster.failure(0).is_none());
+    assert_eq!(cluster.awaited(0), Some(Awaited::Model(vec![AnchorId(1), AnchorId(2)])));
+    assert_eq!(cluster.awaited(1), Some(Awaited::Model(vec![AnchorId(0), AnchorId(2)])));
+    for anchor in [1, 2] {
+        cluster.configure(anchor, |it| it.model = Fingerprint([0; 16]));
+        cluster.restart_after(anchor, |_| {});
+    }
+    cluster.recovers();
+}
+
 #[test]
 fn a_founder_with_another_model_is_refused_and_the_others_found_the_cluster() {
     let mut cluster = Cluster::new(3, 4);
