@@ -147,6 +147,7 @@ def work(socket, model, anchors):
                 reason, lasting = message.text(), message.integer()
                 if lasting:
                     sys.exit(f"refused: {reason}")
+                print(f"refused for now: {reason}", file=sys.stderr)
             case 2:
                 return message.text()
             case 3:

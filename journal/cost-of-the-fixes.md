@@ -63,6 +63,7 @@ Some costs show only under other loads:
 - Each snapshot is [checked by a replay of the disk](bug-181-sound-replica-is-overwritten.md), and so is a copy that no third voter can vouch for. With snapshots of 80 MB that adds about 200 MiB to an anchor's peak memory, and a few seconds to such a copy.
 - A request under which two anchors have crashed [gets its 503 after 4 s](bug-189-short-stall-refuses-requests.md), and no longer at once.
 - With a `--grace` of under 4 s, a repeat that comes too late [may get its reply after all](bug-213-short-grace-cancels-an-opening.md), if it waits for a whole grace while a link breaks.
+- After a change to a model of another family, peers [take up to a minute](bug-252-peers-exit-for-the-anchors-mistake.md) to ask for the new draft model.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
 - While all anchors keep restarting, a deadly stream [may crash eight more](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) so that it can be ended.
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 7% of the storage for replies, and a quarter more memory is set aside for tombstones. A node that finds other damage with them exits.

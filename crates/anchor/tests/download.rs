@@ -95,6 +95,28 @@ async fn a_peer_follows_the_model_on_offer_and_keeps_only_that() {
     }
 }
 
+/// Bug 252.
+#[cfg(unix)]
+#[tokio::test]
+async fn a_peer_goes_back_to_an_older_model_only_when_that_is_allowed() {
+    let folder = tempdir().unwrap();
+    let file = folder.path().join("draft.gguf");
+    let offer = |seed: u8| {
+        fs::remove_file(&file).ok();
+        std::os::unix::fs::symlink(seed.to_string(), &file).unwrap();
+    };
+    let mut downloader = downloader(&anchor(&file).await, "token", folder.path().join("cache"));
+    for seed in [1, 2] {
+        fs::write(folder.path().join(seed.to_string()), weights(seed)).unwrap();
+        offer(seed);
+        assert!(fetched(&mut downloader).await == Some(weights(seed)));
+    }
+    offer(1);
+    assert!(fetched(&mut downloader).await.is_none());
+    downloader.allow_older();
+    assert!(fetched(&mut downloader).await == Some(weights(1)));
+}
+
 #[tokio::test]
 async fn a_download_resumes_where_it_broke_and_is_not_repeated_after_a_restart() {
     let folder = tempdir().unwrap();

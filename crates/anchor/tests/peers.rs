@@ -187,13 +187,22 @@ async fn each_refusal_gives_its_reason() {
     let encode = |hello| protocol::encode(&FromPeer::Hello(hello));
     for (first, word) in [
         (encode(Hello { join_token: "open sesam".into(), ..hello() }), "join token"),
-        (encode(Hello { vocabulary: Fingerprint([8; 16]), ..hello() }), "vocabulary"),
         // A later release's Hello may share nothing with ours but its first two fields.
         (protocol::encode(&(0_u32, VERSION + 1)), "version"),
     ] {
         let (reason, lasting) = anchor.refusal(first).await;
         assert!(reason.contains(word) && lasting, "{reason}");
     }
+    assert!(anchor.events.is_empty());
+}
+
+/// Bug 252.
+#[tokio::test(start_paused = true)]
+async fn a_peer_with_another_vocabulary_is_refused_but_may_ask_again() {
+    let anchor = Anchor::new(1);
+    let hello = Hello { vocabulary: Fingerprint([8; 16]), ..hello() };
+    let (reason, lasting) = anchor.refusal(protocol::encode(&FromPeer::Hello(hello))).await;
+    assert!(reason.contains("vocabulary") && !lasting, "{reason}");
     assert!(anchor.events.is_empty());
 }
 

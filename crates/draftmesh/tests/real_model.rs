@@ -19,6 +19,7 @@ use link::{Tcp, ToAnchors};
 use model::{DraftModel, DraftToken, Message, Model, Sampler, Token};
 use peer::{Availability, Dialer};
 use protocol::drafting::{Hello, VERSION};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -154,9 +155,11 @@ async fn serve_through_lies_and_a_kill(file: &str) {
     };
     let cluster = Cluster::start(&settings).await.unwrap();
 
-    let stranger = peer(&cluster, 0).stderr(Stdio::piped()).output().await.unwrap();
-    let complaint = String::from_utf8_lossy(&stranger.stderr);
-    assert!(!stranger.status.success() && complaint.contains("vocabulary"), "{complaint}");
+    let mut stranger = peer(&cluster, 0).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(stranger.stderr.take().unwrap()).lines();
+    let complaint = log.next_line().await.unwrap().unwrap();
+    assert!(complaint.contains("cannot join") && complaint.contains("vocabulary"), "{complaint}");
+    stranger.kill().await.unwrap();
 
     // Streams go where they are fastest, and three that share a prompt may all be fastest on one
     // anchor. So that every peer has a stream to draft for, only one anchor takes any at first.

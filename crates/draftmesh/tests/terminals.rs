@@ -204,9 +204,8 @@ async fn the_python_peer_passes_its_probe_and_has_its_drafts_accepted() {
         python.arg(root.join("examples/peer.py")).args([&library.anchor, vocabulary]).arg(&samples);
         python
     };
-    let refused = timeout(TIMEOUT, python(&"0".repeat(32)).output()).await.unwrap();
-    let refusal = refused.expect("run scripts/test, which makes .venv").stderr;
-    let refusal = String::from_utf8(refusal).unwrap();
+    assert!(root.join(".venv").exists(), "run scripts/test, which makes .venv");
+    let refusal = first_log_line(&mut python(&"0".repeat(32))).await;
     let vocabulary = refusal.split([' ', ';']).find(|word| word.len() == 32).expect(&refusal);
 
     let _peer = python(vocabulary).spawn().unwrap();

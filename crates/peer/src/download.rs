@@ -69,6 +69,11 @@ impl Downloader {
         }
     }
 
+    /// Lets any other model replace the last that was fetched, even if it is not newer.
+    pub fn allow_older(&mut self) {
+        self.held = self.held.map(|held| Offer { installed_ms: 0, ..held });
+    }
+
     async fn fetch_now(&mut self) -> Result<Option<PathBuf>, DownloadError> {
         loop {
             let token = self.dialer.hello.join_token.clone();

@@ -85,7 +85,7 @@ enum Command {
     },
 }
 
-/// Drafts until the process is stopped, or every anchor has refused it.
+/// Drafts until the process is stopped, or every anchor has refused its token or its release.
 pub fn main() -> ExitCode {
     cli::main(cli::PEER_SERVICES, |flags: Flags| match &flags.command {
         #[cfg(unix)]
@@ -148,21 +148,25 @@ impl Flags {
             let (model, vocabulary) = self.load(path.as_deref())?;
             let drafting = work(dialer(vocabulary), model, availability.clone(), metrics.clone());
             path = Some(tokio::select! {
-                changed = self.next_change(&mut downloader), if is_following => changed?,
-                // The anchors may have changed to a model of another family.
-                Err(refused) = drafting => match is_following {
-                    true => downloader.fetch().await?.ok_or(refused)?,
-                    false => return Err(refused.into()),
-                },
+                changed = self.next_change(&mut downloader, &metrics), if is_following => changed?,
+                Err(refused) = drafting => return Err(refused.into()),
             });
             metrics.joined.set(0);
             tracing::info!("changing to the draft model that the anchors now offer");
         }
     }
 
-    async fn next_change(&self, downloader: &mut Downloader) -> Result<PathBuf, DownloadError> {
+    async fn next_change(
+        &self,
+        downloader: &mut Downloader,
+        metrics: &Metrics,
+    ) -> Result<PathBuf, DownloadError> {
         loop {
             sleep(self.check_every.mul_f64(rand::random_range(0.5..1.0))).await;
+            // The anchors may be refusing this model's vocabulary, after going back to an earlier one.
+            if metrics.joined.get() == 0 {
+                downloader.allow_older();
+            }
             if let Some(path) = downloader.fetch().await? {
                 return Ok(path);
             }

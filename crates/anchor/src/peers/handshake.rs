@@ -78,7 +78,7 @@ pub(super) async fn admit(
             let reason = format!("this anchor is full: it takes {} peers", rules.max_peers);
             ToPeer::Refused { reason, lasting: false }
         }
-        (Err(reason), _) => ToPeer::Refused { reason, lasting: true },
+        (Err(refusal), _) => refusal,
     };
     refuse(&mut socket, &refusal).await?;
     Err(CloseReason::Refused)
@@ -90,21 +90,22 @@ pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite
 }
 
 /// Checks a peer's first message. Returns its `Hello`, with the name made safe to display, and its
-/// token's grant, or else the reason to refuse it.
+/// token's grant, or else the refusal to send.
 fn judge(
     first: &[u8],
     rules: &JoinRules,
-) -> Result<Result<(Hello, Arc<Grant>), String>, CloseReason> {
+) -> Result<Result<(Hello, Arc<Grant>), ToPeer>, CloseReason> {
     // Decode only the tag and the version first. They are the only parts of a Hello that are sure
     // to be the same in every release.
     let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
         return Err(CloseReason::Malformed);
     };
     if version != VERSION {
-        return Ok(Err(format!(
+        let reason = format!(
             "this anchor speaks protocol version {VERSION} and the peer speaks {version}; \
              install the same release on both"
-        )));
+        );
+        return Ok(Err(ToPeer::Refused { reason, lasting: true }));
     }
     let Ok(FromPeer::Hello(hello)) = protocol::decode(first) else {
         return Err(CloseReason::Malformed);
@@ -112,13 +113,16 @@ fn judge(
     let name = hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect();
     let ticket = hello.ticket.filter(|ticket| ticket.body.len() <= MAX_TICKET_BYTES);
     Ok(match rules.keyring.find(Kind::JoinToken, &hello.join_token) {
-        None => Err(WRONG_TOKEN.into()),
+        None => Err(ToPeer::Refused { reason: WRONG_TOKEN.into(), lasting: true }),
         Some(_) if hello.vocabulary != rules.vocabulary => {
             let ours = u128::from_be_bytes(rules.vocabulary.0);
-            Err(format!(
+            let reason = format!(
                 "the peer's vocabulary is not the anchor's, which is {ours:032x}; \
-                 give the anchors a --draft-model of their model's family, or give both the same --corpus"
-            ))
+                 check the anchors' --model, that their --draft-model is of its family, and that \
+                 both sides have the same --corpus"
+            );
+            // It may be this anchor that has the wrong model, so the peer should keep asking.
+            Err(ToPeer::Refused { reason, lasting: false })
         }
         Some(grant) => Ok((Hello { name, ticket, ..hello }, grant)),
     })
