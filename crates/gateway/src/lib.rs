@@ -62,6 +62,8 @@ pub struct Settings {
     pub listen: Address,
     /// Where some of the anchors take links. The gateway learns of the rest from them.
     pub anchors: Vec<Address>,
+    /// The folder whose list those came from, if they did. It is read again while no anchor serves.
+    pub anchor_list: Option<secrets::Folder>,
     /// The cluster that those anchors must belong to. If none is given, the gateway adopts the
     /// first cluster that serves it.
     pub cluster: Option<ClusterId>,
@@ -103,6 +105,7 @@ impl Settings {
             name: None,
             listen,
             anchors,
+            anchor_list: None,
             cluster: None,
             last_membership: None,
             keys,
@@ -141,7 +144,7 @@ pub fn run<Stop: Future<Output = ()>>(
         let authority = identity.authority().to_vec();
         let _connections = {
             let _entered = settings.links_runtime.as_ref().map(Handle::enter);
-            upstream.connect(&Links::new(network, identity), &settings.anchors)
+            upstream.connect(&Links::new(network, identity), &settings)
         };
         let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {

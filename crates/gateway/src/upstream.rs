@@ -26,7 +26,7 @@ use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
-use protocol::{AccountId, Address, CallerId, Position, StreamId};
+use protocol::{AccountId, CallerId, Position, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -101,11 +101,11 @@ impl Upstream {
         }
     }
 
-    /// Keeps a link to each of `anchors`, and to every other anchor that they list, until the
+    /// Keeps a link to each anchor in `settings`, and to every other anchor that they list, until the
     /// result is dropped.
-    pub(crate) fn connect(self: &Arc<Self>, links: &Links, anchors: &[Address]) -> JoinSet<()> {
+    pub(crate) fn connect(self: &Arc<Self>, links: &Links, settings: &Settings) -> JoinSet<()> {
         let mut tasks = JoinSet::new();
-        for (index, address) in anchors.iter().enumerate() {
+        for (index, address) in settings.anchors.iter().enumerate() {
             tasks.spawn(connection::maintain(
                 self.clone(),
                 connection::ConnectionId(index),
@@ -114,6 +114,9 @@ impl Upstream {
             ));
         }
         tasks.spawn(discovery::follow(self.clone(), links.clone()));
+        if let Some(folder) = settings.anchor_list.clone() {
+            tasks.spawn(discovery::reread(self.clone(), folder));
+        }
         tasks.spawn(catch_up::serve(self.clone()));
         let upstream = self.clone();
         tasks.spawn(async move {

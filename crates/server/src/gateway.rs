@@ -99,6 +99,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         allowed_origins: flags.allow_origins,
         listen: flags.listen.to_string(),
         anchors: crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?,
+        anchor_list: flags.anchors.is_empty().then(|| secrets.clone()),
         cluster: secrets.cluster().context("cannot use --secrets")?,
         last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),
         keys: secrets.keyring().context("cannot use --secrets")?,

@@ -2,13 +2,32 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use link::Links;
 use protocol::Address;
-use tokio::task::JoinSet;
+use secrets::Folder;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{Upstream, connection};
+
+const REREAD_EVERY: Duration = Duration::from_secs(1);
+
+/// While no anchor serves, looks for others in the list that an anchor on this server keeps. Every
+/// anchor that this gateway knows may have been replaced while it was paused.
+pub(super) async fn reread(upstream: Arc<Upstream>, folder: Folder) {
+    loop {
+        sleep(REREAD_EVERY).await;
+        let folder = folder.clone();
+        if upstream.anchors_serving() == 0
+            && let Ok(addresses) = spawn_blocking(move || folder.anchors()).await
+        {
+            upstream.router().set_recorded(addresses);
+        }
+    }
+}
 
 /// Keeps a connection to each anchor that the others name, until they no longer do.
 pub(super) async fn follow(upstream: Arc<Upstream>, links: Links) {

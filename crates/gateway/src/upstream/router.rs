@@ -42,7 +42,9 @@ pub(super) struct AnchorRouter {
     listed: BTreeMap<AnchorId, Address>,
     /// Where each anchor was when it was last listed, even if it has been removed since.
     last_addresses: BTreeMap<AnchorId, Address>,
-    /// The addresses of listed anchors that none of the configured addresses leads to. The gateway
+    /// The addresses in this server's folder, when no anchor last served.
+    recorded: Vec<Address>,
+    /// The addresses of listed or recorded anchors that none of the configured addresses leads to. The gateway
     /// dials these too.
     discovered: watch::Sender<BTreeSet<Address>>,
     /// The streams that clients are reading and that have not ended.
@@ -92,6 +94,7 @@ impl AnchorRouter {
             configured_addresses: settings.anchors.iter().cloned().collect(),
             configured: vec![None; anchors],
             listed: BTreeMap::new(),
+            recorded: Vec::new(),
             discovered: watch::Sender::default(),
             follows: BTreeMap::new(),
             openings: BTreeMap::new(),
@@ -456,6 +459,7 @@ impl AnchorRouter {
             }
         }
         self.listed = listed;
+        self.recorded.clear();
         self.update_discovered();
         self.mark_removed();
         self.reroute();
@@ -473,6 +477,12 @@ impl AnchorRouter {
         }
     }
 
+    /// Dials these addresses too, until an anchor next lists the cluster's.
+    pub(super) fn set_recorded(&mut self, addresses: Vec<Address>) {
+        self.recorded = addresses;
+        self.update_discovered();
+    }
+
     /// Works out which listed anchors must be dialled at the address that the cluster gives for
     /// them. A configured address is used where there is one, since this gateway may be unable to
     /// reach the other.
@@ -480,7 +490,8 @@ impl AnchorRouter {
         let discovered = self.listed.iter().filter(|(id, address)| {
             !self.configured.contains(&Some(**id)) && !self.configured_addresses.contains(*address)
         });
-        let discovered = discovered.map(|(_, address)| address.clone()).collect();
+        let recorded = self.recorded.iter().filter(|it| !self.configured_addresses.contains(*it));
+        let discovered = discovered.map(|(_, address)| address).chain(recorded).cloned().collect();
         self.discovered.send_if_modified(|old| std::mem::replace(old, discovered) != *old);
     }
 

@@ -155,6 +155,27 @@ async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_
     assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 2);
 }
 
+/// Bug 167, on a server whose own anchor records the successor.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_finds_the_successor_of_all_its_anchors_in_its_servers_folder() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = secrets::Folder::at(path.path());
+    let rig = Rig::with(|settings| {
+        settings.anchors.truncate(2);
+        settings.anchor_list = Some(folder.clone());
+    })
+    .await;
+    (0..2).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+    folder.set_anchors(&["anchor-2".into()]).unwrap();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(rig.get("/health").await.status, 200);
+
+    // It stays linked when the successor lists the cluster.
+    rig.say(2, ToGateway::Anchors([(AnchorId(2), "anchor-2".into())].into()));
+    settle().await;
+    assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 1);
+}
+
 /// Bug 167. Anchor 2 has replaced the others, which were switched off before the gateway heard of it.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the gateway never found the cluster")]
