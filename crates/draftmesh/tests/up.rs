@@ -106,7 +106,7 @@ fn the_printed_curl_line_works_and_so_does_its_key_after_a_restart() {
 
 /// Bug 187.
 #[test]
-fn the_flag_that_a_refusal_of_another_model_names_gets_the_cluster_started() {
+fn a_cluster_starts_with_the_option_that_its_refusal_suggests() {
     let folder = tempfile::tempdir().unwrap();
     let mut up = Up::start(folder.path(), &["--fleet", "none"]);
     let Manifest { url, api_key, .. } = &up.manifest;
@@ -164,6 +164,29 @@ fn no_node_outlives_a_killed_up_even_if_paused() {
 fn a_node_that_dies_at_the_start_is_quoted() {
     let complaint = complaint(&["--listen", "127.0.0.1:0", "--policy", r#"{"daring": 1}"#]);
     assert!(complaint.contains("anchor-") && complaint.contains("daring"), "{complaint}");
+}
+
+/// This is why no accepted stream is too large for an anchor (bug 193).
+#[test]
+fn an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat() {
+    let folder = tempfile::tempdir().unwrap();
+    let cost = |tokens: u32| {
+        let file = folder.path().join(format!("{tokens}.json"));
+        let prices = r#""pass_ms": 0, "token_ms": 0, "context_token_ms": 0"#;
+        fs::write(&file, format!(r#"{{{prices}, "cache_tokens": {tokens}}}"#)).unwrap();
+        file.display().to_string()
+    };
+    let complaint = complaint(&["--listen", "127.0.0.1:0", "--cost", &cost(8_191)]);
+    assert!(complaint.contains("at least the model's context, 8192"), "{complaint}");
+
+    let up = Up::start(folder.path(), &["--fleet", "none", "--cost", &cost(8_192)]);
+    let Manifest { url, api_key, .. } = &up.manifest;
+    let too_long = r#"{"model": "default", "input": "Hello.", "max_output_tokens": 8192}"#;
+    let mut curl = Command::new("curl");
+    curl.args(["-s", "--data", too_long, "-H", &format!("Authorization: Bearer {api_key}")]);
+    let answer = curl.arg(format!("{url}/v1/responses")).output().unwrap().stdout;
+    let answer = String::from_utf8(answer).unwrap();
+    assert!(answer.contains("maximum context length is 8192"), "{answer}");
 }
 
 #[test]
