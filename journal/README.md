@@ -249,7 +249,7 @@ since changed; [a table below](#old-words) translates them.
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
 - [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.
-- [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream that fits on no anchor waits without limit.
+- [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream waits without limit for room in caches that have shrunk.
 - [194](bug-194-slow-disks-stretch-the-grace.md): on slow disks, a stream that no one read ran on long after its grace.
 - [195](bug-195-hung-gateway-is-killed.md): a client that waited on a hung gateway lost its reply when that gateway was killed.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
@@ -274,7 +274,8 @@ since changed; [a table below](#old-words) translates them.
 - [232](bug-232-revoked-operator-revokes-honest-keys.md): a revoked operator key could revoke honest keys through a restored pilot.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
-- [223](bug-223-late-resume-restarts-a-stream.md) (open): a resume that comes too late can restart a stream that a silent gateway still holds.
+- [251](bug-251-right-anchor-exits.md): the anchor with the right model exited when the other two had the wrong one.
+- [252](bug-252-peers-exit-for-the-anchors-mistake.md): peers exited when the anchors were started with the wrong model.
 - [257](bug-257-commands-give-up-at-a-stall.md): an operator's command gave up at an election, or at a stall of a second.
 - [258](bug-258-pilot-yields-to-a-removed-newcomer.md): a pilot gave up its ledger for that of a newcomer that it had removed.
 

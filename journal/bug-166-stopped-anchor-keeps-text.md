@@ -15,6 +15,12 @@ Nothing was built. Three cures were considered:
 - An anchor with no quorum could erase by its own clock. Clients could then not resume after a long outage, which is promised, and a wrong clock would lose replies.
 - A removed anchor could empty its disk as it exits. That would not help one that is already off, and a mistaken removal, as in [bug 6](bug-06-restored-pilot.md), would destroy a good copy.
 
+The anchor that waits in a split was looked at again, and nothing was built for it either. It keeps its disk because that holds commands which clients were told of and the other side lacks. The old text is in the same log and snapshot.
+
+- It could drop the disk after a time. That loses confirmed data unless an operator acts first, which is the worse [bug 93](bug-93-wrong-clock-in-a-recovery.md) over again.
+- It could apply the other side's erasures to its own state. But it cannot tell which of its entries were committed, and may not add any without a quorum. A snapshot that it rewrote alone would differ from
+  those of its side's other anchors, and count as corrupt if the operator chose that side.
+
 Until there is a cure, wipe the disk of an anchor that will not run again soon.
 
 ## Test
