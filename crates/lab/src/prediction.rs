@@ -8,6 +8,7 @@ mod agreement;
 mod passes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cost::Cost;
 use speculation::Policy;
@@ -40,6 +41,7 @@ pub(crate) fn tpot_ms(
         requests: Requests { dataset: Some(dataset), ..Requests::default() },
         streams: MEASURED_STREAMS.max(2 * streams),
         fleet: arm.has_peers().then_some(Fleet { churn_per_minute: 0.0, peers }),
+        fleet_delay: Duration::ZERO,
         cost: Cost { cache_tokens: 4 * streams * shape.context_tokens() + 65_536, ..Cost::FREE },
         measured: Some(measured.clone()),
         policy: Policy { self_draft: arm.self_drafts(), ..Policy::default() },

@@ -45,6 +45,8 @@ pub struct Rehearsal {
     pub streams: usize,
     /// The peers, if any.
     pub fleet: Option<Fleet>,
+    /// How long after the start they arrive.
+    pub fleet_delay: Duration,
     /// What passes cost.
     pub cost: Cost,
     /// If this is given, passes cost what it says instead.
@@ -97,7 +99,12 @@ impl Rehearsal {
             last_round: start,
             anchors: (0..self.anchors).map(|index| self.anchor(index)).collect(),
             clients: Clients::new(self, workload, start, &mut events),
-            peers: Peers::new(self.fleet.as_ref(), self.seed, start, &mut events),
+            peers: Peers::new(
+                self.fleet.as_ref(),
+                self.seed,
+                start + self.fleet_delay,
+                &mut events,
+            ),
             events,
             outcome: Outcome::default(),
         };

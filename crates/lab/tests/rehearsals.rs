@@ -2,9 +2,10 @@
 //! are virtual, so these tests give the same figures on any machine.
 
 use std::path::Path;
+use std::time::Duration;
 
 use cost::Cost;
-use draftmesh_lab::fleet::{Class, Fleet};
+use draftmesh_lab::fleet::{Behaviour, Class, Fleet};
 use draftmesh_lab::load::Traffic;
 use draftmesh_lab::rehearsal::{Outcome, Rehearsal, Timing};
 use draftmesh_lab::workload::{Dataset, Requests};
@@ -20,6 +21,7 @@ fn alone(clients: usize, streams: usize) -> Rehearsal {
         requests,
         streams,
         fleet: None,
+        fleet_delay: Duration::ZERO,
         cost,
         measured: None,
         policy,
@@ -89,6 +91,23 @@ fn liars_that_keep_reconnecting_do_not_stop_an_anchors_own_drafts() {
     let mut liars = Fleet { churn_per_minute: 40.0, ..fleet("attacks/deep-liar") };
     liars.peers[0].count = 600;
     assert_hardly_slowed(&Rehearsal { policy: Policy::default(), ..alone(12, 100) }, liars);
+}
+
+/// They find the anchors drafting for every stream, and are too few to take over from them.
+#[test]
+fn perfect_peers_that_arrive_at_the_peak_and_draft_far_ahead_slow_no_anchor() {
+    let mut perfect = fleet("attacks/selective");
+    perfect.peers[0] = Class {
+        count: 240,
+        tokens_per_s: 400.0,
+        prefill_tokens_per_s: 5_000.0,
+        behaviour: Behaviour::Honest,
+        ..perfect.peers[0].clone()
+    };
+    let requests = Requests { dataset: Some(Dataset::Mixed), ..Requests::default() };
+    let (policy, fleet_delay) = (Policy::default(), Duration::from_secs(18));
+    let plain = Rehearsal { requests, policy, fleet_delay, seed: 2, ..alone(400, 1_000) };
+    assert_hardly_slowed(&plain, perfect);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `draftmesh rehearse`: what a fleet and a policy would gain, worked out in virtual time.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cost::Cost;
@@ -63,6 +64,7 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         requests: flags.requests,
         streams: flags.streams,
         fleet: None,
+        fleet_delay: Duration::ZERO,
         anchors: 3,
         measured: None,
         cost: Cost::load(&flags.cost)?,

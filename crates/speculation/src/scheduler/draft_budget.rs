@@ -5,12 +5,10 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use model::{DraftNode, Token};
-use protocol::serving::DraftSource;
 
 use super::cost::{CostModel, PassShape};
 use super::offers::Offer;
 use super::waste_cap::ByOrigin;
-use crate::constants::passes::MAX_PEER_DEPTH;
 use crate::seconds::Seconds;
 use crate::tree::{NodeId, Tree};
 use crate::verify::PassPlan;
@@ -118,8 +116,7 @@ impl Candidate {
         room: usize,
     ) -> impl Iterator<Item = Self> {
         let is_allowed = move |&(node, _): &(NodeId, Token)| {
-            let is_peers = tree[node].source == Some(DraftSource::Peer) && !tree[node].is_own;
-            self.depth < if is_peers { room.min(MAX_PEER_DEPTH) } else { room }
+            self.depth < room && tree[node].is_verifiable_at(self.depth + 1)
         };
         tree.children(self.node).filter(is_allowed).map(move |(node, token)| Self {
             chance: self.chance * tree[node].chance,

@@ -32,6 +32,8 @@ pub(crate) struct DraftPasses {
     beside_peers: f32,
     /// The share of the latest planned pass's paths that go on from a peer's token.
     after_peers: f32,
+    /// The tokens of the streams' texts that the latest planned pass reads.
+    to_read: usize,
 }
 
 /// Time that the draft model has taken.
@@ -104,7 +106,9 @@ impl DraftPasses {
     pub(crate) fn learn(&mut self, work: DraftWork, elapsed: Duration) {
         let (shape, elapsed) = (PassShape::drafted(work), Seconds::from(elapsed).nonzero());
         self.cost.observe(shape, elapsed);
-        let prefill = (self.cost.prefill_token() * shape.prefill as f32).min(elapsed);
+        // Peers' tokens on the way to a path need no logits either, but running them is drafting.
+        let read = shape.prefill.min(self.to_read);
+        let prefill = (self.cost.prefill_token() * read as f32).min(elapsed);
         self.spent.prefill += prefill;
         self.spent.drafting += elapsed - prefill;
         self.spent.after_peers += (elapsed - prefill) * self.after_peers;
@@ -129,6 +133,7 @@ impl DraftPasses {
         let after_peers: usize =
             chosen.iter().map(|bid| bid.after_peers.min(bid.paths.len())).sum();
         self.after_peers = after_peers as f32 / paths.max(1) as f32;
+        self.to_read = chosen.iter().map(|bid| bid.unread).sum();
         let mut plan = DraftPlan::default();
         for bid in chosen {
             own.add(&mut plan, bid.stream, bid.window, bid.unread, bid.paths);
@@ -233,11 +238,25 @@ impl Need<'_> {
         self.passes_until_peer == Some(0.0)
     }
 
+    /// The nodes that the next pass could verify, parents first. A fast peer drafts far beyond them.
+    /// To go on from there, the draft model would run that peer's whole draft before every pass, in vain.
+    fn within_reach(&self) -> Vec<NodeId> {
+        let tree = &self.offers;
+        let mut depths = vec![Some(0); tree.len()];
+        for node in tree.nodes() {
+            let Some((parent, _)) = tree.edge(node) else { continue };
+            let depth = depths[parent.index()].map(|depth| depth + 1);
+            depths[node.index()] = depth.filter(|&depth| tree[node].is_verifiable_at(depth));
+        }
+        tree.nodes().filter(|node| depths[node.index()].is_some()).collect()
+    }
+
     /// The places in the stream's tree at which drafting pays, each with what it would gain.
     fn places(&self, token: Seconds, prices: &Prices, accuracy: f32) -> Vec<(NodeId, f32)> {
         let tree = &self.offers;
         let chances = tree.products(NodeId::ROOT, |offer| offer.chance);
-        let open = tree.nodes().filter(|&node| !tree[node].is_extended_by_anchor);
+        let open =
+            self.within_reach().into_iter().filter(|&node| !tree[node].is_extended_by_anchor);
         let gains = open.map(|node| {
             let covered: f32 = tree.children(node).map(|(child, _)| tree[child].chance).sum();
             let value = self.weight * chances[node.index()] * (1.0 - covered);

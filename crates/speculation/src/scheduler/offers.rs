@@ -23,6 +23,13 @@ pub(super) struct Offer {
     pub(super) is_extended_by_anchor: bool,
 }
 
+impl Offer {
+    /// Whether a pass may verify it, if it is `depth` tokens beyond the end of the text.
+    pub(super) fn is_verifiable_at(&self, depth: usize) -> bool {
+        self.is_own || self.source != Some(DraftSource::Peer) || depth <= MAX_PEER_DEPTH
+    }
+}
+
 /// The mean `max_tokens` of the requests that come to the anchor. A reply runs for a time in proportion
 /// to its length, so that is the harmonic mean over the streams that are running.
 pub(super) fn usual_reply(streams: &Streams) -> usize {

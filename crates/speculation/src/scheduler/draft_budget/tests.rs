@@ -3,7 +3,10 @@
 use std::iter::successors;
 use std::time::Instant;
 
+use protocol::serving::DraftSource;
+
 use super::*;
+use crate::constants::passes::MAX_PEER_DEPTH;
 use crate::fixtures::{decoding, ms, owned, spell};
 use crate::scheduler::tests::{costs, offers};
 

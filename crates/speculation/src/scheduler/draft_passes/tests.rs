@@ -5,6 +5,7 @@ use std::time::Instant;
 use model::DraftSegment;
 
 use super::*;
+use crate::constants::passes::MAX_PEER_DEPTH;
 use crate::fixtures::{assert_near, decoding, ms, owned, spell, tokens};
 use crate::scheduler::tests::{costs, offers};
 
@@ -96,6 +97,28 @@ fn the_anchor_never_drafts_twice_in_one_place_or_beyond_the_end_of_a_reply() {
 
     std::sync::Arc::make_mut(&mut stream.request).max_tokens = 2;
     assert_eq!(Rig::new().paths(Need { offers: offers(&[("a", 0.5)]), ..need(&stream) }), [""]);
+}
+
+#[test]
+fn the_anchor_does_not_go_on_from_a_peers_token_that_is_too_deep_to_be_verified() {
+    let stream = stream(0, 20);
+    let paths = |depth| {
+        let chain = Vec::from_iter((1..=depth).map(|length| ("a".repeat(length), 0.999)));
+        let known = Vec::from_iter(chain.iter().map(|(path, chance)| (path.as_str(), *chance)));
+        Rig::new().paths(Need { offers: offers(&known), ..need(&stream) })
+    };
+    assert_eq!(paths(MAX_PEER_DEPTH), ["a".repeat(MAX_PEER_DEPTH)]);
+    assert_eq!(paths(MAX_PEER_DEPTH + 1), [""; 0]);
+}
+
+#[test]
+fn running_a_peers_draft_is_charged_to_peers_and_not_taken_for_reading_the_text() {
+    let (stream, mut rig) = (stream(0, 20), Rig::new());
+    let known = offers(&[("a", 0.999), ("ab", 0.999), ("abc", 0.999)]);
+    assert_eq!(rig.paths(Need { offers: known, ..need(&stream) }), ["abc"]);
+    rig.passes.learn(DraftWork { tokens: 23, paths: 1, context: 0 }, ms(3.15).duration());
+    assert_near(rig.passes.spent.prefill.0, 20.0 * 0.00005);
+    assert_near(rig.passes.spent.after_peers.0, 0.00215);
 }
 
 #[test]
