@@ -181,16 +181,23 @@ fn a_few_private_chats_crowd_no_stream_with_another_seed_either() {
     );
 }
 
-/// Bug 121, which is still open for some seeds at this load.
-#[test]
-#[should_panic(expected = "the streams that peers failed were crowded")]
-fn a_few_private_chats_crowd_no_stream_among_200_clients() {
+fn assert_not_crowded_among_200_clients(seed: u64) {
     let requests =
         Requests { max_reply_tokens: Some(48), private_share: 0.05, ..Requests::default() };
-    let plain = Rehearsal { requests, policy: Policy::default(), seed: 514, ..alone(200, 1_500) };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed, ..alone(200, 1_500) };
     let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
     let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
     assert!(slowdown <= 1.2, "at {slowdown:.3} times, the streams that peers failed were crowded");
+}
+
+#[test]
+fn a_few_private_chats_crowd_no_stream_among_200_clients() {
+    assert_not_crowded_among_200_clients(514);
+}
+
+#[test]
+fn an_anchor_that_left_the_drafting_to_peers_takes_it_up_again_when_they_fail() {
+    assert_not_crowded_among_200_clients(516);
 }
 
 #[test]

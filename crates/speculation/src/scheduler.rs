@@ -183,11 +183,16 @@ impl Scheduler {
         let mut allowances = self.allowances();
         let for_peers = self.limit_on_drafts(streams, &drafted).min(self.least_earned(streams));
         allowances.peers = allowances.peers.min(for_peers);
+        // The reserve for errors would leave a stream with no slack only a tenth of what its own drafts
+        // save. Few of them could be verified, so it would pay for drafting and fall further behind.
+        let spent = self.draft_passes.spent.total();
+        let for_own = ((self.usual.baseline * one_level - spent) / 2.0)
+            .min(self.time_before_moved_streams_are_late(streams));
         DraftBudget {
             cost: &self.cost,
             weight: self.weight_of_all(streams, now),
-            spent: self.draft_passes.spent.total(),
-            limit: self.limit_on_drafts(streams, &|stream| drafted(stream).max(one_level)),
+            spent,
+            limit: self.limit_on_drafts(streams, &|it| drafted(it).max(one_level)).max(for_own),
             allowances,
         }
     }

@@ -122,9 +122,14 @@ impl DraftPasses {
         own: &mut OwnDrafts,
     ) -> Option<DraftPlan> {
         let token = self.cost.further_token(needs.len());
-        let bids = needs.iter().filter_map(|need| self.bid(need, token, prices, own)).collect();
+        let bids = Vec::from_iter(needs.iter().filter_map(|it| self.bid(it, token, prices, own)));
+        let gain_of = |bids: &[Bid]| bids.iter().map(|bid| bid.gain).sum::<f32>();
+        let once_all_are_read = gain_of(&bids);
         let chosen = self.affordable(bids, token, prices, own);
-        let gain: f32 = chosen.iter().map(|bid| bid.gain).sum();
+        // One pass can read only a few new texts. If those had to repay its fixed cost by themselves, a
+        // busy anchor that had left the drafting to peers could never take it up again.
+        let begins_a_text = chosen.iter().any(|bid| bid.context == 0);
+        let gain = if begins_a_text { once_all_are_read } else { gain_of(&chosen) };
         if gain <= prices.of(self.cost.time(PassShape::ONE_TOKEN)) {
             self.end_round(needs, own);
             return None;

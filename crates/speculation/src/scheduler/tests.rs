@@ -322,6 +322,19 @@ fn a_stream_with_no_slack_and_no_drafts_does_not_bar_what_the_anchor_has_drafted
     assert_eq!(Vec::from_iter(plan.batch.iter().map(|it| it.drafts.len())), [0, 1, 0]);
 }
 
+#[test]
+fn streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified() {
+    let mut anchor = Anchor::new(8);
+    let mut own = anchor.draft_model();
+    for stream in 0..8 {
+        own.add_step(anchor.scene.stream(stream), "", &[('x', 0.9)]);
+        anchor.set_slack(stream, Seconds(-1.0));
+    }
+    let Scene { streams, peers, now, .. } = &anchor.scene;
+    let plan = anchor.scheduler.plan(streams, peers, Some(&own), *now);
+    assert_eq!(Vec::from_iter(plan.batch.iter().map(|it| it.drafts.len())), [1; 8]);
+}
+
 /// Bug 71, which is still open for a young stream that may end long before its `max_tokens`.
 #[test]
 #[should_panic(expected = "a young stream staked slack that it may never earn")]

@@ -71,6 +71,15 @@ fn streams_share_a_draft_passes_fixed_cost() {
 }
 
 #[test]
+fn a_busy_anchor_takes_up_drafting_although_one_pass_can_read_only_a_few_of_its_texts() {
+    let streams: Vec<_> = (0..20).map(|id| stream(id, 80)).collect();
+    let needs: Vec<_> = streams.iter().map(need).collect();
+    // No two streams would repay a pass's fixed cost at this rate, and there is time to read only two.
+    let rate = 1.5 * highest_rate_for(&needs[..2]);
+    assert_eq!(Rig::new().plan(&needs, Prices { rate, limit: ms(10.0), ..PRICES }).len(), 2);
+}
+
+#[test]
 fn drafting_is_worth_more_for_a_stream_that_is_behind() {
     let stream = stream(0, 2);
     let usual = highest_rate_for(&[need(&stream)]);
