@@ -196,7 +196,7 @@ since changed; [a table below](#old-words) translates them.
 - [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.
 - [113](bug-113-short-replies-slower-with-peers.md) (open): at peak, the shortest replies are slower with peers than with none.
 - [120](bug-120-drafts-in-the-prefill-pass.md): drafts in the pass that ended a prefill were outside every stream's slack.
-- [121](bug-121-a-few-private-chats-crowd-other-anchors.md) (open): a few private chats crowded the streams that peers failed onto the other anchors.
+- [121](bug-121-a-few-private-chats-crowd-other-anchors.md): a few private chats crowded the streams that peers failed onto the other anchors.
 - [125](bug-125-random-crashes-end-an-innocent-stream.md): frequent crashes with another cause could end an innocent stream.
 - [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
 - [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
@@ -264,7 +264,7 @@ since changed; [a table below](#old-words) translates them.
 - [213](bug-213-short-grace-cancels-an-opening.md): with a short `--grace`, a client lost its reply if its gateway was cut off before the first answer.
 - [216](bug-216-read-of-events-leaves-the-grace-running.md): a response that was resumed by its id late in its grace could still be cancelled.
 - [217](bug-217-gateway-copied-while-it-runs.md): a gateway that was running when its virtual machine was copied could be taken for dead.
-- [220](bug-220-liars-slow-one-anchor.md) (open): at peak, lying peers can slow one anchor's replies by about 1.2 times or more.
+- [220](bug-220-liars-slow-one-anchor.md): at peak, peers that drafted far ahead could slow one anchor's replies by over 1.2 times.
 - [223](bug-223-late-resume-restarts-a-stream.md): a resume that came too late could restart a stream that a silent gateway still held.
 - [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
 - [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.

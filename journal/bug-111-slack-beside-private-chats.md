@@ -22,3 +22,9 @@ That of bug 121.
 ## Independent check
 Of 27 more seeds, 26 gave 1.04 to 1.11 at p99, and one gave 1.143. So the bug is rarer and smaller, but still open. Placement allows an anchor 5% more prefill on top of a stream's slack of 14%,
 so it cannot guarantee the lower figure.
+
+## What was tried since
+The later fixes of bugs 121 and 220 concern the anchors' own drafts, which are off in this load, so they change nothing here.
+
+Placement's allowance for extra prefill was cut from 5% to 2%. Six seeds that gave 1.06 to 1.143 at p99 then gave 1.02 to 1.09, and the median was up to 5% slower. But four of placement's tests failed,
+because an anchor with no peers or with private streams was no longer spared. One is `the_anchor_with_the_private_streams_runs_fewer_streams_and_gives_up_its_peers`. The change was taken out.

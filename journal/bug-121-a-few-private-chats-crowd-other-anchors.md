@@ -1,6 +1,6 @@
-# Bug 121 (open): a few private chats crowd the streams that peers fail onto the other anchors
+# Bug 121: a few private chats crowded the streams that peers failed onto the other anchors
 
-This is fixed for the load that first showed it, and still open for a heavier one.
+Placement was the cause under the load that first showed it. Under [a heavier one](#the-heavier-load), the scheduler was.
 
 ## How it showed
 An independent check of [bug 70](bug-70-private-chats-and-selective-peers.md) rehearsed 96 clients with replies of 48 tokens and `selective` peers. TPOT at p99 was 1.04 times that with no peers,
@@ -25,7 +25,10 @@ The test's two seeds and ten others now give 1.04 to 1.12 at p99. That is a meas
 - `a_few_private_chats_do_not_crowd_the_streams_that_peers_fail_onto_the_other_anchors`
 - `a_few_private_chats_crowd_no_stream_with_another_seed_either`
 - `peers_draw_only_a_little_more_than_their_anchors_share_of_the_prompts`
-- `a_few_private_chats_crowd_no_stream_among_200_clients`, which is expected to fail
+- `a_few_private_chats_crowd_no_stream_among_200_clients`
+- `an_anchor_that_left_the_drafting_to_peers_takes_it_up_again_when_they_fail`
+- `a_busy_anchor_takes_up_drafting_although_one_pass_can_read_only_a_few_of_its_texts`
+- `streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified`
 
 `scripts/attacks` has this load too.
 
@@ -36,5 +39,26 @@ An anchor that has most of the good peers gets less of a burst of prompts than i
 ## Independent check
 Three more seeds of the first load gave 1.06 to 1.10. Other loads stayed under 1.1 too: two and five anchors, a fast model, 24 clients, and tiny or mixed lengths.
 But with 200 clients and 5% of the chats private, two seeds of fifteen gave 1.22 and 1.24, which breaks promise 4. One of them gave 1.02 with no private chats, and 1.08 over a run three times as long.
-So the slow replies seem to come in a short spell. Its cause has not been traced, and no fix has been tried.
+So the slow replies came in a short spell.
 A build from before this fix gave up to 1.19 for the same fifteen seeds, and both builds averaged 1.08.
+
+## The heavier load
+A record of every pass showed two such spells. Each held one anchor for about 7 s, and began when many of its streams ran out of slack together.
+
+- **The anchor drafted in vain.** A stream with no slack may count on what the anchor's own drafts will save. But the reserve against wrong costs left only a tenth of that for verifying them.
+  The anchor drafted for 75 streams in 16 ms, and then verified 30 tokens, so the streams fell further behind. Now a pass may always spend on the anchor's own drafts half of what one level of them
+  should save, less the time that drafting took (`speculation/src/scheduler.rs`). Peers' drafts keep the whole reserve.
+- **The anchor could not begin to draft.** Peers had served all its streams, so its draft model had read none of their texts. One draft pass has time to read only a few, and those few never repaid its fixed cost.
+  Now a draft pass that begins a text is judged by what all the streams would gain once they have been read (`scheduler/draft_passes.rs`). The waste cap still bounds what that can lose.
+
+These are rehearsals of 200 clients with 5% of the chats private, from seed 505 on. The figure is TPOT at p99, divided by that with no peers.
+
+| | seeds | how many gave over 1.2 | the worst |
+|---|---|---|---|
+| before | 16 | 3 | 1.25 |
+| with the fix of [bug 220](bug-220-liars-slow-one-anchor.md) | 16 | 3 | 1.27 |
+| and the first change | 16 | 1 | 1.24 |
+| and the second | 32 | 0 | 1.12 |
+
+With the second change but not the first, the worst TPOT at p99 of the 32 seeds was 74 ms, against 66 ms with both. No bound has been proved, and these changes have had no independent check yet.
+Any change to the scheduler moves the spells to other seeds, so the two unit tests guard these changes better than the rehearsals do.

@@ -1,8 +1,8 @@
-# Bug 220 (open): at peak, lying peers can slow one anchor's replies by about 1.2 times or more
+# Bug 220: at peak, peers that drafted far ahead could slow one anchor's replies by over 1.2 times
 
-No token is wrong. The slowest replies reach the limit of promise 4 (B7 in [the list](../docs/verdicts.md)), and sometimes pass it.
+No token was wrong. The slowest replies reached the limit of promise 4 (B7 in [the list](../docs/verdicts.md)), and sometimes passed it.
 
-## How it shows
+## How it showed
 [An independent check](check-after-the-fixes.md#a-fourth-check) ran 400 clients, with replies of 8 to 400 tokens and no private chats, against real processes. It timed them for 40 s with no peers, before and after 40 s with 600 hostile ones.
 Those were 60 each of the lab's `garbage`, `turncoat`, `overconfident`, `stale`, `silent`, `sybil`, `malformed`, `deep-liar`, `debtor` and `running-pass`.
 
@@ -18,12 +18,42 @@ In some runs two anchors were faster than with no peers, and the third was much 
 With seed 97020, over half of the machine's CPU time was idle. The ratio was 1.21 for TPOT at p99, and also for whole replies of 32 tokens or more. The slowest hundredth of the replies all ran on one anchor, and most were long.
 
 ## Cause
-It has not been traced. In the runs of seeds 94043 and 97020, peers drafted 28% and 25% of the slow anchor's tokens, against about 40% on the other two. Yet that anchor came to hold the most streams, up to 146 and 150 of 400.
-So placement may go on crediting an anchor for peers that have stopped helping it. [Bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md) looks alike, but it needs private chats and short replies.
+It was in the scheduler, and needed no lie. The lab's `debtor` and `running-pass` peers know a chat by the lab's system prompts, and the check's clients sent none. So those 120 peers drafted perfectly, and far ahead.
 
-## What a fix needs
-None has been tried. The next step is to compare each anchor's estimated TPOT with its measured one, on real processes.
+A peer's draft is verified six tokens deep at most, but may be 32 deep. The anchor's own draft model went on from the end of such a draft, although nothing there could be verified.
+To get there it ran all the peer's tokens, before every pass. That was priced as one token, and was then taken for the reading of a text, which the waste cap does not count.
+
+On the slow anchor, the draft model ran about 2,000 tokens before each pass, against 850 with no peers. That used up its streams' slack. So fewer drafts were verified, the peers got further ahead,
+and the streams' weights rose, which made the useless drafting look worth more. An anchor could stay in that state for as long as the peers stayed.
+
+Placement only followed. A slow anchor ends fewer replies and is given fewer prompts, and placement evens out streams and prefill together, so that anchor held the most streams.
+
+The 86 rehearsals that did not show the bug lacked two things. Their prompts had system prompts, so those peers lied. And their peers were there before the clients, so the anchors never drafted much beside them.
+
+## Fix
+Both parts are in `speculation/src/scheduler/draft_passes.rs`.
+- The anchor drafts only after tokens that the next pass could verify.
+- Only the text that a draft pass was planned to read counts as reading. Peers' tokens that it runs count as drafting, so the waste cap bounds them.
+
+These are rehearsals of 400 clients with replies of 8 to 400 tokens, and 240 perfect peers that arrive after 18 s. The figures are TPOT at p99, in ms.
+
+| seed | no peers | before | the second part alone | both parts |
+|---|---|---|---|---|
+| 1 | 49.5 | 58.1 | 54.4 | 39.8 |
+| 2 | 48.2 | 60.7 | 53.0 | 37.6 |
+| 3 | 48.5 | 59.0 | 54.6 | 37.3 |
+| 4 | 48.5 | 59.7 | 53.8 | 38.3 |
+
+The check's load was run again on real processes, on a crowded machine, with 25 s of no peers and then 40 s of its hostile ones. The ratio of TPOT at p99 was 1.29, 1.09, 0.96, 0.91, 0.90 and 0.87 before the fix,
+and 0.73, 0.76 and 0.76 with it.
 
 ## Test
-There is none yet, because the bug has not been shown in virtual time. In 86 rehearsals of 400 clients and these ten kinds of peer, with various lengths of prompts and replies, the worst TPOT at p99 was 1.03 times that with no peers.
-A test on real processes would fail in only about half of its runs.
+- `perfect_peers_that_arrive_at_the_peak_and_draft_far_ahead_slow_no_anchor`
+- `the_anchor_does_not_go_on_from_a_peers_token_that_is_too_deep_to_be_verified`
+- `running_a_peers_draft_is_charged_to_peers_and_not_taken_for_reading_the_text`
+
+## Cost
+None was found. [Bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md#cost) has rehearsals with the fixes of both bugs.
+
+## Independent check
+There has been none yet.
