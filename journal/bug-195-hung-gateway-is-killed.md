@@ -26,15 +26,13 @@ No design can also refuse a client that left while the gateway hung, which is [b
 - With whole anchors, `a_client_that_waited_on_a_hung_gateway_can_resume_when_that_is_killed`, which was expected to fail, and the two tests after it.
 - In the ledger, `tests/exits.rs`.
 
-`an_abandoned_stream_ends_once_a_neighbour_sees_that_its_gateway_has_exited` now waits for a grace after the report, since it asked for this very loss. It tries an early report and a late one.
-
 With real processes and a grace of 4 s, chats, three choices and responses came whole after their gateway had hung for 2.5 or 8 s and been killed, through another gateway and through its successor.
 Repeats 7 s after the kill were cancelled. The scripts of bugs 8 to 12 still hold.
 
 The scenario that had shown the bug was run again with seed 97003, and no repeat was refused. Four unstreamed replies of about 6,000 to 7,000 tokens took over 90 s, as such replies did before.
 The check also reported four responses that had not finished, which is new. Their clients never resumed, and their gateway, which had no neighbour, was killed and started again 48 s later.
-They were last read 17 s after that, within the grace that the report of the exit had begun. That is part of bug 227.
+They were last read 17 s after that, within the grace that the report of the exit had begun. That was [bug 268](bug-268-plain-crash-begins-a-grace.md).
 
 ## Cost
 A late repeat of a stream whose gateway is silent gets its error a second later. The streams of a gateway that hung and then died keep their prompts and storage, and hold up a change of model, for one more grace.
-So do those of a gateway whose exit is seen late. Heartbeats name the gateways that are linked, and every gateway's lock is looked at four times a second. The ledger has a new table and a new decision.
+Heartbeats name the gateways that are linked, and every gateway's lock is looked at four times a second. The ledger has a new table and a new decision.

@@ -10,7 +10,7 @@ for longer than `--grace`, its clients lost the rest of their replies.
 The copy has the same gateway id, the same lock and the same file in `/dev/shm`. Its exit therefore looks just like the exit of the original.
 
 ## Fix
-The ledger disbelieves an exit, for as long as it knows that gateway, if an anchor still has a link to the gateway 2 s later (`state/exits.rs`). It does so at once if the gateway links to an anchor that finds its lock already free.
+The ledger disbelieves an exit, for as long as it knows that gateway, if the gateway is heard for 2 s afterwards (`state/exits.rs`). It does so at once if the gateway links to an anchor that finds its lock already free.
 Every linked gateway is watched, so the copy's exit is disproved even while the original has no stream.
 
 The original must be heard after its copy's exit. What is left is [bug 229](bug-229-copy-speaks-for-a-silent-gateway.md).

@@ -10,5 +10,7 @@ A client that had waited there repeats its request through another gateway, and 
 To the anchors, that gateway is only silent, as in [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md). The repeat looks like that of a client which left a silent gateway long ago, and is owed the error.
 Serving both would let any late repeat restart a stream whose gateway is away, which [the API's description](../docs/api.md) rules out.
 
+An independent check agrees that the two repeats cannot be told apart, so one of two promises must give way. It is a choice that the promise to the client that never left is the one that does.
+
 ## Test
 `a_client_that_waited_on_a_hung_gateway_can_resume_when_that_dies_unseen` is expected to fail.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
+use ledger::{Committed, Follower, Ledger, LinkEnd, Lookup, StreamRequest, Updates};
 use link::{Link, Links, Sender};
 use model::Tokenizer;
 use protocol::cluster::Membership;
@@ -78,7 +78,7 @@ enum CloseReason {
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
-    let connection = Connection {
+    let mut connection = Connection {
         service,
         sender,
         gateway: GatewayId::default(),
@@ -94,6 +94,11 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         reports: JoinSet::new(),
     };
     let Err(reason) = connection.run(receiver).await;
+    let end = match reason {
+        CloseReason::Link(link::Error::Closed | link::Error::Io(_)) => LinkEnd::Closed,
+        _ => LinkEnd::TimedOut,
+    };
+    connection.service.ledger.report_link_end(connection.gateway, end);
     tracing::info!(%reason, "a gateway's link ended");
 }
 
@@ -102,8 +107,8 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
 pub(crate) async fn report_exits(ledger: Ledger, links: Links) {
     let mut serving = ledger.serving();
     while serving.wait_for(|&is_serving| is_serving).await.is_ok() {
-        let exited = ledger.watched_gateways().into_iter().filter(|&it| links.has_exited(it));
-        exited.for_each(|gateway| ledger.report_exit(gateway));
+        let exits = ledger.watched_gateways().into_iter().filter_map(|it| links.exit_of(it));
+        exits.for_each(|exit| ledger.report_exit(exit));
         sleep(REVIEW_HOLDS_EVERY).await;
     }
 }
@@ -133,7 +138,7 @@ struct Connection {
 
 impl Connection {
     async fn run(
-        mut self,
+        &mut self,
         mut receiver: link::Receiver<FromGateway>,
     ) -> Result<std::convert::Infallible, CloseReason> {
         let mut serving = self.service.ledger.serving();
@@ -321,12 +326,12 @@ impl Connection {
             FromGateway::Hello(gateway) => {
                 self.gateway = gateway;
                 self.service.links.watch_for_exit(gateway);
-                if self.service.links.has_exited(gateway) {
+                if self.service.links.exit_of(gateway).is_some() {
                     self.service.ledger.report_copy(gateway);
                 }
             }
-            FromGateway::Exited(gateways) => {
-                gateways.into_iter().for_each(|it| self.service.ledger.report_exit(it))
+            FromGateway::Exited(exits) => {
+                exits.into_iter().for_each(|it| self.service.ledger.report_exit(it))
             }
             FromGateway::Release(streams) => {
                 for (stream, epoch) in streams {

@@ -47,8 +47,8 @@ use crate::metrics::Metrics;
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a gateway may need after a pause to make its links again and get an answer.
 const TIME_TO_WAKE: Duration = Duration::from_secs(1);
-/// How often the gateway asks again for tokens that it missed, and forgets requests that no client
-/// waits for.
+/// How often the gateway asks again for tokens that it missed, forgets requests that no client
+/// waits for, and notes in its lock whether it is linked.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A link's queue has room for every choice of every client to be opened, followed, backed up,
 /// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
@@ -124,6 +124,7 @@ impl Upstream {
                 sleep(SWEEP_EVERY).await;
                 upstream.router().repair_gaps();
                 upstream.router().sweep_requests();
+                upstream.lock.note_linked(upstream.anchors_serving() > 0);
             }
         });
         tasks

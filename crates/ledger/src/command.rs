@@ -11,7 +11,7 @@ use protocol::keys::{Grant, KeyChange, KeyRefusal, Voters};
 use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
-use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::serving::{Exit, Opened, Refusal, StreamAction};
 use protocol::{
     AccountId, Address, AnchorId, Append, Epoch, GatewayId, JoinTokenId, LoadReport, PeerSupply,
     StreamId,
@@ -192,10 +192,21 @@ pub(crate) struct Heartbeat {
     pub released: Vec<(StreamId, Epoch, GatewayId)>,
     /// Gateways that have had a link to this anchor since the last such report.
     pub linked: Vec<GatewayId>,
+    /// Gateways whose links to this anchor have ended, and how.
+    pub unlinked: Vec<(GatewayId, LinkEnd)>,
     /// Gateways whose locks a node on their machine has found free.
-    pub exited: Vec<GatewayId>,
+    pub exited: Vec<Exit>,
     /// Gateways that made a link although their locks were already free.
     pub copied: Vec<GatewayId>,
+}
+
+/// How a gateway's link to an anchor ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LinkEnd {
+    /// It was closed or reset while the gateway was still heard. A crash does that, as can a firewall.
+    Closed,
+    /// The anchor gave it up. The gateway may hang, or be cut off.
+    TimedOut,
 }
 
 /// An anchor's load, as its scheduler reported it. The report includes only the streams that the

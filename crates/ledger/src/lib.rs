@@ -31,7 +31,7 @@ mod state;
 mod tests;
 mod unreplicated;
 
-pub use command::{ModelRefusal, TerminalClaim, TerminalCounts};
+pub use command::{LinkEnd, ModelRefusal, TerminalClaim, TerminalCounts};
 pub use committed_tokens::{Committed, Follower, Updates};
 pub use handle::Ledger;
 #[cfg(feature = "simulation")]

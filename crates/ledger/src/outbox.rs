@@ -8,10 +8,11 @@ use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
 use model::MAX_TOP_LOGPROBS;
+use protocol::serving::Exit;
 use protocol::{AnchorId, Append, Epoch, GatewayId, LoadReport, PeerSupply, StreamId};
 use tokio::sync::Notify;
 
-use crate::command::{Heartbeat, Load};
+use crate::command::{Heartbeat, LinkEnd, Load};
 use crate::request::reply_bytes;
 
 /// How far an anchor may run ahead of the ledger: about 260,000 tokens, or 5,000 with log
@@ -38,7 +39,8 @@ struct Contents {
     held: BTreeSet<(StreamId, GatewayId)>,
     released: BTreeSet<(StreamId, Epoch, GatewayId)>,
     linked: BTreeSet<GatewayId>,
-    exited: BTreeSet<GatewayId>,
+    unlinked: BTreeSet<(GatewayId, LinkEnd)>,
+    exited: BTreeSet<Exit>,
     copied: BTreeSet<GatewayId>,
     /// How many gateways follow each stream through this anchor.
     followers: BTreeMap<StreamId, usize>,
@@ -86,9 +88,13 @@ impl Outbox {
         note(&mut self.contents().linked, gateway);
     }
 
+    pub(crate) fn report_link_end(&self, gateway: GatewayId, end: LinkEnd) {
+        note(&mut self.contents().unlinked, (gateway, end));
+    }
+
     /// If the report is lost, the gateway is still watched, and its exit is seen again.
-    pub(crate) fn report_exit(&self, gateway: GatewayId) {
-        note(&mut self.contents().exited, gateway);
+    pub(crate) fn report_exit(&self, exit: Exit) {
+        note(&mut self.contents().exited, exit);
     }
 
     pub(crate) fn report_copy(&self, gateway: GatewayId) {
@@ -159,6 +165,7 @@ impl Outbox {
             held: take(&mut contents.held).into_iter().collect(),
             released: take(&mut contents.released).into_iter().collect(),
             linked: take(&mut contents.linked).into_iter().collect(),
+            unlinked: take(&mut contents.unlinked).into_iter().collect(),
             exited: take(&mut contents.exited).into_iter().collect(),
             copied: take(&mut contents.copied).into_iter().collect(),
             followed: followed.into_iter().collect(),
@@ -177,6 +184,7 @@ impl Outbox {
         }
         heartbeat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
         heartbeat.held.into_iter().for_each(|hold| note(&mut contents.held, hold));
+        heartbeat.unlinked.into_iter().for_each(|end| note(&mut contents.unlinked, end));
         heartbeat.copied.into_iter().for_each(|gateway| note(&mut contents.copied, gateway));
         heartbeat
             .followed

@@ -21,7 +21,7 @@ mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use links::{Incoming, Links};
-pub use locks::{GatewayLock, Locks};
+pub use locks::{GatewayLock, Lock, Locks};
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;

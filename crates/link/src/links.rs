@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use protocol::serving::Exit;
 use protocol::{Address, GatewayId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -77,10 +78,10 @@ impl Links {
         self.network.locks().inspect(|locks| locks.witness(gateway));
     }
 
-    /// Whether that gateway ran on this machine, and its process has ended.
-    pub fn has_exited(&self, gateway: GatewayId) -> bool {
-        let locks = self.network.locks();
-        locks.is_some_and(|it| gateway.machine() == Some(it.machine()) && it.is_free(gateway))
+    /// That gateway's exit, if it ran on this machine and its process has ended.
+    pub fn exit_of(&self, gateway: GatewayId) -> Option<Exit> {
+        let locks = self.network.locks().filter(|it| gateway.machine() == Some(it.machine()))?;
+        locks.is_free(gateway).then(|| Exit { gateway, was_linked: locks.was_linked(gateway) })
     }
 
     /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not

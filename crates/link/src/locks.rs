@@ -4,7 +4,6 @@
 //! kernel does for a dead process. So each gateway holds a lock that its kernel frees when it exits,
 //! and any other node on that machine can look at the lock.
 
-use std::any::Any;
 use std::num::NonZeroU32;
 
 use protocol::GatewayId;
@@ -17,7 +16,7 @@ pub trait Locks: Send + Sync {
     fn machine(&self) -> NonZeroU32;
 
     /// Takes a gateway's lock, until the result is dropped or the process ends.
-    fn take(&self, gateway: GatewayId) -> Option<Box<dyn Any + Send + Sync>>;
+    fn take(&self, gateway: GatewayId) -> Option<Box<dyn Lock>>;
 
     /// Remembers that a gateway's lock was taken on this machine, if it is held here now. The gateway
     /// does that too, but its record may be out of reach, as it is between containers.
@@ -25,13 +24,22 @@ pub trait Locks: Send + Sync {
 
     /// Whether it is certain that a gateway's lock was taken on this machine, and is no longer held.
     fn is_free(&self, gateway: GatewayId) -> bool;
+
+    /// What a gateway last [noted](Lock::note_linked), or `false` if that cannot be read here.
+    fn was_linked(&self, gateway: GatewayId) -> bool;
+}
+
+/// A lock that is held.
+pub trait Lock: Send + Sync {
+    /// Leaves word, which outlasts the process, of whether it has a link to a serving anchor.
+    fn note_linked(&self, is_linked: bool);
 }
 
 /// A gateway's id. It must be kept for as long as that gateway can have a client.
 pub struct GatewayLock {
     /// It names no machine unless the lock was taken.
     pub gateway: GatewayId,
-    _held: Option<Box<dyn Any + Send + Sync>>,
+    held: Option<Box<dyn Lock>>,
 }
 
 impl GatewayLock {
@@ -39,9 +47,14 @@ impl GatewayLock {
     pub fn take(network: &dyn Network, run: u32) -> Self {
         let locked = network.locks().and_then(|locks| {
             let gateway = GatewayId::new(Some(locks.machine()), run);
-            Some(Self { gateway, _held: Some(locks.take(gateway)?) })
+            Some(Self { gateway, held: Some(locks.take(gateway)?) })
         });
-        locked.unwrap_or(Self { gateway: GatewayId::new(None, run), _held: None })
+        locked.unwrap_or(Self { gateway: GatewayId::new(None, run), held: None })
+    }
+
+    /// Lets whoever sees this gateway's exit tell whether it had been cut off before.
+    pub fn note_linked(&self, is_linked: bool) {
+        self.held.iter().for_each(|lock| lock.note_linked(is_linked));
     }
 }
 
@@ -53,11 +66,11 @@ pub(crate) fn of_this_machine() -> Option<&'static dyn Locks> {
     None
 }
 
-/// A lock is the name of an abstract Unix socket, which passes no firewall. An empty file in shared memory
-/// stays behind to show that it was taken here, and not on a copy of this running virtual machine.
+/// A lock is the name of an abstract Unix socket, which passes no firewall. A file in shared memory
+/// stays behind to show that it was taken here, and not on a copy of this running virtual machine. It is
+/// one byte long while its gateway is linked, and otherwise empty.
 #[cfg(target_os = "linux")]
 mod linux {
-    use std::any::Any;
     use std::fs::{DirEntry, File, read, read_dir, read_link, remove_file};
     use std::hash::{DefaultHasher, Hash, Hasher};
     use std::io::{self, ErrorKind};
@@ -69,7 +82,7 @@ mod linux {
 
     use protocol::GatewayId;
 
-    use super::Locks;
+    use super::{Lock, Locks};
 
     const MARKERS: &str = "/dev/shm";
     const MARKER_SUFFIX: &str = ".draftmesh-gateway";
@@ -77,6 +90,17 @@ mod linux {
     const MARKERS_KEPT: usize = 1024;
 
     struct AbstractSockets(NonZeroU32);
+
+    struct BoundSocket {
+        _socket: UnixDatagram,
+        marker: Option<File>,
+    }
+
+    impl Lock for BoundSocket {
+        fn note_linked(&self, is_linked: bool) {
+            self.marker.iter().for_each(|marker| _ = marker.set_len(is_linked.into()));
+        }
+    }
 
     pub(crate) fn of_this_machine() -> Option<&'static dyn Locks> {
         static LOCKS: OnceLock<AbstractSockets> = OnceLock::new();
@@ -132,27 +156,50 @@ mod linux {
         exited.iter().rev().skip(kept).for_each(|(_, name)| _ = remove_file(folder.join(name)));
     }
 
+    /// If this fails, the gateway is never taken for dead.
+    fn create_marker(gateway: GatewayId, machine: NonZeroU32) -> Option<File> {
+        let folder = Path::new(MARKERS);
+        let marker = File::create_new(folder.join(marker(gateway))).ok()?;
+        prune_markers(folder, machine, MARKERS_KEPT);
+        Some(marker)
+    }
+
     impl Locks for AbstractSockets {
         fn machine(&self) -> NonZeroU32 {
             self.0
         }
 
-        fn take(&self, gateway: GatewayId) -> Option<Box<dyn Any + Send + Sync>> {
+        fn take(&self, gateway: GatewayId) -> Option<Box<dyn Lock>> {
             let socket = UnixDatagram::bind_addr(&address(gateway).ok()?).ok()?;
-            self.witness(gateway);
-            Some(Box::new(socket))
+            Some(Box::new(BoundSocket { _socket: socket, marker: create_marker(gateway, self.0) }))
         }
 
-        /// If this fails, the gateway is never taken for dead.
         fn witness(&self, gateway: GatewayId) {
-            let folder = Path::new(MARKERS);
-            if connect(gateway).is_ok() && File::create_new(folder.join(marker(gateway))).is_ok() {
-                prune_markers(folder, self.0, MARKERS_KEPT);
+            if connect(gateway).is_ok() {
+                create_marker(gateway, self.0);
             }
         }
 
         fn is_free(&self, gateway: GatewayId) -> bool {
             Path::new(MARKERS).join(marker(gateway)).exists() && is_unbound(gateway)
+        }
+
+        fn was_linked(&self, gateway: GatewayId) -> bool {
+            Path::new(MARKERS).join(marker(gateway)).metadata().is_ok_and(|it| it.len() > 0)
+        }
+    }
+
+    #[test]
+    fn what_a_gateway_last_noted_of_its_links_outlasts_its_lock() {
+        for is_linked in [false, true] {
+            let run = (2 + u32::from(is_linked)) << 29 | std::process::id();
+            let lock = super::GatewayLock::take(&crate::Tcp, run);
+            let gateway = lock.gateway;
+            lock.note_linked(!is_linked);
+            lock.note_linked(is_linked);
+            drop(lock);
+            assert_eq!(of_this_machine().unwrap().was_linked(gateway), is_linked);
+            remove_file(Path::new(MARKERS).join(marker(gateway))).unwrap();
         }
     }
 
@@ -165,7 +212,7 @@ mod linux {
     }
 
     #[test]
-    fn a_lock_that_was_seen_held_becomes_free_although_its_gateway_left_no_marker() {
+    fn a_lock_that_was_seenheld_becomes_free_although_its_gateway_left_no_marker() {
         let locks = of_this_machine().unwrap();
         let gateway = GatewayId::new(Some(locks.machine()), 1 << 31 | std::process::id());
         let socket = UnixDatagram::bind_addr(&address(gateway).unwrap()).unwrap();
@@ -201,7 +248,7 @@ mod linux {
     }
 
     #[test]
-    fn a_lock_is_held_by_one_gateway_until_that_drops_it() {
+    fn a_lock_isheld_by_one_gateway_until_that_drops_it() {
         let take = || super::GatewayLock::take(&crate::Tcp, std::process::id());
         let (locks, first) = (of_this_machine().unwrap(), take());
         let gateway = first.gateway;

@@ -1,8 +1,7 @@
 //! The network of a turmoil simulation.
 
-use std::any::Any;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::Ipv4Addr;
 use std::num::NonZeroU32;
@@ -11,12 +10,14 @@ use async_trait::async_trait;
 use protocol::{Address, GatewayId};
 use turmoil::net::{TcpListener, TcpStream};
 
-use crate::{Io, Listener, Locks, Network};
+use crate::{Io, Listener, Lock, Locks, Network};
 
 thread_local! {
     /// Whether each lock that has been taken is still held. A simulation runs on one thread, and all its
     /// hosts share their locks.
     static LOCKED: RefCell<BTreeMap<GatewayId, bool>> = RefCell::default();
+    /// The gateways that last noted that they were linked.
+    static LINKED: RefCell<BTreeSet<GatewayId>> = RefCell::default();
 }
 
 /// The network of the turmoil simulation that the caller runs in.
@@ -46,19 +47,29 @@ impl Locks for Simulated {
         NonZeroU32::MIN
     }
 
-    fn take(&self, gateway: GatewayId) -> Option<Box<dyn Any + Send + Sync>> {
+    fn take(&self, gateway: GatewayId) -> Option<Box<dyn Lock>> {
         let was_held = LOCKED.with_borrow_mut(|it| it.insert(gateway, true)) == Some(true);
-        (!was_held).then(|| Box::new(Lock(gateway)) as _)
+        (!was_held).then(|| Box::new(SimulatedLock(gateway)) as _)
     }
 
     fn is_free(&self, gateway: GatewayId) -> bool {
         LOCKED.with_borrow(|it| it.get(&gateway) == Some(&false))
     }
+
+    fn was_linked(&self, gateway: GatewayId) -> bool {
+        LINKED.with_borrow(|it| it.contains(&gateway))
+    }
 }
 
-struct Lock(GatewayId);
+struct SimulatedLock(GatewayId);
 
-impl Drop for Lock {
+impl Lock for SimulatedLock {
+    fn note_linked(&self, is_linked: bool) {
+        LINKED.with_borrow_mut(|it| if is_linked { it.insert(self.0) } else { it.remove(&self.0) });
+    }
+}
+
+impl Drop for SimulatedLock {
     fn drop(&mut self) {
         LOCKED.with_borrow_mut(|it| it.insert(self.0, false));
     }

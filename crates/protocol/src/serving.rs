@@ -130,7 +130,16 @@ pub enum FromGateway {
     /// The part of a [`ToGateway::Abandoned`] that no client of this gateway waits for.
     Release(Vec<(StreamId, Epoch)>),
     /// The part of a [`ToGateway::Neighbours`] whose processes have ended.
-    Exited(Vec<GatewayId>),
+    Exited(Vec<Exit>),
+}
+
+/// What a node on its machine can see of a gateway whose process has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Exit {
+    /// The gateway whose lock is free.
+    pub gateway: GatewayId,
+    /// Whether it is known to have had a link to a serving anchor when it last ran.
+    pub was_linked: bool,
 }
 
 /// Work for an anchor's tokenizer.

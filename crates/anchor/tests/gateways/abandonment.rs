@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use link::{GatewayLock, Simulated};
-use protocol::serving::{End, FromGateway, StreamAction};
+use protocol::serving::{End, Exit, FromGateway, StreamAction};
 use protocol::{GatewayId, Position, StreamId};
 use stand_in::Weights;
 use tokio::time::sleep;
@@ -25,6 +25,10 @@ pub(crate) async fn holding_a_stream(id: GatewayId) -> Gateway {
     let mut gateway = linked(id).await;
     gateway.open(opening(1)).await.unwrap();
     gateway
+}
+
+pub(crate) fn exited(gateway: GatewayId, was_linked: bool) -> FromGateway {
+    FromGateway::Exited(vec![Exit { gateway, was_linked }])
 }
 
 pub(crate) async fn is_read_as_ended() -> bool {
@@ -95,18 +99,16 @@ fn an_anchor_sees_that_a_gateway_has_exited_though_no_other_is_linked() {
 
 #[test]
 fn an_abandoned_stream_ends_once_a_neighbour_sees_that_its_gateway_has_exited() {
-    for reported_after in [GRACE / 8, 2 * GRACE] {
-        Cluster::start().run(async move {
-            drop(holding_a_stream(elsewhere(7)).await);
-            let mut neighbour = linked(elsewhere(8)).await;
-            neighbour.until(|it| it.neighbours == [elsewhere(7)]).await;
-            sleep(reported_after).await;
-            assert!(!is_read_as_ended().await);
-            neighbour.send(FromGateway::Exited(vec![elsewhere(7)])).await;
-            sleep(GRACE + GRACE / 4).await;
-            assert!(is_read_as_ended().await);
-        });
-    }
+    Cluster::start().run(async {
+        drop(holding_a_stream(elsewhere(7)).await);
+        let mut neighbour = linked(elsewhere(8)).await;
+        neighbour.until(|it| it.neighbours == [elsewhere(7)]).await;
+        sleep(GRACE + GRACE / 2).await;
+        assert!(!is_read_as_ended().await);
+        neighbour.send(exited(elsewhere(7), true)).await;
+        sleep(GRACE / 4).await;
+        assert!(is_read_as_ended().await);
+    });
 }
 
 /// Bug 200. The reader's gateway is cut off as soon as it has been told that the stream is running.

@@ -112,11 +112,17 @@ impl Cluster {
         self.run(async move { script(&mut Gateway::served_by(anchor).await).await })
     }
 
+    /// The host that the next script will run on.
+    pub(crate) fn next_client(&self) -> String {
+        format!("gateway-{}", self.clients + 1)
+    }
+
     pub(crate) fn run<T: 'static>(&mut self, script: impl Future<Output = T> + 'static) -> T {
         let result = Rc::new(RefCell::new(None));
         let slot = result.clone();
+        let name = self.next_client();
         self.clients += 1;
-        self.sim.client(format!("gateway-{}", self.clients), async move {
+        self.sim.client(name, async move {
             slot.replace(Some(script.await));
             Ok(())
         });

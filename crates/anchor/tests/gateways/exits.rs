@@ -5,10 +5,10 @@ use protocol::serving::{End, FromGateway, Opened, StreamAction};
 use protocol::{GatewayId, Position, StreamId};
 use tokio::time::sleep;
 
-use crate::abandonment::{elsewhere, holding_a_stream, is_read_as_ended, linked};
-use crate::cluster::{Cluster, GRACE, opening};
+use crate::abandonment::{elsewhere, exited, holding_a_stream, is_read_as_ended, linked};
+use crate::cluster::{Cluster, GRACE, host, opening};
 
-/// Opens a stream through a gateway, which then stays silent until that stream has been abandoned.
+/// Opens a stream through a gateway, which then loses its link until that stream has been abandoned.
 async fn hang(gateway: GatewayId) {
     drop(holding_a_stream(gateway).await);
     sleep(GRACE + GRACE / 2).await;
@@ -40,13 +40,32 @@ fn such_a_client_can_read_its_response_through_the_successor_of_a_lone_gateway()
         successor.until(|it| it.neighbours == [elsewhere(7)]).await;
         let action = StreamAction::Hold(elsewhere(8));
         successor.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
-        successor.send(FromGateway::Exited(vec![elsewhere(7)])).await;
+        successor.send(exited(elsewhere(7), false)).await;
         assert!(!is_stopped(&successor.answer().await.unwrap()));
         successor.replies.insert(1, Default::default());
         successor.send(FromGateway::Revive { stream, from: Position(0) }).await;
         successor.until_all_end().await;
         assert!(matches!(successor.replies[&1].end, Some(End::Finished(..))));
     });
+}
+
+/// Bugs 195 and 268. The gateway is stopped, so its link stays open and its lock says that it is linked.
+#[test]
+fn a_gateway_whose_link_timed_out_is_not_taken_to_have_crashed_then() {
+    let mut cluster = Cluster::start();
+    let name = cluster.next_client();
+    let lock = cluster.run(async move {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let _stopped = holding_a_stream(lock.gateway).await;
+        lock.note_linked(true);
+        turmoil::hold(name.as_str(), host(1));
+        sleep(GRACE + GRACE / 2).await;
+        turmoil::release(name.as_str(), host(1));
+        lock
+    });
+    drop(lock);
+    let repeat = cluster.run(async { linked(elsewhere(8)).await.open(opening(1)).await.unwrap() });
+    assert!(!is_stopped(&repeat), "its repeat found the stream stopped");
 }
 
 #[test]
@@ -108,7 +127,7 @@ fn nor_is_it_when_no_anchor_runs_beside_that_copy() {
         let (mut original, mut successor) =
             (linked(elsewhere(7)).await, linked(elsewhere(8)).await);
         successor.until(|it| it.neighbours == [elsewhere(7)]).await;
-        successor.send(FromGateway::Exited(vec![elsewhere(7)])).await;
+        successor.send(exited(elsewhere(7), false)).await;
         sleep(2 * GRACE).await;
         original.open(opening(1)).await.unwrap();
         drop(original);

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use protocol::serving::{FromGateway, Opened};
-use protocol::{Epoch, GatewayId, Position, StreamId};
+use protocol::serving::{Exit, FromGateway, Opened};
+use protocol::{Epoch, Position, StreamId};
 
 use super::Upstream;
 use super::connection::ConnectionId;
@@ -81,9 +81,9 @@ impl AnchorRouter {
         }
     }
 
-    pub(super) fn report_exits(&mut self, connection: ConnectionId, gateways: Vec<GatewayId>) {
-        if !gateways.is_empty() {
-            self.send(connection, FromGateway::Exited(gateways));
+    pub(super) fn report_exits(&mut self, connection: ConnectionId, exits: Vec<Exit>) {
+        if !exits.is_empty() {
+            self.send(connection, FromGateway::Exited(exits));
         }
     }
 }

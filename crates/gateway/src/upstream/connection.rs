@@ -150,9 +150,9 @@ async fn pump(
                     yield_now().await;
                     acknowledge.send_modify(|last| *last = (last.0 + 1, began.elapsed()));
                 }
-                Ok(ToGateway::Neighbours(mut gateways)) => {
-                    gateways.retain(|&gateway| links.has_exited(gateway));
-                    upstream.router().report_exits(connection, gateways);
+                Ok(ToGateway::Neighbours(gateways)) => {
+                    let exits = gateways.into_iter().filter_map(|it| links.exit_of(it)).collect();
+                    upstream.router().report_exits(connection, exits);
                 }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,

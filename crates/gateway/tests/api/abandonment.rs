@@ -1,7 +1,7 @@
 //! What a gateway says and does about streams that the anchors have abandoned.
 
 use link::{GatewayLock, Tcp};
-use protocol::serving::{End, FromGateway, Opened, StreamAction, ToGateway};
+use protocol::serving::{End, Exit, FromGateway, Opened, StreamAction, ToGateway};
 use protocol::{Epoch, GatewayId, Position, StreamId};
 use serde_json::{Value, json};
 
@@ -39,7 +39,8 @@ async fn a_gateway_reports_an_exit_only_of_a_neighbour_whose_lock_is_free() {
     let exited = GatewayLock::take(&Tcp, !std::process::id()).gateway;
     let unknown = GatewayId::new(None, 1);
     rig.say(OWNER, ToGateway::Neighbours(vec![running.gateway, exited, unknown]));
-    assert_eq!(rig.hear().await, (OWNER, FromGateway::Exited(vec![exited])));
+    let exit = Exit { gateway: exited, was_linked: false };
+    assert_eq!(rig.hear().await, (OWNER, FromGateway::Exited(vec![exit])));
 }
 
 fn request() -> Value {

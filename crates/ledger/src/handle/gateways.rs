@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use protocol::serving::Exit;
 use protocol::{Epoch, GatewayId, StreamId};
 use tokio::time::timeout;
 
 use super::Ledger;
+use crate::LinkEnd;
 
 /// How long it may take for a gateway's exit to be seen, reported and committed.
 const EXIT_REPORTED_WITHIN: Duration = Duration::from_secs(1);
@@ -40,9 +42,14 @@ impl Ledger {
         self.local.outbox.report_link(gateway);
     }
 
-    /// Notes that a node on its machine has found the lock of `gateway` free.
-    pub fn report_exit(&self, gateway: GatewayId) {
-        self.local.outbox.report_exit(gateway);
+    /// Notes how a link of `gateway` to this anchor has ended.
+    pub fn report_link_end(&self, gateway: GatewayId, end: LinkEnd) {
+        self.local.outbox.report_link_end(gateway, end);
+    }
+
+    /// Notes that a node on its machine has found a gateway's lock free.
+    pub fn report_exit(&self, exit: Exit) {
+        self.local.outbox.report_exit(exit);
     }
 
     /// Notes that `gateway` runs although its lock is free, so it was a copy of it that exited.

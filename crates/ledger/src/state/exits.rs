@@ -8,21 +8,27 @@
 //! its clients waiting to the end. Its exit therefore begins a grace period, in which a client that
 //! comes back through any gateway has its stream revived.
 //!
+//! An exit may be seen long after it happened. The gateway was still heard to the end if its links were
+//! closed and did not time out, as those of a hung gateway do, and if its lock says that it never ran on
+//! without them, as it would behind a firewall.
+//!
 //! A copy of a running virtual machine has the same gateway id, and its exit looks like the original's.
-//! So an exit is disbelieved, for good, if that gateway is heard afterwards.
+//! So an exit is disbelieved, for good, if that gateway is heard for a while afterwards.
 
 use std::time::Duration;
 
+use protocol::serving::Exit;
 use protocol::{GatewayId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::command::Heartbeat;
+use crate::command::{Heartbeat, LinkEnd};
 
 /// Anchors report a linked gateway several times in this period, and an exit well within it.
 const SILENCE: Duration = Duration::from_secs(1);
-/// By this long after a gateway's exit, every anchor has seen its link end.
-const LINKS_END_WITHIN: Duration = Duration::from_secs(2);
+/// A gateway that has been heard for this long really runs, and has asked again for the streams of all its
+/// clients. One report shows neither, since it may come late from an anchor that was paused.
+const STEADY_AFTER: Duration = Duration::from_secs(2);
 /// A gateway that holds no stream is forgotten when it has not been heard for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
@@ -31,31 +37,66 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 pub(super) struct Liveness {
     /// When an anchor last had a link to it.
     heard: Duration,
-    exit: Exit,
+    /// When it was last heard again after a silence.
+    returned: Option<Duration>,
+    /// When one of its links was last closed.
+    closed: Option<Duration>,
+    /// When one of its links last timed out.
+    timed_out: Option<Duration>,
+    fate: Fate,
+}
+
+impl Liveness {
+    fn new(heard: Duration) -> Self {
+        Self { heard, returned: None, closed: None, timed_out: None, fate: Fate::Unseen }
+    }
+
+    fn hear(&mut self, now: Duration) {
+        if now - self.heard > SILENCE {
+            self.returned = Some(now);
+        }
+        self.heard = now;
+        if let Fate::InGrace(seen) | Fate::Final(seen) = self.fate
+            && now - seen.max(self.returned.unwrap_or_default()) > STEADY_AFTER
+        {
+            self.fate = Fate::Disproved;
+        }
+    }
+
+    /// Whether the gateway followed its clients' streams until an exit that is reported at `now`.
+    fn was_heard_to_the_end(&self, exit: Exit, now: Duration) -> bool {
+        let heard_little_since =
+            |time: Option<Duration>, most| time.is_some_and(|time| self.heard <= time + most);
+        let is_dated = now - self.heard <= SILENCE
+            || exit.was_linked && heard_little_since(self.closed, SILENCE / 2);
+        is_dated
+            && !heard_little_since(self.timed_out, SILENCE / 2)
+            && !heard_little_since(self.returned, STEADY_AFTER)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Exit {
+enum Fate {
     Unseen,
-    /// It was seen at this time, and the gateway's clients may still come back.
+    /// Its exit was seen at this time, and its clients may still come back.
     InGrace(Duration),
-    /// It was seen at this time, and the gateway's abandoned streams are released for it.
+    /// Its exit was seen at this time, and its abandoned streams are released for it.
     Final(Duration),
-    /// The gateway has been heard since, so its lock shows nothing.
+    /// It has been heard since its exit, so its lock shows nothing.
     Disproved,
 }
 
 impl State {
     /// The gateways whose exits could be seen, and have not been.
     pub(crate) fn watched_gateways(&self) -> impl Iterator<Item = GatewayId> {
-        let watched = self.gateways.iter().filter(|(_, it)| it.exit == Exit::Unseen);
+        let watched = self.gateways.iter().filter(|(_, it)| it.fate == Fate::Unseen);
         watched.map(|(&gateway, _)| gateway).filter(|gateway| gateway.machine().is_some())
     }
 
     /// The gateways whose exits have begun a grace period, and when each did.
     pub(crate) fn exits_in_grace(&self) -> impl Iterator<Item = (GatewayId, Duration)> {
-        self.gateways.iter().filter_map(|(&gateway, it)| match it.exit {
-            Exit::InGrace(seen) => Some((gateway, seen)),
+        self.gateways.iter().filter_map(|(&gateway, it)| match it.fate {
+            Fate::InGrace(seen) => Some((gateway, seen)),
             _ => None,
         })
     }
@@ -71,33 +112,31 @@ impl State {
     }
 
     pub(super) fn watch(&mut self, gateway: GatewayId) -> &mut Liveness {
-        self.gateways.entry(gateway).or_insert(Liveness { heard: self.now, exit: Exit::Unseen })
+        self.gateways.entry(gateway).or_insert(Liveness::new(self.now))
     }
 
     pub(super) fn update_gateways(&mut self, heartbeat: &Heartbeat) {
         let now = self.now;
-        for &gateway in &heartbeat.linked {
-            let liveness = self.watch(gateway);
-            liveness.heard = now;
-            if let Exit::InGrace(seen) | Exit::Final(seen) = liveness.exit
-                && now - seen > LINKS_END_WITHIN
-            {
-                liveness.exit = Exit::Disproved;
+        heartbeat.linked.iter().for_each(|&gateway| self.watch(gateway).hear(now));
+        for (gateway, end) in &heartbeat.unlinked {
+            match (self.gateways.get_mut(gateway), end) {
+                (Some(liveness), LinkEnd::Closed) => liveness.closed = Some(now),
+                (Some(liveness), LinkEnd::TimedOut) => liveness.timed_out = Some(now),
+                (None, _) => {}
             }
         }
-        heartbeat.copied.iter().for_each(|&gateway| self.watch(gateway).exit = Exit::Disproved);
-        heartbeat.exited.iter().for_each(|&gateway| self.note_exit(gateway));
+        heartbeat.copied.iter().for_each(|&gateway| self.watch(gateway).fate = Fate::Disproved);
+        heartbeat.exited.iter().for_each(|&exit| self.note_exit(exit));
     }
 
-    fn note_exit(&mut self, gateway: GatewayId) {
-        let now = self.now;
-        let Some(liveness) = self.gateways.get_mut(&gateway).filter(|it| it.exit == Exit::Unseen)
+    fn note_exit(&mut self, exit: Exit) {
+        let (now, gateway) = (self.now, exit.gateway);
+        let Some(liveness) = self.gateways.get_mut(&gateway).filter(|it| it.fate == Fate::Unseen)
         else {
             return;
         };
-        let was_silent = now - liveness.heard > SILENCE;
-        liveness.exit = Exit::InGrace(now);
-        if was_silent {
+        liveness.fate = Fate::InGrace(now);
+        if !liveness.was_heard_to_the_end(exit, now) {
             return;
         }
         // It may have hung for a moment, which must not come out of its clients' grace.
@@ -112,8 +151,8 @@ impl State {
     /// Releases the streams of a gateway that has exited. Returns `None` unless its exit was in grace.
     pub(super) fn end_grace(&mut self, gateway: GatewayId) -> Option<()> {
         let liveness = self.gateways.get_mut(&gateway)?;
-        let Exit::InGrace(seen) = liveness.exit else { return None };
-        liveness.exit = Exit::Final(seen);
+        let Fate::InGrace(seen) = liveness.fate else { return None };
+        liveness.fate = Fate::Final(seen);
         for (stream, epoch) in Vec::from_iter(self.abandoned_by(gateway)) {
             self.release(stream, epoch, gateway);
         }
@@ -124,7 +163,7 @@ impl State {
     pub(super) fn release_for_exited(&mut self, stream: StreamId) -> Option<()> {
         let epoch = self.abandoned(stream)?.epoch;
         for gateway in self.holders.get(&stream)?.clone() {
-            if self.gateways.get(&gateway).is_some_and(|it| matches!(it.exit, Exit::Final(_))) {
+            if self.gateways.get(&gateway).is_some_and(|it| matches!(it.fate, Fate::Final(_))) {
                 self.release(stream, epoch, gateway);
             }
         }

@@ -2,15 +2,18 @@
 //! heard again.
 
 use protocol::GatewayId;
+use protocol::serving::Exit;
 
 use super::holders::{OPENER, OTHER, release};
 use super::revival::{ask_for_revival, with_an_abandoned_stream};
 use super::*;
+use crate::LinkEnd::{Closed, TimedOut};
 
 const ALL: &[u32] = &[0, 1, 2];
 
 fn report_exit(cluster: &mut Cluster) {
-    cluster.send(1, |heartbeat| heartbeat.exited = vec![OPENER]);
+    cluster
+        .send(1, |heartbeat| heartbeat.exited = vec![Exit { gateway: OPENER, was_linked: true }]);
 }
 
 /// Lets time pass while the stream's gateway has a link to an anchor.
@@ -80,6 +83,59 @@ fn the_exit_of_a_gateway_that_was_heard_to_the_end_gives_no_time_to_a_client_tha
     run_linked(&mut cluster, GRACE - 2 * SECOND, &[]);
     report_exit(&mut cluster);
     cluster.run(2 * SECOND + TICK, ALL);
+    assert_eq!(end(&cluster), Some(End::Cancelled));
+}
+
+/// Bug 268.
+#[test]
+fn an_exit_that_is_seen_late_begins_a_grace_unless_it_was_a_plain_crash() {
+    for (ends, was_linked, is_plain) in [
+        (&[Closed][..], true, true),
+        (&[Closed], false, false),
+        (&[TimedOut], true, false),
+        (&[Closed, TimedOut], true, false),
+        (&[], true, false),
+    ] {
+        let mut cluster = with_a_stream_followed_until_now();
+        cluster.send(2, |it| it.unlinked = ends.iter().map(|&end| (OPENER, end)).collect());
+        cluster.run(2 * GRACE, ALL);
+        cluster.send(1, |it| it.exited = vec![Exit { gateway: OPENER, was_linked }]);
+        assert_eq!(resume(&mut cluster, OTHER).ended, is_plain, "{ends:?}, {was_linked}");
+    }
+}
+
+#[test]
+fn a_link_that_was_closed_long_before_a_gateway_hung_does_not_date_its_exit() {
+    let mut cluster = with_a_stream_followed_until_now();
+    cluster.send(2, |it| it.unlinked = vec![(OPENER, Closed)]);
+    run_linked(&mut cluster, SECOND, &[StreamId(1)]);
+    cluster.run(2 * GRACE, ALL);
+    report_exit(&mut cluster);
+    assert!(!resume(&mut cluster, OTHER).ended);
+}
+
+/// Bug 269.
+#[test]
+fn a_client_keeps_its_reply_if_its_gateway_wakes_and_dies_before_it_has_asked_for_that() {
+    let mut cluster = with_a_stream_followed_until_now();
+    cluster.run(2 * GRACE, ALL);
+    run_linked(&mut cluster, TICK, &[]);
+    cluster.send(2, |it| it.unlinked = vec![(OPENER, Closed)]);
+    report_exit(&mut cluster);
+    assert!(!resume(&mut cluster, OTHER).ended);
+}
+
+/// Bug 270. Each anchor in turn wakes from a pause, and reports the link that it had before.
+#[test]
+fn late_reports_of_its_links_do_not_disprove_a_gateways_exit() {
+    let mut cluster = with_a_stream_followed_until_now();
+    report_exit(&mut cluster);
+    cluster.run(3 * SECOND, ALL);
+    for anchor in [0, 2] {
+        cluster.send(anchor, |it| it.linked = vec![OPENER]);
+        cluster.run(SECOND, ALL);
+    }
+    cluster.run(GRACE, ALL);
     assert_eq!(end(&cluster), Some(End::Cancelled));
 }
 

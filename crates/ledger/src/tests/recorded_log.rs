@@ -6,6 +6,7 @@
 
 use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind, Voters};
 use protocol::page::{Page, PageChange};
+use protocol::serving::Exit;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use super::*;
 use crate::command::LoadedModel;
 use crate::decision::{Decision, Expired, Records};
 use crate::request::digest;
-use crate::{TerminalClaim, VERSION};
+use crate::{LinkEnd, TerminalClaim, VERSION};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/recorded_log.bin");
 const ADVICE: &str = "releases with and without this change cannot share a ledger; \
@@ -88,7 +89,10 @@ fn history() -> Vec<Command> {
     let [hung, copied] = [2, 3].map(protocol::GatewayId);
     cluster.send(1, |it| (it.linked, it.copied) = (vec![hung, copied], vec![copied]));
     cluster.run(SECOND + TICK, &[0, 1, 2]);
-    cluster.send(1, |heartbeat| heartbeat.exited = vec![hung, copied]);
+    cluster.send(1, |heartbeat| {
+        heartbeat.unlinked = vec![(hung, LinkEnd::TimedOut), (copied, LinkEnd::Closed)];
+        heartbeat.exited = [hung, copied].map(|gateway| Exit { gateway, was_linked: true }).into();
+    });
     cluster.run(2 * SECOND + TICK, &[0, 1, 2]);
 
     let short = |opening: &OpenStream| request_with(opening, vec![Token(7); 4]);
