@@ -9,13 +9,13 @@ A gateway learns addresses only from anchors, and anchors never dial a gateway. 
 
 ## What was tried
 An anchor keeps the cluster's addresses in its server's secrets folder, and a gateway with no `--anchors` starts from that list. It used to read the list only once. It now reads it again every second while no anchor serves it,
-and dials those addresses until an anchor lists the cluster. So a gateway that shares its folder with one of the new anchors finds them by itself. It trusts no address that it would not trust after a restart.
+and dials those addresses until an anchor lists the cluster. So a gateway that shares its folder with one of the new anchors finds them by itself. It ignores an anchor on that list that serves under an earlier membership than it knows of.
 
 That leaves a gateway whose server has no anchor any more, or that was given `--anchors`. With every address that it knows switched off, a gateway has no one to ask. A removal could wait until every gateway has heard of
 a successor, but a dead gateway would then block it for ever. Anchors could dial gateways, but those have no port for that. A replacement that takes
 over the old server's name avoids the bug, since names are looked up again.
 
 ## Test
-`a_gateway_finds_the_successor_of_all_its_anchors_in_its_servers_folder` covers the part that is fixed, which has had no independent check yet.
+`a_gateway_finds_the_successor_of_all_its_anchors_in_its_servers_folder` covers the part that is fixed. An independent check found that this part had caused [bug 254](bug-254-gateway-follows-an-old-folder.md).
 `a_gateway_that_was_away_while_all_its_anchors_were_replaced_finds_the_new_one` is expected to fail. The simulation now keeps one anchor only in
 bursts that may pause a gateway.

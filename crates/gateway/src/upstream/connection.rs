@@ -85,6 +85,18 @@ impl AnchorConnection {
         }
     }
 
+    /// Does the same if this anchor serves under any membership from before `latest`.
+    pub(super) fn disown_if_earlier(&mut self, latest: MembershipId) {
+        let is_earlier = |status: &mut Status| {
+            status.serving && status.membership.is_some_and(|its| its.id.precedes(latest))
+        };
+        if let Some(status) = self.status.take_if(is_earlier) {
+            let anchor = status.anchor;
+            tracing::warn!(%anchor, "ignoring a retired anchor that this server's folder lists");
+            self.disowned = Some(status);
+        }
+    }
+
     /// Queues a message without waiting. If the queue is full the link is closed, and its requests
     /// are sent again to another anchor.
     pub(super) fn send(&mut self, message: FromGateway) {

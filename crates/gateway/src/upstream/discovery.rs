@@ -61,7 +61,7 @@ async fn keep(
     address: Address,
     unwanted: CancellationToken,
 ) {
-    let connection = upstream.router().add_connection();
+    let connection = upstream.router().add_connection(&address);
     unwanted
         .run_until_cancelled(connection::maintain(upstream.clone(), connection, links, address))
         .await;

@@ -44,6 +44,8 @@ pub(super) struct AnchorRouter {
     last_addresses: BTreeMap<AnchorId, Address>,
     /// The addresses in this server's folder, when no anchor last served.
     recorded: Vec<Address>,
+    /// The connections to those of them that no anchor has listed, by index. The folder may be an old copy.
+    unlisted: BTreeMap<usize, Address>,
     /// The addresses of listed or recorded anchors that none of the configured addresses leads to. The gateway
     /// dials these too.
     discovered: watch::Sender<BTreeSet<Address>>,
@@ -95,6 +97,7 @@ impl AnchorRouter {
             configured: vec![None; anchors],
             listed: BTreeMap::new(),
             recorded: Vec::new(),
+            unlisted: BTreeMap::new(),
             discovered: watch::Sender::default(),
             follows: BTreeMap::new(),
             openings: BTreeMap::new(),
@@ -154,15 +157,20 @@ impl AnchorRouter {
         discovered
     }
 
-    pub(super) fn add_connection(&mut self) -> ConnectionId {
-        self.vacant.pop().unwrap_or_else(|| {
+    pub(super) fn add_connection(&mut self, address: &Address) -> ConnectionId {
+        let connection = self.vacant.pop().unwrap_or_else(|| {
             self.connections.push(AnchorConnection::default());
             ConnectionId(self.connections.len() - 1)
-        })
+        });
+        if !self.listed.values().any(|listed| listed == address) {
+            self.unlisted.insert(connection.0, address.clone());
+        }
+        connection
     }
 
     pub(super) fn remove_connection(&mut self, connection: ConnectionId) {
         self.disconnected(connection, false);
+        self.unlisted.remove(&connection.0);
         self.vacant.push(connection);
     }
 
@@ -398,10 +406,13 @@ impl AnchorRouter {
         }
         self.connections[connection.0].status = Some(status);
         self.connections[connection.0].disowned = None;
-        for connection in &mut self.connections {
+        for (index, connection) in self.connections.iter_mut().enumerate() {
             connection.disown_unless_of(self.ledger);
             if let Some(latest) = self.membership {
                 connection.disown_if_outgrown(latest);
+                if self.unlisted.contains_key(&index) {
+                    connection.disown_if_earlier(latest);
+                }
             }
         }
         if let Some(status) = &self.connections[connection.0].status {
@@ -458,6 +469,7 @@ impl AnchorRouter {
                 self.configured.iter_mut().for_each(|it| _ = it.take_if(|anchor| anchor == id));
             }
         }
+        self.unlisted.retain(|_, address| !listed.values().any(|it| it == address));
         self.listed = listed;
         self.recorded.clear();
         self.update_discovered();

@@ -176,6 +176,29 @@ async fn a_gateway_finds_the_successor_of_all_its_anchors_in_its_servers_folder(
     assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 1);
 }
 
+/// Bug 254. Anchor 2 was retired before this gateway started, and serves again in a second cluster.
+#[tokio::test(start_paused = true)]
+async fn a_running_gateway_follows_no_retired_anchor_that_an_old_copy_of_its_folder_lists() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = secrets::Folder::at(path.path());
+    let rig = Rig::with(|settings| {
+        settings.anchors.truncate(2);
+        settings.anchor_list = Some(folder.clone());
+    })
+    .await;
+    serve_with(&rig, 0, &[0, 1], 9).await;
+    folder.set_anchors(&["anchor-2".into()]).unwrap();
+    (0..2).for_each(|anchor| rig.set_serving(anchor, false));
+    sleep(Duration::from_secs(60)).await;
+    serve_with(&rig, 2, &[2, 3], 5).await;
+    let in_the_outage = anchors_serving(&rig).await;
+
+    for anchor in 0..2 {
+        serve_with(&rig, anchor, &[0, 1], 9).await;
+    }
+    assert_eq!((in_the_outage, anchors_serving(&rig).await), (0, 2));
+}
+
 /// Bug 167. Anchor 2 has replaced the others, which were switched off before the gateway heard of it.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the gateway never found the cluster")]
