@@ -136,6 +136,14 @@ class Job:
         return steps and integer(1) + integer(self.id) + integer(len(self.text)) + sequence(steps)
 
 
+def refused(message):
+    """Exits if asking again will not help, and otherwise fails like any other connection."""
+    reason, lasting = message.text(), message.integer()
+    if lasting:
+        sys.exit(f"refused: {reason}")
+    raise ConnectionRefusedError(f"refused for now: {reason}")
+
+
 def work(socket, model, anchors):
     """Drafts until the anchor hangs up, or returns the one to move to."""
     job = None
@@ -144,10 +152,7 @@ def work(socket, model, anchors):
             case 0:
                 anchors.update(message.sequence(message.text))
             case 1:
-                reason, lasting = message.text(), message.integer()
-                if lasting:
-                    sys.exit(f"refused: {reason}")
-                print(f"refused for now: {reason}", file=sys.stderr)
+                refused(message)
             case 2:
                 return message.text()
             case 3:
@@ -178,19 +183,25 @@ def main(anchor, vocabulary, samples):
     with open(samples, encoding="utf-8") as lines:
         model = Model(lines)
 
-    anchors, jitter = {anchor}, 0.5
+    anchors, jitter, reported = {anchor}, 0.5, {}
     while True:
         try:
             with connect(
                 f"wss://{anchor}/", ping_interval=1, ping_timeout=SILENCE, **tls
             ) as socket:
                 socket.send(hello)
-                jitter = 0.5
+                first = Message(socket.recv())
+                if first.integer() != 0:
+                    refused(first)
+                anchors.update(first.sequence(first.text))
+                jitter, reported = 0.5, {}
                 if elsewhere := work(socket, model, anchors):
                     anchor = elsewhere
                     continue
         except (OSError, WebSocketException) as error:
-            print(f"{anchor}: {error}", file=sys.stderr)
+            if reported.get(anchor) != str(error):
+                reported[anchor] = str(error)
+                print(f"{anchor}: {error}", file=sys.stderr)
         time.sleep(random.uniform(0, jitter))
         anchor, jitter = random.choice(sorted(anchors - {anchor}) or [anchor]), min(2 * jitter, 4)
 

@@ -58,6 +58,14 @@ impl Library {
         command
     }
 
+    fn python(&self, vocabulary: &str, samples: &Path) -> Command {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        assert!(root.join(".venv").exists(), "run scripts/test, which makes .venv");
+        let mut python = self.command(root.join(".venv/bin/python"));
+        python.arg(root.join("examples/peer.py")).args([&self.anchor, vocabulary]).arg(samples);
+        python
+    }
+
     fn load(&self) -> Load {
         let manifest = self.cluster.manifest();
         let client = Client::new(&manifest.urls, &manifest.api_keys);
@@ -188,6 +196,45 @@ async fn a_peer_that_cannot_join_says_why() {
     }
 }
 
+/// Bug 255.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_follows_an_anchor_to_the_wrong_model_and_back_to_one_with_no_draft_model() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
+    let model = String::from_utf8(Command::new(script).output().await.unwrap().stdout).unwrap();
+    let library = Library::open(1).await;
+    let anchor = library.cluster.manifest().nodes.remove(0);
+    let until_joined = || library.until("the peer", |seen| seen.sum("draftmesh_peers") == 1.0);
+    let mut peer = library.peer().args(["--threads", "1", "--check-every", "1h"]).spawn().unwrap();
+    until_joined().await;
+
+    library.cluster.kill(&anchor.name).await.unwrap();
+    let mut mistaken = library.command(&anchor.command[0]);
+    mistaken.args(&anchor.command[1..]).args(["--threads", "1", "--cache-mib", "512"]);
+    mistaken.args(["--model", model.trim(), "--draft-model", model.trim()]);
+    let mut mistaken = mistaken.spawn().unwrap();
+    until_joined().await;
+
+    mistaken.kill().await.unwrap();
+    library.cluster.restart(&anchor.name).unwrap();
+    until_joined().await;
+    assert!(peer.try_wait().unwrap().is_none());
+}
+
+/// Bug 252.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_python_peer_that_is_refused_for_now_keeps_asking_and_says_so_once() {
+    const CLOSED: &str = "draftmesh_peer_connections_closed_total";
+    let library = Library::open(1).await;
+    let samples = library.folder.path().join("samples");
+    fs::write(&samples, json!({"token_ids": [1, 2, 3]}).to_string()).unwrap();
+    let mut peer = library.python(&"0".repeat(32), &samples);
+    let mut peer = peer.stderr(Stdio::piped()).spawn().unwrap();
+    library.until("four refusals", |seen| seen.sum_where(CLOSED, "refused") >= 4.0).await;
+    peer.kill().await.unwrap();
+    let log = String::from_utf8(peer.wait_with_output().await.unwrap().stderr).unwrap();
+    assert_eq!(log.matches("vocabulary is not").count(), 1, "{log}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_python_peer_passes_its_probe_and_has_its_drafts_accepted() {
     let library = Library::open(1).await;
@@ -198,13 +245,7 @@ async fn the_python_peer_passes_its_probe_and_has_its_drafts_accepted() {
     let samples = library.folder.path().join("samples");
     fs::write(&samples, lines.collect::<Vec<_>>().join("\n")).unwrap();
 
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let python = |vocabulary: &str| {
-        let mut python = library.command(root.join(".venv/bin/python"));
-        python.arg(root.join("examples/peer.py")).args([&library.anchor, vocabulary]).arg(&samples);
-        python
-    };
-    assert!(root.join(".venv").exists(), "run scripts/test, which makes .venv");
+    let python = |vocabulary: &str| library.python(vocabulary, &samples);
     let refusal = first_log_line(&mut python(&"0".repeat(32))).await;
     let vocabulary = refusal.split([' ', ';']).find(|word| word.len() == 32).expect(&refusal);
 

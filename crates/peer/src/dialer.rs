@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::mem::replace;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use protocol::drafting::{Hello, Ticket};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::{Connection, Disconnect};
@@ -27,6 +29,8 @@ const CANDIDATES: usize = 3;
 const RACE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most addresses that are kept on disk.
 const MAX_REMEMBERED: usize = 16;
+/// How the reason begins when an anchor refuses a peer's vocabulary.
+const OTHER_VOCABULARY: &str = "the peer's vocabulary";
 
 /// Every known anchor has refused this peer, for a reason that only the operator can remove.
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +59,8 @@ pub struct Dialer {
     ticket: Option<Ticket>,
     /// The anchor that failed last. The next choice avoids it, if there is any other.
     failed: Option<Address>,
+    /// Whether an anchor has refused this peer's vocabulary since one last welcomed it.
+    is_mismatched: watch::Sender<bool>,
     jitter: Duration,
     random: SmallRng,
 }
@@ -73,6 +79,7 @@ impl Dialer {
             redirect: None,
             ticket: None,
             failed: None,
+            is_mismatched: watch::Sender::default(),
             jitter: Duration::ZERO,
             random: SmallRng::seed_from_u64(seed),
         }
@@ -84,11 +91,23 @@ impl Dialer {
         Self { memory: Some(file), ..self }
     }
 
+    /// Turns true when an anchor refuses this peer's vocabulary, and false when one welcomes it.
+    pub(crate) fn is_mismatched(&self) -> watch::Receiver<bool> {
+        self.is_mismatched.subscribe()
+    }
+
+    fn set_mismatched(&self, is_mismatched: bool) {
+        self.is_mismatched.send_if_modified(|was| replace(was, is_mismatched) != is_mismatched);
+    }
+
     /// Tries anchors until one welcomes this peer.
     pub async fn join(&mut self) -> Result<Connection, Refused> {
         let hello = Hello { ticket: self.ticket.take(), ..self.hello.clone() };
         let open = |network, anchor| Connection::open(network, anchor, hello.clone());
-        self.dial(open).await.inspect(|connection| self.remember(&connection.anchors))
+        let connection = self.dial(open).await?;
+        self.set_mismatched(false);
+        self.remember(&connection.anchors);
+        Ok(connection)
     }
 
     fn remembered(&self) -> Vec<Address> {
@@ -129,6 +148,9 @@ impl Dialer {
             let reason = format!("{cause}{}", cause.advice());
             if reasons.insert(anchor.clone(), reason.clone()).as_ref() != Some(&reason) {
                 tracing::warn!(%anchor, "cannot join: {reason}");
+            }
+            if reason.starts_with(OTHER_VOCABULARY) {
+                self.set_mismatched(true);
             }
             self.recover(anchor.clone(), &cause);
             if let Disconnect::Refused { reason, lasting: true } = cause {

@@ -69,9 +69,9 @@ impl Downloader {
         }
     }
 
-    /// Lets any other model replace the last that was fetched, even if it is not newer.
+    /// Makes the next fetch like the first, which takes whichever model is on offer, however old.
     pub fn allow_older(&mut self) {
-        self.held = self.held.map(|held| Offer { installed_ms: 0, ..held });
+        self.held = None;
     }
 
     async fn fetch_now(&mut self) -> Result<Option<PathBuf>, DownloadError> {

@@ -15,11 +15,15 @@ use model::{DraftModel, Fingerprint};
 use prometheus_client::registry::Registry;
 use protocol::drafting::{Hello, VERSION};
 use tokio::runtime;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 pub use self::join_flags::JoinFlags;
 use crate::main_loop::{Metrics, work};
 use crate::{Availability, Dialer, DownloadError, Downloader, Hours, Proxy, user_activity};
+
+/// How long a peer whose vocabulary is refused tries other anchors, before it asks which model they offer.
+const RECHECK_AFTER_REFUSAL: Duration = Duration::from_secs(4);
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
@@ -146,29 +150,43 @@ impl Flags {
         let mut path = if is_following { downloader.fetch().await? } else { self.model.clone() };
         loop {
             let (model, vocabulary) = self.load(path.as_deref())?;
-            let drafting = work(dialer(vocabulary), model, availability.clone(), metrics.clone());
-            path = Some(tokio::select! {
-                changed = self.next_change(&mut downloader, &metrics), if is_following => changed?,
+            let dialer = dialer(vocabulary);
+            let change = self.next_change(&mut downloader, path, dialer.is_mismatched());
+            let drafting = work(dialer, model, availability.clone(), metrics.clone());
+            path = tokio::select! {
+                changed = change, if is_following => changed?,
                 Err(refused) = drafting => return Err(refused.into()),
-            });
+            };
             metrics.joined.set(0);
             tracing::info!("changing to the draft model that the anchors now offer");
         }
     }
 
+    /// Waits until this peer should draft with another model than `loaded`. `None` is the stand-in.
     async fn next_change(
         &self,
         downloader: &mut Downloader,
-        metrics: &Metrics,
-    ) -> Result<PathBuf, DownloadError> {
+        loaded: Option<PathBuf>,
+        mut is_mismatched: watch::Receiver<bool>,
+    ) -> Result<Option<PathBuf>, DownloadError> {
+        let about = |time: Duration| sleep(time.mul_f64(rand::random_range(0.5..1.0)));
         loop {
-            sleep(self.check_every.mul_f64(rand::random_range(0.5..1.0))).await;
-            // The anchors may be refusing this model's vocabulary, after going back to an earlier one.
-            if metrics.joined.get() == 0 {
-                downloader.allow_older();
+            let is_due = tokio::select! {
+                () = about(self.check_every) => true,
+                Ok(()) = is_mismatched.changed() => false,
+            };
+            if !is_due {
+                about(self.check_every.min(RECHECK_AFTER_REFUSAL)).await;
             }
-            if let Some(path) = downloader.fetch().await? {
-                return Ok(path);
+            if *is_mismatched.borrow_and_update() {
+                // The anchors may have gone back to an earlier model, or to one with no draft model.
+                downloader.allow_older();
+                let offered = downloader.fetch().await?;
+                if offered != loaded {
+                    return Ok(offered);
+                }
+            } else if is_due && let Some(path) = downloader.fetch().await? {
+                return Ok(Some(path));
             }
         }
     }
