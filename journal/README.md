@@ -276,6 +276,9 @@ since changed; [a table below](#old-words) translates them.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 - [251](bug-251-right-anchor-exits.md): the anchor with the right model exited when the other two had the wrong one.
 - [252](bug-252-peers-exit-for-the-anchors-mistake.md): peers exited when the anchors were started with the wrong model.
+- [253](bug-253-long-unstreamed-replies.md) (open): an unstreamed reply can take over 90 s.
+- [254](bug-254-gateway-follows-an-old-folder.md): a running gateway followed retired anchors that its folder listed.
+- [255](bug-255-peer-keeps-a-refused-model.md): a peer kept a draft model that the anchors refused.
 - [257](bug-257-commands-give-up-at-a-stall.md): an operator's command gave up at an election, or at a stall of a second.
 - [258](bug-258-pilot-yields-to-a-removed-newcomer.md): a pilot gave up its ledger for that of a newcomer that it had removed.
 - [268](bug-268-plain-crash-begins-a-grace.md): a plain crash of a gateway that was seen late began a new grace.

@@ -21,4 +21,5 @@ Waiting loses nothing, and an operator can end the wait by giving one anchor its
 `an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat` shows why that test's state cannot arise.
 
 ## Independent check
-An earlier check also [failed to strand a stream](bug-182-stranded-stream-wedges-the-cluster.md) on real anchors. The new test has not been checked yet.
+An earlier check also [failed to strand a stream](bug-182-stranded-stream-wedges-the-cluster.md) on real anchors. A second check ran a reply that reserved the whole context, and restarted every anchor with the smallest cache. The reply went on.
+So the old test showed no bug of real anchors. The new one has the same limit, and a state that they can reach.

@@ -23,4 +23,5 @@ On real processes, two anchors were restarted with another model during a reply,
 A replica's report has one more field, and there is one more thing that an anchor can await, so the link's protocol changes. An anchor with the wrong model no longer exits while the others cannot serve.
 
 ## Independent check
-None yet.
+The first two tests fail with the fix switched off, and the scripts of bugs 17 and 27 hold. On real processes, one or two anchors were given another model during a reply, with the others running or restarted too, and put right 20 s later.
+Each time the right anchors stayed up, all three served again, and the reply was exact. A newcomer, an emptied voter and a long absent anchor with the wrong model were each refused. Nothing was found.

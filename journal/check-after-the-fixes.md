@@ -130,7 +130,7 @@ The build of 511b566 also had a first version of the fix for bug 194, and the tw
 | 94013 | 3 | A3, A11 | Replies paused for 2.4 and 1.7 s when one anchor was lost, and requests were refused the first time. | The machine. Two other clusters slowed from 0.1 to over 5 s a request during the first fault, and one to 1 s during the second. |
 | 94008 | 3 | A13 | The peers exited twice when anchors with another vocabulary refused them. The one anchor with the right model exited when the other two had the wrong one. | They were taken to be by design at the time, and are now bugs [251](bug-251-right-anchor-exits.md) and [252](bug-252-peers-exit-for-the-anchors-mistake.md). |
 | 94002 | 10 | A15 | Streams on killed gateways were never seen to finish. | A mistake in the new client, which polled them in a way that the checker did not count. It was corrected for the later runs. |
-| 94022, 94041 | 16 | A15 | Unstreamed replies took 95 to 148 s. | The new workload. They had over 5,400 tokens each, and the checker's 90 s are meant for shorter ones. |
+| 94022, 94041 | 16 | A15 | Unstreamed replies took 95 to 148 s. | The new workload. They had over 5,400 tokens each. This is now [bug 253](bug-253-long-unstreamed-replies.md). |
 
 In the runs of `long_gateways` and `other_model`, 54 clients kept a stream open on a gateway that was paused or cut off and then returned. All got their whole responses, and no response changed once it had been read as ended.
 Four short trials with no load timed the grace for bug 194. The cases that first showed bugs 8, 17, 22, 27, 31, 32, 62 and 63 were run again on 511b566, and all held.
@@ -173,14 +173,7 @@ Apart from the control, which failed as it must, there were 20 runs, with 66,490
 | 97002, 97010 | 4 | A15 | Unstreamed replies took 91 to 122 s. | Their own gateways were cut off for 36 s or paused for 65 s, and each reply came within 0.5 s of that fault's end. |
 | 97003 | 9 | A15 | Unstreamed replies took 91 to 133 s. | The workload, as in the third check. They asked for 5,399 to 6,991 tokens each. |
 
-The checker counts any unstreamed reply of over 90 s against A15, so those 13 replies were compared with what efa2275 promised. They are not a bug.
-
-- Promise 4 says that an accepted request finishes, and gives no time. All 13 finished.
-- The 90 s come from `docs/checks.md`, as the time for which the fault tests' clients wait. That page derives them from those tests' longest reply, of 800 tokens, which takes 18 s under a quiet load and 38 s at the peak with no drafts.
-  At those speeds, 5,399 tokens take from 121 to 256 s with no fault at all. For a reply that needs so long, the same page allows a real model 45 s more than its tokens take. The nine long replies took at most 133 s, and that rule would give the shortest 166 s.
-- The other four waited on their own gateways, which could send nothing while they were paused or cut off. Promise 5 lets a fault cost time, and that page excuses a gap during a fault of the client's gateway. Each came within 0.5 s of the fault's end.
-
-So a client that asks for thousands of tokens without streaming must wait for longer than 90 s. A reply of ordinary length that takes so long with its gateway well would still be a breach, as bug 73 was.
+All 13 of those replies finished. The 90 s were chosen for replies of up to 800 tokens, but A15 makes no exception for a longer one, or for a fault of the client's gateway. So they are [bug 253](bug-253-long-unstreamed-replies.md), which is open.
 
 The runs of `bad_peers` had the machine nearly to themselves, to settle what the third check could not. These are whole replies' times at p99, divided by those with no peers.
 

@@ -5,6 +5,7 @@ mod caches;
 mod cluster;
 mod evictions;
 mod exits;
+mod long_replies;
 mod mirroring;
 mod other_model;
 mod pauses;
