@@ -1,5 +1,6 @@
 //! Serves gateways: opens their streams, and delivers what has been committed.
 
+mod copies;
 mod fair_queue;
 mod request_tokenizer;
 mod window;
@@ -23,6 +24,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+pub use self::copies::GatewayLinks;
+use self::copies::ListedLink;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
 use crate::main_loop::StatusClient;
@@ -61,6 +64,8 @@ pub struct GatewayService {
     pub status_client: StatusClient,
     /// For watching the gateways on this machine.
     pub links: Links,
+    /// For noticing a gateway that has been copied.
+    pub gateway_links: GatewayLinks,
 }
 
 /// Why a gateway's link ended.
@@ -82,6 +87,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         service,
         sender,
         gateway: GatewayId::default(),
+        listed: None,
         review_holds: Instant::now(),
         said_membership: None,
         follower,
@@ -120,6 +126,7 @@ struct Connection {
     sender: Sender<ToGateway>,
     /// As in its `Hello`.
     gateway: GatewayId,
+    listed: Option<ListedLink>,
     review_holds: Instant,
     /// As in the last status.
     said_membership: Option<Membership>,
@@ -323,8 +330,9 @@ impl Connection {
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
-            FromGateway::Hello(gateway) => {
+            FromGateway::Hello { gateway, connection } => {
                 self.gateway = gateway;
+                self.listed = Some(self.service.gateway_links.list(gateway, connection));
                 self.service.links.watch_for_exit(gateway);
                 if self.service.links.exit_of(gateway).is_some() {
                     self.service.ledger.report_copy(gateway);
@@ -351,7 +359,16 @@ impl Connection {
         if !abandoned.is_empty() {
             self.send(ToGateway::Abandoned(abandoned)).await?;
         }
+        self.part_from_copy().await?;
         self.ask_about_neighbours().await
+    }
+
+    /// Has the gateway take a new id if another process has its own, since each could end the other's streams.
+    async fn part_from_copy(&mut self) -> Result<(), CloseReason> {
+        let Some(number) = self.listed.as_mut().and_then(ListedLink::review) else { return Ok(()) };
+        self.service.ledger.report_copy(self.gateway);
+        let nonce = self.service.ledger.boot_id().wrapping_add(number);
+        self.send(ToGateway::Copied { gateway: self.gateway, nonce }).await
     }
 
     /// This gateway can see whether another on its machine has exited.

@@ -257,6 +257,7 @@ impl Anchor {
             tokenizer,
             status_client,
             links: links.clone(),
+            gateway_links: Default::default(),
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
         let join_rules = JoinRules {

@@ -6,6 +6,7 @@ mod backup;
 mod catch_up;
 mod connection;
 mod discovery;
+mod ids;
 mod pauses;
 mod reply;
 mod reports;
@@ -14,11 +15,11 @@ mod router;
 mod transcript;
 mod unstored;
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use link::{GatewayLock, Links, Network};
+use link::{Links, Network};
 use protocol::changes::ChangeId;
 use protocol::cluster::Awaited;
 use protocol::keys::{KeyChange, KeyRefusal};
@@ -39,6 +40,7 @@ pub(crate) use unstored::Receipt;
 
 use self::abandonment::IfAbandoned;
 use self::catch_up::CatchUps;
+use self::ids::Ids;
 use self::router::AnchorRouter;
 use crate::Settings;
 use crate::metrics::Metrics;
@@ -72,10 +74,9 @@ pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
     keys: Keyring,
     catch_ups: CatchUps,
-    /// Every reply keeps this alive, and so keeps the gateway from being taken for dead.
-    lock: GatewayLock,
-    seed: u64,
-    ids_made: AtomicU64,
+    /// Every reply keeps the gateway's lock alive in this, and so keeps it from being taken for dead.
+    /// Whoever needs the router too must take this first.
+    ids: Mutex<Ids>,
     requests_sent: AtomicUsize,
     pub(crate) metrics: Arc<Metrics>,
     /// The most messages that may wait for one anchor.
@@ -84,14 +85,11 @@ pub(crate) struct Upstream {
 
 impl Upstream {
     pub(crate) fn new(settings: &Settings, network: &dyn Network, metrics: Arc<Metrics>) -> Self {
-        let run = stream_id("draftmesh gateway", settings.seed, &[]).0 as u32;
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
-            lock: GatewayLock::take(network, run),
-            seed: settings.seed,
-            ids_made: AtomicU64::new(0),
+            ids: Mutex::new(Ids::new(settings.seed, network)),
             requests_sent: AtomicUsize::new(0),
             metrics,
             outbox_capacity: SPARE_MESSAGES
@@ -124,7 +122,8 @@ impl Upstream {
                 sleep(SWEEP_EVERY).await;
                 upstream.router().repair_gaps();
                 upstream.router().sweep_requests();
-                upstream.lock.note_linked(upstream.anchors_serving() > 0);
+                let is_linked = upstream.anchors_serving() > 0;
+                upstream.ids().note_linked(is_linked);
             }
         });
         tasks
@@ -167,8 +166,7 @@ impl Upstream {
 
     /// An id that no gateway has made before.
     pub(crate) fn fresh_id(&self) -> StreamId {
-        let number = self.ids_made.fetch_add(1, Ordering::Relaxed);
-        stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes())
+        self.ids().fresh_stream()
     }
 
     /// Starts the stream that `opening` describes, or finds it, and follows it.
@@ -306,7 +304,7 @@ impl Upstream {
 
     /// The action that finds a stream whose tokens a client is going to read.
     pub(crate) fn hold(&self) -> StreamAction {
-        StreamAction::Hold(self.lock.gateway)
+        StreamAction::Hold(self.ids().gateway())
     }
 
     /// Has any anchor run its tokenizer.
@@ -346,6 +344,10 @@ impl Upstream {
     /// Spreads requests over the anchors.
     fn round_robin(&self) -> usize {
         self.requests_sent.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn ids(&self) -> MutexGuard<'_, Ids> {
+        self.ids.lock().expect("nothing panics while it holds the ids")
     }
 
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {

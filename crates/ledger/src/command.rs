@@ -196,7 +196,7 @@ pub(crate) struct Heartbeat {
     pub unlinked: Vec<(GatewayId, LinkEnd)>,
     /// Gateways whose locks a node on their machine has found free.
     pub exited: Vec<Exit>,
-    /// Gateways that made a link although their locks were already free.
+    /// Gateways that made a link although their locks were already free, or that run as two processes.
     pub copied: Vec<GatewayId>,
 }
 

@@ -12,6 +12,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::command::{Command, LoadedModel, ModelRefusal, Outcome, Session};
+use crate::handle::ExitWaits;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -27,6 +28,7 @@ pub(crate) struct Local {
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
     pub is_stalled: AtomicBool,
     pub outbox: Outbox,
+    pub exit_waits: ExitWaits,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
     /// See [`Ledger::full`](crate::Ledger::full).
@@ -64,6 +66,7 @@ impl Local {
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
             outbox,
+            exit_waits: ExitWaits::default(),
             metrics,
             draining,
             full: watch::Sender::default(),

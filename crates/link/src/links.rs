@@ -12,8 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    Error, Identity, Io, Link, Listener, Network, PendingConnection, PendingConnections, Purpose,
-    handshake,
+    Error, GatewayLock, Identity, Io, Link, Listener, Network, PendingConnection,
+    PendingConnections, Purpose, handshake,
 };
 
 /// How long [`Links::is_rotating`] holds after a new certificate. It must cover the second or so
@@ -71,6 +71,11 @@ impl Links {
     pub async fn is_refused(&self, address: &Address, time: Duration) -> bool {
         let outcome = timeout(time, self.connect(address)).await;
         matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
+    /// A further id for the gateway that calls this. `run` must be random.
+    pub fn take_lock(&self, run: u32) -> GatewayLock {
+        GatewayLock::take(&*self.network, run)
     }
 
     /// If that gateway runs on this machine, makes sure that its exit will be seen.

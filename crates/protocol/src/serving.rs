@@ -125,8 +125,13 @@ pub enum FromGateway {
         took: Duration,
     },
     /// The first message on every link. It names the holder of the streams that are opened and
-    /// followed through that link.
-    Hello(GatewayId),
+    /// followed through that link. It is sent again if the gateway takes a new id.
+    Hello {
+        /// The gateway's id.
+        gateway: GatewayId,
+        /// Which of its connections this link is for. Each has one link at a time.
+        connection: usize,
+    },
     /// The part of a [`ToGateway::Abandoned`] that no client of this gateway waits for.
     Release(Vec<(StreamId, Epoch)>),
     /// The part of a [`ToGateway::Neighbours`] whose processes have ended.
@@ -308,6 +313,14 @@ pub enum ToGateway {
     Abandoned(Vec<(StreamId, Epoch)>),
     /// Other gateways on this gateway's machine that have not been seen to exit.
     Neighbours(Vec<GatewayId>),
+    /// Another process has this gateway's id, since a virtual machine was copied while it ran.
+    /// The gateway is to take a new one.
+    Copied {
+        /// The id that both have.
+        gateway: GatewayId,
+        /// A number that the other process is not told.
+        nonce: u64,
+    },
 }
 
 /// How an anchor is doing.

@@ -17,7 +17,7 @@ pub(crate) fn elsewhere(run: u32) -> GatewayId {
 
 pub(crate) async fn linked(id: GatewayId) -> Gateway {
     let mut gateway = Gateway::served_by(1).await;
-    gateway.send(FromGateway::Hello(id)).await;
+    gateway.send(FromGateway::Hello { gateway: id, connection: 0 }).await;
     gateway
 }
 

@@ -231,6 +231,8 @@ pub(crate) struct Gateway {
     pub abandoned: Vec<(StreamId, Epoch)>,
     /// The gateways on its machine that it was last asked about.
     pub neighbours: Vec<GatewayId>,
+    /// The nonce for a new id, if it has been told to take one.
+    pub nonce: Option<u64>,
     answer: Option<Result<Opened, Refusal>>,
 }
 
@@ -263,6 +265,7 @@ impl Gateway {
             acknowledged: 0,
             abandoned: Vec::new(),
             neighbours: Vec::new(),
+            nonce: None,
             answer: None,
         };
         gateway.hear().await;
@@ -287,6 +290,10 @@ impl Gateway {
     pub(crate) async fn answer(&mut self) -> Result<Opened, Refusal> {
         self.until(|gateway| gateway.answer.is_some()).await;
         self.answer.take().unwrap()
+    }
+
+    pub(crate) fn forget_answer(&mut self) {
+        self.answer = None;
     }
 
     pub(crate) async fn change_keys(&mut self, change: KeyChange) -> Result<(), KeyRefusal> {
@@ -350,6 +357,7 @@ impl Gateway {
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
             ToGateway::Abandoned(streams) => self.abandoned = streams,
             ToGateway::Neighbours(gateways) => self.neighbours = gateways,
+            ToGateway::Copied { nonce, .. } => self.nonce = Some(nonce),
             ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {

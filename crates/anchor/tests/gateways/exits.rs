@@ -3,10 +3,10 @@
 use link::{GatewayLock, Simulated};
 use protocol::serving::{End, FromGateway, Opened, StreamAction};
 use protocol::{GatewayId, Position, StreamId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::abandonment::{elsewhere, exited, holding_a_stream, is_read_as_ended, linked};
-use crate::cluster::{Cluster, GRACE, host, opening};
+use crate::cluster::{Cluster, GRACE, Gateway, host, opening};
 
 /// Opens a stream through a gateway, which then loses its link until that stream has been abandoned.
 async fn hang(gateway: GatewayId) {
@@ -81,6 +81,22 @@ fn a_repeat_revives_nothing_while_the_gateway_is_only_silent_or_a_grace_after_it
     });
 }
 
+/// Bug 271. The requests are as many as a gateway may have unanswered, and their clients have hung up.
+#[test]
+fn late_reads_of_one_stream_do_not_shut_out_a_gateways_other_callers() {
+    Cluster::start().run(async {
+        hang(elsewhere(7)).await;
+        let (mut gateway, stream) = (linked(elsewhere(8)).await, StreamId(1));
+        for request_id in 1..=2048 {
+            let action = StreamAction::Hold(elsewhere(8));
+            gateway.send(FromGateway::Act { request_id, stream, action, caller: None }).await;
+        }
+        timeout(GRACE / 4, gateway.until(|_| false)).await.ok();
+        gateway.forget_answer();
+        assert!(!is_stopped(&gateway.open(opening(2)).await.unwrap()));
+    });
+}
+
 /// Bug 227. The client hangs up as its gateway falls silent, which nothing in the cluster observes.
 #[test]
 #[should_panic(expected = "a client that had left for longer than the grace got its reply")]
@@ -136,7 +152,43 @@ fn nor_is_it_when_no_anchor_runs_beside_that_copy() {
     });
 }
 
-/// Bug 229. The original is not heard again before its stream is given up.
+/// Bug 229. Both processes are linked for a while. Then the original falls silent, and the copy releases
+/// whatever it is asked about, and exits.
+#[test]
+fn a_copy_that_has_been_heard_beside_its_original_cannot_end_the_originals_streams() {
+    Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let (mut original, mut copy) = (linked(lock.gateway).await, linked(lock.gateway).await);
+        timeout(2 * GRACE, copy.until(|it| it.nonce.is_some())).await.ok();
+        if let Some(nonce) = copy.nonce {
+            copy.send(FromGateway::Hello { gateway: elsewhere(nonce as u32), connection: 0 }).await;
+        }
+        original.open(opening(1)).await.unwrap();
+        assert_eq!(original.nonce, None);
+        drop(original);
+        timeout(2 * GRACE, copy.until(|it| !it.abandoned.is_empty())).await.ok();
+        copy.send(FromGateway::Release(copy.abandoned.clone())).await;
+        drop((copy, lock));
+        sleep(GRACE + GRACE / 2).await;
+        assert!(!is_read_as_ended().await);
+    });
+}
+
+#[test]
+fn a_gateway_keeps_its_id_with_two_connections_to_one_anchor_and_a_link_that_ends_late() {
+    Cluster::start().run(async {
+        let (ending, mut again) = (linked(elsewhere(7)).await, linked(elsewhere(7)).await);
+        let mut second = Gateway::served_by(1).await;
+        second.send(FromGateway::Hello { gateway: elsewhere(7), connection: 1 }).await;
+        sleep(GRACE * 3 / 4).await;
+        drop(ending);
+        for link in [&mut again, &mut second] {
+            assert!(timeout(2 * GRACE, link.until(|it| it.nonce.is_some())).await.is_err());
+        }
+    });
+}
+
+/// Bug 229. The original is never heard together with its copy.
 #[test]
 #[should_panic(expected = "the exit of its copy was taken for its own")]
 fn a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent() {

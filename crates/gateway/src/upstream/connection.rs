@@ -10,7 +10,7 @@ use protocol::cluster::{LedgerId, MembershipId};
 use protocol::integrity::Checked;
 use protocol::page::Page;
 use protocol::serving::{FromGateway, Status, ToGateway};
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, GatewayId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
@@ -118,9 +118,7 @@ pub(super) async fn maintain(
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
                 let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
-                let hello = FromGateway::Hello(upstream.lock.gateway);
-                outbox.try_send(hello).expect("the queue is empty");
-                upstream.router().connected(connection, outbox);
+                greet(&upstream, connection, outbox);
                 let failure = pump(&upstream, &links, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
                 failure
@@ -133,6 +131,24 @@ pub(super) async fn maintain(
             last_error = error;
         }
         sleep(REDIAL_AFTER).await;
+    }
+}
+
+/// Holds the ids until the router has the link, so that the anchor cannot miss a new one.
+fn greet(upstream: &Upstream, connection: ConnectionId, outbox: mpsc::Sender<FromGateway>) {
+    let ids = upstream.ids();
+    outbox.try_send(ids.hello(connection)).expect("the queue is empty");
+    upstream.router().connected(connection, outbox);
+}
+
+/// Takes a new id in place of `shared`, unless that has been done. The anchors then have the new one
+/// hold every stream that is followed here.
+fn part_from_copy(upstream: &Upstream, links: &Links, shared: GatewayId, nonce: u64) {
+    let mut ids = upstream.ids();
+    if ids.gateway() == shared {
+        tracing::warn!("another process has this gateway's id, so it takes a new one");
+        ids.renew(nonce, links);
+        upstream.router().send_to_all(|connection| ids.hello(connection));
     }
 }
 
@@ -165,6 +181,9 @@ async fn pump(
                 Ok(ToGateway::Neighbours(gateways)) => {
                     let exits = gateways.into_iter().filter_map(|it| links.exit_of(it)).collect();
                     upstream.router().report_exits(connection, exits);
+                }
+                Ok(ToGateway::Copied { gateway, nonce }) => {
+                    part_from_copy(upstream, links, gateway, nonce);
                 }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,

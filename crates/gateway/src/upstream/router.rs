@@ -253,6 +253,7 @@ impl AnchorRouter {
             }
             ToGateway::Abandoned(streams) => self.release_unwanted(connection, streams),
             ToGateway::Neighbours(_) => unreachable!("a connection looks at their locks"),
+            ToGateway::Copied { .. } => unreachable!("a connection takes the new id"),
             ToGateway::Grants(_) => unreachable!("a connection gives these to the keyring"),
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
@@ -301,8 +302,14 @@ impl AnchorRouter {
 
     /// Sends this gateway's report to every anchor that it has a link to.
     pub(super) fn publish(&mut self, report: &GatewayReport) {
-        for connection in self.connections.iter_mut().filter(|it| it.outbox.is_some()) {
-            connection.send(FromGateway::Publish(report.clone()));
+        self.send_to_all(|_| FromGateway::Publish(report.clone()));
+    }
+
+    pub(super) fn send_to_all(&mut self, message: impl Fn(ConnectionId) -> FromGateway) {
+        for (index, connection) in self.connections.iter_mut().enumerate() {
+            if connection.outbox.is_some() {
+                connection.send(message(ConnectionId(index)));
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! What a gateway says and does about streams that the anchors have abandoned.
 
 use link::{GatewayLock, Tcp};
-use protocol::serving::{End, Exit, FromGateway, Opened, StreamAction, ToGateway};
+use protocol::serving::{End, Exit, FromGateway, Opened, Refusal, StreamAction, ToGateway};
 use protocol::{Epoch, GatewayId, Position, StreamId};
 use serde_json::{Value, json};
 
@@ -123,4 +123,42 @@ async fn a_response_is_not_released_while_a_client_waits_to_begin_reading_it() {
         rig.hear().await;
         assert!(!is_released(&mut rig, stream).await);
     }
+}
+
+/// The id in whose name the gateway holds a response that a client reads.
+async fn holder(rig: &mut Rig, response: &str) -> GatewayId {
+    let _response =
+        rig.send(&format!("GET /v1/responses/{response}?stream=true"), &KEY, Vec::new());
+    match rig.hear().await {
+        (anchor, FromGateway::Act { request_id, action: StreamAction::Hold(gateway), .. }) => {
+            rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Erased) });
+            gateway
+        }
+        (_, other) => panic!("{other:?}"),
+    }
+}
+
+/// Bug 229. Every rig's gateway has the same seed, as a copy would.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_been_copied_takes_one_new_id_and_makes_other_ids_for_its_streams() {
+    let mut streams = Vec::new();
+    for nonce in [1, 2] {
+        let mut rig = Rig::start().await;
+        let (response, ..) = abandoned_response(&mut rig).await;
+        let shared = holder(&mut rig, &response).await;
+        for anchor in 0..3 {
+            let nonce = 3 * nonce + anchor as u64;
+            rig.say(anchor, ToGateway::Copied { gateway: shared, nonce });
+        }
+        let hellos = rig.all_heard().await;
+        let gateway = holder(&mut rig, &response).await;
+        assert_ne!(gateway, shared);
+        assert_eq!(hellos.len(), 3);
+        for (connection, hello) in hellos {
+            assert_eq!(hello, FromGateway::Hello { gateway, connection });
+        }
+        let _keyless = rig.ask(&[], json!({}));
+        streams.push(rig.hear_open().await.opening.stream);
+    }
+    assert_ne!(streams[0], streams[1]);
 }

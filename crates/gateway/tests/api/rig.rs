@@ -307,6 +307,7 @@ async fn play_anchor(
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
         sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
+        let mut is_greeted = false;
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
@@ -318,7 +319,7 @@ async fn play_anchor(
                         backed_up.send((anchor, message)).ok();
                     }
                     Ok(FromGateway::Acknowledge { .. }) => {}
-                    Ok(FromGateway::Hello(_)) => {}
+                    Ok(FromGateway::Hello { .. }) if !is_greeted => is_greeted = true,
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,
                 },

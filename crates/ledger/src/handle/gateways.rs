@@ -1,5 +1,7 @@
 //! Which gateways hold each stream, and which have exited.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use protocol::serving::Exit;
@@ -11,6 +13,24 @@ use crate::LinkEnd;
 
 /// How long it may take for a gateway's exit to be seen, reported and committed.
 const EXIT_REPORTED_WITHIN: Duration = Duration::from_secs(1);
+/// How many requests for one stream may wait for that at once. Each takes one of the places that all of
+/// a gateway's callers share, and keeps it although its client hangs up.
+const MOST_WAITING: usize = 4;
+
+/// The requests that wait for the report of an exit. Each has a clone of its stream's entry.
+#[derive(Default)]
+pub(crate) struct ExitWaits(Mutex<BTreeMap<StreamId, Arc<()>>>);
+
+impl ExitWaits {
+    /// A place to wait, until the result is dropped.
+    fn enter(&self, stream: StreamId) -> Option<Arc<()>> {
+        let waiting = |entry: &Arc<()>| Arc::strong_count(entry) - 1;
+        let mut streams = self.0.lock().expect("nothing panics while it holds the waits");
+        streams.retain(|_, entry| waiting(entry) > 0);
+        let entry = streams.entry(stream).or_default();
+        (waiting(entry) < MOST_WAITING).then(|| entry.clone())
+    }
+}
 
 impl Ledger {
     /// Notes that `gateway` has clients for these streams, so that none of them is given up before
@@ -52,7 +72,7 @@ impl Ledger {
         self.local.outbox.report_exit(exit);
     }
 
-    /// Notes that `gateway` runs although its lock is free, so it was a copy of it that exited.
+    /// Notes that `gateway` has been copied, so that a free lock does not show its exit.
     pub fn report_copy(&self, gateway: GatewayId) {
         self.local.outbox.report_copy(gateway);
     }
@@ -73,7 +93,9 @@ impl Ledger {
                 changes.changed().await.expect("the sender is in `local`");
             }
         };
-        timeout(EXIT_REPORTED_WITHIN, settled).await.ok();
+        if let Some(_place) = self.local.exit_waits.enter(stream) {
+            timeout(EXIT_REPORTED_WITHIN, settled).await.ok();
+        }
         is_open()
     }
 }

@@ -71,7 +71,7 @@ impl Ledger {
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::Grants(_) | FromGateway::CatchUp { .. } => {}
-            FromGateway::Hello(_) | FromGateway::Release(_) | FromGateway::Exited(_) => {}
+            FromGateway::Hello { .. } | FromGateway::Release(_) | FromGateway::Exited(_) => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
             FromGateway::Acknowledge { .. } => {}
             FromGateway::Open { request_id, opening } => {

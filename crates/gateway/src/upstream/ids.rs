@@ -1,0 +1,54 @@
+//! This gateway's own id, and the ids that it makes for streams.
+//!
+//! Both come from one random seed. A copy of a running virtual machine has the same seed, so an anchor
+//! that has links to both processes gives one of them a nonce, from which it derives another.
+
+use link::{GatewayLock, Links, Network};
+use protocol::serving::FromGateway;
+use protocol::{GatewayId, StreamId};
+
+use super::connection::ConnectionId;
+use super::stream_id;
+
+pub(super) struct Ids {
+    seed: u64,
+    made: u64,
+    lock: GatewayLock,
+    /// The locks of its earlier ids. Freeing one would look like the exit of the process that kept that id.
+    earlier_locks: Vec<GatewayLock>,
+}
+
+impl Ids {
+    pub(super) fn new(seed: u64, network: &dyn Network) -> Self {
+        let lock = GatewayLock::take(network, run(seed));
+        Self { seed, made: 0, lock, earlier_locks: Vec::new() }
+    }
+
+    pub(super) fn gateway(&self) -> GatewayId {
+        self.lock.gateway
+    }
+
+    pub(super) fn hello(&self, connection: ConnectionId) -> FromGateway {
+        FromGateway::Hello { gateway: self.gateway(), connection: connection.0 }
+    }
+
+    pub(super) fn note_linked(&self, is_linked: bool) {
+        self.lock.note_linked(is_linked);
+    }
+
+    pub(super) fn fresh_stream(&mut self) -> StreamId {
+        let number = self.made;
+        self.made += 1;
+        stream_id("draftmesh keyless stream", self.seed, &number.to_le_bytes())
+    }
+
+    pub(super) fn renew(&mut self, nonce: u64, links: &Links) {
+        self.seed = stream_id("draftmesh copied gateway", self.seed, &nonce.to_le_bytes()).0 as u64;
+        let earlier = std::mem::replace(&mut self.lock, links.take_lock(run(self.seed)));
+        self.earlier_locks.push(earlier);
+    }
+}
+
+fn run(seed: u64) -> u32 {
+    stream_id("draftmesh gateway", seed, &[]).0 as u32
+}
