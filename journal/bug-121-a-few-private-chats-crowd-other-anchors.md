@@ -36,6 +36,9 @@ The test's two seeds and ten others now give 1.04 to 1.12 at p99. That is a meas
 Where honest peers help much, private streams share their anchor with more streams, and so gain less. This was not measured, but `private_streams_gain_too_since_their_anchor_runs_fewer_streams` still passes.
 An anchor that has most of the good peers gets less of a burst of prompts than it did.
 
+The anchor's own drafts have a smaller reserve against wrong costs while a stream is out of slack. The later changes, with that of bug 220, moved TPOT by under 1% at p50 and p99 in rehearsals of one seed.
+Those were the peak with no peers, with 600 and with slow ones, and a quiet hour with and without peers.
+
 ## Independent check
 Three more seeds of the first load gave 1.06 to 1.10. Other loads stayed under 1.1 too: two and five anchors, a fast model, 24 clients, and tiny or mixed lengths.
 But with 200 clients and 5% of the chats private, two seeds of fifteen gave 1.22 and 1.24, which breaks promise 4. One of them gave 1.02 with no private chats, and 1.08 over a run three times as long.

@@ -45,7 +45,11 @@ These are rehearsals of 400 clients with replies of 8 to 400 tokens, and 240 per
 | 4 | 48.5 | 59.7 | 53.8 | 38.3 |
 
 The check's load was run again on real processes, on a crowded machine, with 25 s of no peers and then 40 s of its hostile ones. The ratio of TPOT at p99 was 1.29, 1.09, 0.96, 0.91, 0.90 and 0.87 before the fix,
-and 0.73, 0.76 and 0.76 with it.
+and 0.73, 0.76 and 0.76 with it. With the later fixes of bug 121 too, four runs gave 0.74 to 0.78.
+
+Six more runs went two at a time beside compilers, and gave 0.66, 0.72, 1.09, 1.10, 1.16 and 1.59. They are poor evidence, since whole replies with no peers took up to 300 ms a token at p99.
+In the worst, two thirds of the clients stopped asking for a few seconds and came back together. All three anchors then ran at over 50 ms a token for about 9 s, and verified few of the tokens that they drafted.
+Whether such a burst slows them as much with no peers was not tested.
 
 ## Test
 - `perfect_peers_that_arrive_at_the_peak_and_draft_far_ahead_slow_no_anchor`

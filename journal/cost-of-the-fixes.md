@@ -17,7 +17,7 @@ The figures are for peers alone, against the same program with no drafts.
 
 So the peak is about 5% slower at p50 and 4% at p99, and takes about 10% more CPU time. The same comparison at 76ff604, before the later fixes to the scheduler, gave 1.39 at p50 and 1.31 at p99.
 Rehearsals put the slowdown down to [the smaller loan of slack](bug-71-short-replies.md). The CPU time was not traced; every running token is now
-[sent to its gateway twice](bug-77-lost-link-pauses-replies.md). The fixes after 2095771 were not timed, and none of them changes the scheduler.
+[sent to its gateway twice](bug-77-lost-link-pauses-replies.md). The fixes after 2095771 were not timed. Those of bugs 121 and 220 change how an anchor drafts for itself, and moved rehearsals by under 1%.
 
 `bench quiet --cost fast` ran in the same way for efa2275 and 5648bb8. With the anchors' own drafts and no peers, TPOT at p99 was 3.6 ms each time before, and is 3.6 to 3.7 ms now. With peers as well, it is 3.8 to 4.0 ms on both.
 
@@ -34,6 +34,7 @@ So at the peak, the anchors' own drafts leave replies at least 8% slower than th
 
 Some costs show only under other loads:
 - Where most replies are short, they gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
+- While a stream is out of slack, the anchor's own drafts have [a smaller reserve against wrong costs](bug-121-a-few-private-chats-crowd-other-anchors.md#cost).
 - Peers' drafts [borrow no slack](bug-71-short-replies.md). In rehearsals that takes 2% from the speed-up where many replies are short.
 - With 400 clients that all ask for 8 tokens, the anchors do little but prefill. In one rehearsal with no peers, TTFT then fell from 1.6 to 0.6 s at p50, and rose from 2.2 to 6.2 s at p99. The likely cause
   is that accounts now take turns with their prompts.
