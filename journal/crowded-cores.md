@@ -7,8 +7,8 @@ Two of them were also run while their anchors were paused at random, for up to 1
 |---|---|---|
 | a revocation, with "no anchor is serving", and `init` and `invite` | The command gave up at the first election or stall. | [Bug 257](bug-257-commands-give-up-at-a-stall.md) was fixed. |
 | the two `failover` tests, with a 503 | The leader could not keep its lease. | Nothing. See below. |
-| `erased_founders_found_nothing_by_themselves_and_a_gateway_never_changes_cluster` | It expected anchor 0 to answer as soon as any anchor had started. | It now waits for anchor 0's refusal, and requires every attempt until then to be refused too. |
-| `a_change_of_model_that_is_killed_at_each_step_can_be_run_again` | Its long reply, which is there to hold the change up, lasts only for a time, and ended before the repeated command was ready. The anchors then restarted under the command. | Nothing yet. The tests that call `waiting_change` rely on such a reply too. |
+| `erased_founders_found_nothing_by_themselves_and_a_gateway_never_changes_cluster` | It expected anchor 0 to answer as soon as any anchor had started. | It now waits for anchor 0's refusal, and requires every attempt until then to be refused too. An independent check found this as strict as before. |
+| `a_change_of_model_that_is_killed_at_each_step_can_be_run_again` | Its long reply, which is there to hold the change up, lasts only for a time, and ended before the repeated command was ready. The anchors then restarted under the command. | The reply is now [held open](#a-reply-that-is-held-open), here and in the tests that call `waiting_change`. |
 | `many_flooders_share_one_limit_evenly` | It fails under a limit of 256 open files, which a test beside it used to set. | That had been [mended already](fault-coverage.md#a-test-that-changed-the-whole-process). It passed all of 24 runs. |
 | `anchors found`, with a timeout | This did not happen again, in 9 crowded runs and over 40 with pauses. | Nothing. |
 
@@ -20,3 +20,15 @@ A leader has one heartbeat in flight to each follower, and dates the answer from
 leaders stopped serving far more often than their followers. A longer lease would slow every failover, so it was left as it is.
 
 With two clusters on those cores, and about 15 threads ready to run, all of 12 runs passed. On two cores, nextest runs one cluster at a time, and `cargo test` runs two.
+
+## How soon a gateway gives 503
+Three real anchors were each paused over and over for two minutes, for up to 1.5 s at a time, while 16 clients sent 1,470 requests. Of those, 203 got 503. Each had waited between 4.00 and 4.07 s, and was told when to
+try again. So a gateway does not give up sooner than [the API](../docs/api.md) says.
+
+A test's set-up should not fail at such a 503, so the requests in `servers` that only open, store or cancel a response are now repeated after one. The other 503s that were seen came to clients
+whose test asserts that no request is refused. Those tests are unchanged, and can still fail on a machine that starves their anchors for 4 s.
+
+## A reply that is held open
+A change of model waits for a stream whose gateway is paused. So `HeldReply` begins a streamed response, and pauses its gateway. The anchors stop the stream after `--grace`, and it then stays unfinished
+for up to `--retention`, however slow the machine is. The test ends the hold by resuming the gateway and cancelling the response, and checks that its status is then `cancelled`.
+The stream was stopped after about 3,000 of its 8,000 tokens, and a test that was itself paused for 110 s at that point still passed. All four tests that use it passed on two cores, beside two busy loops.

@@ -16,6 +16,7 @@ use tokio::process::{Child, Command};
 use tokio::sync::RwLock;
 use tokio::time::{sleep, timeout};
 
+use crate::held_reply::HeldReply;
 use crate::rig::{PROGRAM, Server, TIMEOUT, cluster, small_model, until};
 
 /// The test of `model` takes this for itself. Its three trials keep a core busy each, and with four more
@@ -93,13 +94,10 @@ async fn a_change_of_model_that_is_killed_at_each_step_can_be_run_again() {
     patrons.leave_unharmed().await;
 
     // This reply holds the change up, and the clients would now be refused.
-    let long = json!({"model": "default", "input": "Hello.", "background": true,
-        "max_output_tokens": 8000, "ignore_eos": true});
-    let (_, response) = servers[0].http("POST /v1/responses", &key, &long.to_string()).await;
+    let reply = HeldReply::at(&servers[0], &key).await;
     run_until(&servers[1], &change, "has yet to finish").await.kill().await.unwrap();
     let mut again = run_until(&servers[2], &change, "has yet to finish").await;
-    let cancel = format!("POST /v1/responses/{}/cancel", response["id"].as_str().unwrap());
-    assert_eq!(servers[0].http(&cancel, &key, "").await.0, 200);
+    reply.cancel(&servers[0], &key).await;
     assert!(timeout(TIMEOUT, again.wait()).await.unwrap().unwrap().success());
 
     let question = json!({"model": "default", "input": "Hello.", "max_output_tokens": 16});
@@ -191,7 +189,7 @@ async fn a_recovery_that_is_killed_before_or_after_its_order_can_be_run_again_an
     until(async || servers[0].answers(&key).await == 200).await;
     let question = json!({"model": "default", "input": "Hello.", "max_output_tokens": 16});
     for delay_ms in [0, 10, 100] {
-        let (_, stored) = servers[0].http("POST /v1/responses", &key, &question.to_string()).await;
+        let stored = servers[0].set_up("POST /v1/responses", &key, &question.to_string()).await;
         let fetch = format!("GET /v1/responses/{}", stored["id"].as_str().unwrap());
         until(async || !servers[0].run("anchors list").await.contains("learner")).await;
         futures::future::join_all(servers.iter_mut().map(Server::stop)).await;

@@ -3,6 +3,7 @@
 
 mod certificates;
 mod files;
+mod held_reply;
 mod interrupted;
 mod models;
 mod replacing;

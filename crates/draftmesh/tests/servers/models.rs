@@ -14,6 +14,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 use tokio::time::timeout;
 
+use crate::held_reply::HeldReply;
 use crate::rig::{PROGRAM, Server, TIMEOUT, cluster, small_model, sum, until};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -132,17 +133,14 @@ async fn a_model_that_does_not_fit_on_the_disk_is_refused_before_any_of_it_is_se
     assert!(refusal.contains("there is no room") && !said.contains("Sending"), "{said}{refusal}");
 }
 
-/// Orders a change to the small model, which waits for a long reply. Returns the command, and the
-/// request that cancels the reply.
-async fn waiting_change(pilot: &Server, key: &str) -> (Child, String) {
-    let long = json!({"model": "default", "input": "Hello.", "background": true,
-        "max_output_tokens": 8000, "ignore_eos": true});
-    let (_, response) = pilot.http("POST /v1/responses", key, &long.to_string()).await;
+/// Orders a change to the small model, which waits for a reply. Returns the command and the reply.
+async fn waiting_change(pilot: &Server, key: &str) -> (Child, HeldReply) {
+    let reply = HeldReply::at(pilot, key).await;
     let mut change = pilot.command(&format!("model {}", small_model()));
     let mut change = change.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(change.stdout.as_mut().unwrap()).lines();
     while !lines.next_line().await.unwrap().unwrap().contains("has yet to finish") {}
-    (change, format!("POST /v1/responses/{}/cancel", response["id"].as_str().unwrap()))
+    (change, reply)
 }
 
 #[tokio::test]
@@ -200,12 +198,12 @@ async fn a_model_on_which_peers_cannot_be_probed_fails_its_trial() {
 #[tokio::test]
 async fn the_old_model_comes_back_if_the_new_one_will_not_start_after_all() {
     let (mut pilot, key) = pilot().await;
-    let (mut change, cancel) = waiting_change(&pilot, &key).await;
+    let (mut change, reply) = waiting_change(&pilot, &key).await;
     let name = Path::new(&small_model()).file_name().unwrap().to_owned();
     let folders = pilot.path("/var/lib/draftmesh-models").read_dir().unwrap();
     let tried = folders.map(|it| it.unwrap().path().join(&name)).find(|it| it.exists()).unwrap();
     fs::write(&tried, "damaged").unwrap();
-    pilot.http(&cancel, &key, "").await;
+    reply.cancel(&pilot, &key).await;
 
     let mut restarts = 0;
     until(async || {
@@ -229,14 +227,14 @@ async fn the_old_model_comes_back_if_only_one_anchor_of_three_can_start_the_new_
     let mut servers = cluster("--stand-in").await;
     let key = servers[0].run("secrets add DIR api-key catalogue").await;
     until(async || servers[0].answers(&key).await == 200).await;
-    let (_change, cancel) = waiting_change(&servers[0], &key).await;
+    let (_change, reply) = waiting_change(&servers[0], &key).await;
     let name = Path::new(&small_model()).file_name().unwrap().to_owned();
     for server in &servers[..2] {
         let folders = server.path("/var/lib/draftmesh-models").read_dir().unwrap();
         let mut files = folders.map(|it| it.unwrap().path().join(&name));
         fs::write(files.find(|it| it.exists()).unwrap(), "damaged").unwrap();
     }
-    servers[0].http(&cancel, &key, "").await;
+    reply.cancel(&servers[0], &key).await;
 
     let mut failures = 0;
     until(async || {

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Links, Purpose, Tcp};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use secrets::{Folder, Role};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -166,19 +168,37 @@ impl Server {
         assert!(timeout(TIMEOUT, inviting.wait()).await.unwrap().unwrap().success());
     }
 
-    /// The status and the body of this gateway's answer, over HTTPS.
-    pub(crate) async fn http(&self, request: &str, key: &str, body: &str) -> (u16, Value) {
+    /// A client that sends this gateway a request over HTTPS, and prints the body and then the status.
+    pub(crate) fn curl(&self, request: &str, key: &str, body: &str) -> Command {
         let (method, path) = request.split_once(' ').unwrap();
         let mut curl = Command::new("curl");
         curl.args(["-s", "--noproxy", "*", "-w", "%{http_code}", "-X", method, "--cacert"]);
         curl.arg(self.path("/etc/draftmesh/secrets/authority.pem"));
         curl.args(["-H", &format!("Authorization: Bearer {key}"), "--data", body]);
-        let output = curl.arg(format!("https://{}:8443{path}", self.name)).output().await.unwrap();
+        curl.arg(format!("https://{}:8443{path}", self.name)).kill_on_drop(true);
+        curl
+    }
+
+    /// The status and the body of this gateway's answer.
+    pub(crate) async fn http(&self, request: &str, key: &str, body: &str) -> (u16, Value) {
+        let output = self.curl(request, key, body).output().await.unwrap();
         let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
         (
             str::from_utf8(status).unwrap().parse().unwrap(),
             serde_json::from_slice(body).unwrap_or_default(),
         )
+    }
+
+    /// The body of the answer to a request that only sets a test up, and so is repeated after a 503.
+    pub(crate) async fn set_up(&self, request: &str, key: &str, body: &str) -> Value {
+        let mut answer = (0, Value::Null);
+        until(async || {
+            answer = self.http(request, key, body).await;
+            answer.0 != 503
+        })
+        .await;
+        assert_eq!(answer.0, 200, "{}", answer.1);
+        answer.1
     }
 
     pub(crate) async fn answers(&self, key: &str) -> u16 {
@@ -200,6 +220,10 @@ impl Server {
         let peer = format!("peer --join {name}:7401 --join-token {token} --cache {cache} {flags}");
         self.command(&peer).spawn().unwrap()
     }
+}
+
+pub(crate) fn signal(node: &Child, signal: Signal) {
+    kill(Pid::from_raw(node.id().unwrap() as i32), signal).unwrap();
 }
 
 /// A real model that is small enough for a test.
