@@ -16,7 +16,9 @@ While there is only one voter, a member that has never been about to vote does n
 `a_lone_anchor_does_not_give_up_its_log_for_that_of_a_newcomer_that_it_has_removed` tries 11 moments for the removal.
 
 ## Cost
-After a forced recovery to one anchor, the last dead member can be removed only once its replacement has caught up, and not as soon as that is listed. No format has changed.
+After a forced recovery to one anchor, the last dead member can be removed only once its replacement has caught up, and not as soon as that is listed.
+The same holds for a pilot whose newcomer has died just before its promotion, and until then a restart of that pilot waits for the newcomer. No format has changed.
 
 ## Independent check
-There has been none.
+The case was run again with real processes, in two ways. The release from before the fix removed the newcomer and lost a stored response both times. This one refused the removal, and kept the response.
+A seeded search then tried 1,525 stories in simulated time, in which three newcomers joined a pilot, died, and were removed or kept, and the pilot lost power. None lost a commit, made the pilot give way, or left the cluster stuck.
