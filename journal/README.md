@@ -285,6 +285,8 @@ since changed; [a table below](#old-words) translates them.
 - [269](bug-269-gateway-wakes-and-dies.md): a client lost its reply if its hung gateway woke for a moment and then died.
 - [270](bug-270-paused-anchor-disproves-an-exit.md): an anchor that woke from a pause could have a gateway's real exit disbelieved.
 - [271](bug-271-late-reads-fill-a-link.md): late reads of one stream could shut out a gateway's other callers.
+- [259](bug-259-revocation-ignores-a-stalled-witness.md): a revocation ignored what a stalled anchor knew of a removal.
+- [260](bug-260-revocation-reaches-only-a-thief.md): a revocation that reached only a thief reported success.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -18,4 +18,5 @@ An anchor whose port refuses connections is still reported at once, if another s
 In a real outage, or beside an anchor that is hung or cut off, these commands take 10 s longer to fail.
 
 ## Independent check
-There has been none.
+The fix caused [bug 259](bug-259-revocation-ignores-a-stalled-witness.md): a revocation waited for a stalled anchor, but did not heed its doubts. That has been fixed, and so has the older [bug 260](bug-260-revocation-reaches-only-a-thief.md).
+The other repeated steps were only read. A repeated `invite` is given the same number for the same address, which no other address is ever given, and a server accepts the certificates that it has already.

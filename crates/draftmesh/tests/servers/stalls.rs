@@ -2,21 +2,26 @@
 
 use std::process::Stdio;
 
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::sys::signal::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
-use crate::rig::{Server, TIMEOUT, cluster, until};
+use crate::rig::{Server, TIMEOUT, cluster, signal, until};
+use crate::stolen::{REVOKE, recover_alone};
 
-fn signal_anchors(servers: &[Server], signal: Signal) {
+fn signal_anchors(servers: &[Server], sent: Signal) {
     for anchor in servers.iter().flat_map(|server| &server.anchor) {
-        kill(Pid::from_raw(anchor.id().unwrap() as i32), signal).unwrap();
+        signal(anchor, sent);
     }
 }
 
 /// Runs a command on `server`. The `stalled` anchors go on once it has noticed that they are away.
-async fn outlasts_a_stall(server: &Server, stalled: &[Server], arguments: &str) {
+/// If it fails, the error is what it said.
+async fn run_in_a_stall(
+    server: &Server,
+    stalled: &[Server],
+    arguments: &str,
+) -> Result<(), String> {
     let mut command = server.command(arguments).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(command.stderr.take().unwrap()).lines();
     let mut said = Vec::new();
@@ -24,7 +29,8 @@ async fn outlasts_a_stall(server: &Server, stalled: &[Server], arguments: &str) 
         signal_anchors(stalled, Signal::SIGCONT);
         said.push(line);
     }
-    assert!(command.wait().await.unwrap().success(), "{arguments}: {said:?}");
+    let is_done = command.wait().await.unwrap().success();
+    is_done.then_some(()).ok_or(format!("{arguments}: {said:?}"))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -40,7 +46,30 @@ async fn a_rotation_of_certificates_outlasts_a_stall_of_one_anchor_or_of_a_quoru
                 stalled.len() == 1 || servers[0].metric("draftmesh_serving").await == 0.0
             })
             .await;
-            outlasts_a_stall(&servers[0], stalled, rotate).await;
+            run_in_a_stall(&servers[0], stalled, rotate).await.unwrap();
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thief_gets_no_certificates_because_the_anchors_that_know_of_the_removal_were_stalled() {
+    let mut servers = cluster("--stand-in").await;
+    let (honest, [stolen]) = servers.split_at_mut(2) else { unreachable!() };
+    let (first, certificate) = (&honest[0], stolen.read("secrets/anchor.pem"));
+    until(async || first.secrets().pins().unwrap().servers.len() == 3).await;
+    // This copy holds no record of the removal, so only the anchors can tell.
+    let copy = first.copy_of_secrets();
+    stolen.stop().await;
+    first.run("anchors remove 2").await;
+    for server in &*honest {
+        until(async || server.secrets().survivors().is_some()).await;
+    }
+
+    signal_anchors(honest, Signal::SIGSTOP);
+    stolen.start();
+    recover_alone(stolen).await;
+    let revoke = format!("{REVOKE} --authority-key {}", first.secrets().authority_path().display());
+    let outcome = run_in_a_stall(&copy, honest, &revoke).await;
+    assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got one: {outcome:?}");
+    assert!(outcome.unwrap_err().contains("nothing was changed"));
 }

@@ -100,7 +100,7 @@ async fn an_anchor_that_joined_after_a_removal_gets_certificates_once_it_is_conf
     until(async || first.try_run(REVOKE).await.status.success()).await;
 }
 
-async fn recover_alone(stolen: &Server) {
+pub(crate) async fn recover_alone(stolen: &Server) {
     let recover = format!("anchors recover --yes --anchors {}", stolen.address());
     until(async || {
         stolen.try_run(&recover).await;
@@ -144,6 +144,35 @@ async fn a_thief_who_undoes_the_removal_by_a_forced_recovery_gets_no_certificate
     assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got a new one");
 }
 
+/// Starts the stolen server's anchor as a cluster of its own. Its data folder must hold no ledger.
+async fn begin_alone(stolen: &mut Server, id: u32) {
+    for name in ["anchors", "cluster-id", "membership.json"] {
+        fs::remove_file(stolen.path("/etc/draftmesh/secrets").join(name)).ok();
+    }
+    let alone = format!("anchor --id {id} --no-standby --anchors {id}={}", stolen.address());
+    stolen.anchor = stolen.command(&alone).spawn().ok();
+    until(async || stolen.metric("draftmesh_serving").await == 1.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_that_reaches_only_a_thief_who_lists_no_other_anchor_fails() {
+    let mut servers = cluster("--stand-in").await;
+    join_all(servers.iter_mut().map(Server::stop)).await;
+    let [first, _, stolen] = &mut servers;
+    let (certificate, data) =
+        (stolen.read("secrets/anchor.pem"), stolen.path("/var/lib/draftmesh"));
+    // The thief keeps the server's own key, and nothing else of its data.
+    let (old, key) = (stolen.path("/old"), "server.pem");
+    fs::rename(&data, &old).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::rename(old.join(key), data.join(key)).unwrap();
+    begin_alone(stolen, 2).await;
+
+    let refusal = first.refusal(REVOKE).await;
+    assert!(refusal.contains(&format!("do not list {}", first.address())), "{refusal}");
+    assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+}
+
 /// Returns an address at which the command expects one of the operator's servers, and reaches `stolen`.
 async fn intercepted_by(stolen: &Server) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -165,12 +194,7 @@ async fn a_thief_who_answers_in_the_place_of_a_recipient_gets_no_certificates() 
     first.run("anchors remove 2").await;
     // The thief takes the recipient's number too, and begins a ledger of its own with it.
     fs::remove_dir_all(stolen.path("/var/lib/draftmesh")).unwrap();
-    for name in ["anchors", "cluster-id", "membership.json"] {
-        fs::remove_file(stolen.path("/etc/draftmesh/secrets").join(name)).ok();
-    }
-    let alone = format!("anchor --id 1 --no-standby --anchors 1={}", stolen.address());
-    stolen.anchor = stolen.command(&alone).spawn().ok();
-    until(async || stolen.metric("draftmesh_serving").await == 1.0).await;
+    begin_alone(&mut stolen, 1).await;
 
     let revoke = revoke_for(&[&first, &second]).await;
     let output =

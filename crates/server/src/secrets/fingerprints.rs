@@ -79,8 +79,12 @@ impl Recipient {
 }
 
 /// Fails if this folder or any recipient has met two servers at a recipient's address. The one that
-/// was pinned may then be a disk that was lost. Each is asked on a link that no thief can answer.
-pub(super) async fn ensure_unchanged(secrets: &Path, recipients: &[Recipient]) -> Result<()> {
+/// was pinned may then be a disk that was lost. Each is asked on a link that no thief can answer,
+/// and those sessions are returned.
+pub(super) async fn open_unchanged(
+    secrets: &Path,
+    recipients: &[Recipient],
+) -> Result<Vec<Session>> {
     let sessions =
         join_all(recipients.iter().map(|it| retrying(async || it.open(secrets).await))).await;
     let mut changed = Folder::at(secrets).pins()?.changed;
@@ -92,6 +96,5 @@ pub(super) async fn ensure_unchanged(secrets: &Path, recipients: &[Recipient]) -
              revocation, or its data folder was emptied; {ADVICE}"
         );
     }
-    let opened = sessions.into_iter().try_for_each(|session| session.map(drop));
-    opened.context(NO_SESSION)
+    Result::from_iter(sessions).context(NO_SESSION)
 }

@@ -13,6 +13,7 @@ use futures::future::{join_all, try_join_all};
 use link::Links;
 use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId};
+use secrets::Folder;
 use tokio::time::{sleep, timeout};
 
 use super::fingerprints::{NO_SESSION, Recipient};
@@ -34,13 +35,12 @@ pub(super) fn name_the_rest(sessions: &[Session]) {
     }
 }
 
-/// The address of every anchor of the cluster, unless one of them may be a removed server.
-/// `survivors` is the record in the command's own folder, which counts even if only a thief answers.
+/// Every anchor of the cluster, unless one of them may be a removed server.
 pub(super) async fn undoubted(
     links: &Links,
     known: &[Address],
-    survivors: Option<BTreeMap<AnchorId, Address>>,
-) -> Result<Vec<Address>> {
+    survivors: Option<&BTreeMap<AnchorId, Address>>,
+) -> Result<BTreeSet<(AnchorId, Address)>> {
     let open_some = async |addresses: BTreeSet<Address>| {
         let answers = join_all(addresses.iter().map(|address| Session::open(links, address))).await;
         Vec::from_iter(answers.into_iter().flatten())
@@ -50,10 +50,20 @@ pub(super) async fn undoubted(
     witnesses.extend(open_some(further.filter(|it| !known.contains(it)).collect()).await);
     let listed = listed_by(witnesses.iter().filter(|witness| witness.found.serving));
     ensure!(!listed.is_empty(), NoneServes);
+    ensure_undoubted(&listed, &witnesses, survivors)?;
+    Ok(listed)
+}
 
-    let lists = || witnesses.iter().flat_map(|it| lists_of(&it.found)).chain(&survivors);
+/// Fails if any of `witnesses` doubts any of the `listed` anchors. `survivors` is the record in the
+/// command's own folder, which counts even if only a thief answers.
+pub(super) fn ensure_undoubted(
+    listed: &BTreeSet<(AnchorId, Address)>,
+    witnesses: &[Session],
+    survivors: Option<&BTreeMap<AnchorId, Address>>,
+) -> Result<()> {
+    let lists = || witnesses.iter().flat_map(|it| lists_of(&it.found)).chain(survivors);
     let (doubted, trusted): (Vec<_>, Vec<_>) =
-        listed.into_iter().partition(|(id, at)| lists().any(|list| list.get(id) != Some(at)));
+        listed.iter().partition(|(id, at)| lists().any(|list| list.get(id) != Some(at)));
     let doubted = Vec::from_iter(doubted.iter().map(|(id, address)| format!("{id} at {address}")));
     let trusted = Vec::from_iter(trusted.into_iter().map(|(_, address)| address));
     ensure!(
@@ -65,7 +75,26 @@ pub(super) async fn undoubted(
         doubted.join(", "),
         Vec::from_iter(trusted.iter().map(|address| format!("{address}=FINGERPRINT"))).join(",")
     );
-    Ok(trusted)
+    Ok(())
+}
+
+/// Fails if `listed` lacks an anchor that `folder` knows, and has no reason to think removed. The list
+/// may then be a thief's, and the real cluster would never hear of the revocation.
+pub(super) fn ensure_complete(
+    listed: &BTreeSet<(AnchorId, Address)>,
+    folder: &Folder,
+) -> Result<()> {
+    let (mut missing, survivors) = (folder.anchors(), folder.survivors());
+    missing.retain(|known| listed.iter().all(|(_, address)| address != known));
+    missing.retain(|known| survivors.as_ref().is_none_or(|it| it.values().any(|at| at == known)));
+    ensure!(
+        missing.is_empty(),
+        "nothing was changed, because the anchors that serve do not list {}, and may be a thief's. \
+         Run `draftmesh secrets fingerprint` on each server that you know to be yours, and name each \
+         in --recipients as HOST:PORT=FINGERPRINT",
+        missing.join(", ")
+    );
+    Ok(())
 }
 
 /// Tells the ledger that the servers which were removed have no good certificate any more. If this

@@ -12,7 +12,7 @@ use protocol::maintenance::Request;
 use secrets::{Authority, Certificates, Folder};
 use tokio::time::sleep;
 
-use super::fingerprints::{Recipient, ensure_unchanged};
+use super::fingerprints::{Recipient, open_unchanged};
 use super::recipients;
 use crate::maintenance::{Session, known_anchors, links, retrying};
 
@@ -104,11 +104,15 @@ impl Flags {
             let known = known_anchors(&self.anchors, &self.dir).context("nothing was revoked")?;
             let survivors = Folder::at(&self.dir).survivors();
             let links = links(&self.dir)?;
-            let undoubted = async || recipients::undoubted(&links, &known, survivors.clone()).await;
-            let addresses = retrying(undoubted).await?;
-            let pinned = addresses.into_iter().map(|it| Recipient::pinned_in(&self.dir, it));
+            let undoubted =
+                async || recipients::undoubted(&links, &known, survivors.as_ref()).await;
+            let listed = retrying(undoubted).await?;
+            let pinned = listed.iter().map(|(_, at)| Recipient::pinned_in(&self.dir, at.clone()));
             self.recipients = pinned.collect::<Result<_>>()?;
-            ensure_unchanged(&self.dir, &self.recipients).await?;
+            // A recipient that was silent until now may be the only one that knows of a removal.
+            let sessions = open_unchanged(&self.dir, &self.recipients).await?;
+            recipients::ensure_undoubted(&listed, &sessions, survivors.as_ref())?;
+            recipients::ensure_complete(&listed, &Folder::at(&self.dir))?;
         }
         Ok(())
     }
