@@ -36,3 +36,13 @@ They were last read 17 s after that, within the grace that the report of the exi
 ## Cost
 A late repeat of a stream whose gateway is silent gets its error a second later. The streams of a gateway that hung and then died keep their prompts and storage, and hold up a change of model, for one more grace.
 Heartbeats name the gateways that are linked, and every gateway's lock is looked at four times a second. The ledger has a new table and a new decision.
+
+## Independent check
+The tests fail if an exit begins no grace, and those with whole anchors also fail without the wait for its report. The check found bugs [268](bug-268-plain-crash-begins-a-grace.md), [269](bug-269-gateway-wakes-and-dies.md)
+and [271](bug-271-late-reads-fill-a-link.md). The fix had made the test of a neighbour's report wait for a further grace, which hid the first. That test allows none again.
+
+After those fixes, a lone gateway was failed in 37 trials with real processes and a grace of 1 or 4 s, five of them on slow disks. It was killed, or was paused, cut off or reset first, also around a leader's death and a loss of the quorum.
+Every client that had waited on it could resume, and no response changed once it had been read as `cancelled`. Two plain crashes during a loss of the quorum began a grace, which is part of bug 227.
+The scenario with seed 97003 left no response unfinished. Six unstreamed replies took over 90 s.
+
+By reading, the table of gateways keeps only those that hold a stream or were heard in the last minute, and an exit does not change when a `store: false` response is erased.

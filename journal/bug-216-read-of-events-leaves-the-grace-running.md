@@ -21,4 +21,5 @@ also starts the grace again. Only the response's own key can send one.
 
 ## Independent check
 With real processes and a grace of 3 s, a response whose events were read briefly every 2.5 s was still running after three such reads, and was cancelled 3.9 s after the last.
-One that was only polled was cancelled after 3.5 s, so a poll does not start the grace again. A gateway that waits or dies before it asks for tokens was not tried, and the fix was not switched off.
+One that was only polled was cancelled after 3.5 s, so a poll does not start the grace again. A gateway that waits or dies before it asks for tokens was not tried.
+A second check switched off the gateway's part of the fix, and its test failed.

@@ -21,3 +21,7 @@ The original must be heard after its copy's exit. What is left is [bug 229](bug-
 
 ## Cost
 The real exit of such a gateway goes unseen, as in [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md). So does that of a gateway which dies between sending its first message on a link and the anchor's reading it.
+
+## Independent check
+Three of the tests fail if no exit is disbelieved. A late report from a paused anchor could disprove a real exit, which was [bug 270](bug-270-paused-anchor-disproves-an-exit.md).
+With real processes, a gateway was killed 16 times in a row, each time within half a second of a restart after the first, and its response was still cancelled.

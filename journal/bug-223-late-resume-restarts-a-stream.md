@@ -25,3 +25,7 @@ The scripted anchors in the tests of bugs 81 and 213 now say that the gateway ho
 ## Cost
 The link's description of a stream has one more field. A resume counts from when the ledger hears it, so one that reaches a second gateway in time, but is held up there until the grace has ended, gets `stream_cancelled`.
 That was already so unless the first gateway was silent.
+
+## Independent check
+The gateway's test fails if it ignores the new field. The scripted anchors are right to set it in the tests of bugs 81 and 213, since the ledger makes a request's gateway a holder when it admits or resumes that request.
+The changed assertion in `a_gateway_that_finds_a_stream_awaiting_revival_holds_it` still asks that both gateways hold the stream. The two cases above were not run again with real processes.

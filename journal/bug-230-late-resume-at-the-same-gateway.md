@@ -10,7 +10,7 @@ a whole `--grace` of under 4 s. The resume gets the rest of the reply, in place 
 The ledger records which gateways hold a stream, and not for which requests. So this request looks like one that the ledger heard in time, and whose answer was lost.
 
 ## What a fix needs
-None has been tried. Each request would carry a number of its own, which the ledger would keep beside the holder.
+None has been tried. Each request would carry a number of its own, which the ledger would keep beside the holder. A gateway's request ids only grow, so they could serve.
 
 ## Test
 `a_late_repeat_revives_nothing_although_it_waits_on_the_gateway_that_holds_its_stream` is expected to fail.

@@ -20,7 +20,7 @@ If either sign is missing, the exit begins a grace as before, since the other mi
 ## Test
 - With whole anchors, `an_abandoned_stream_ends_once_a_neighbour_sees_that_its_gateway_has_exited`, which again allows no further grace, and `a_gateway_whose_link_timed_out_is_not_taken_to_have_crashed_then`.
 - In the ledger, `an_exit_that_is_seen_late_begins_a_grace_unless_it_was_a_plain_crash` and the test after it.
-- With the kernel's own files, `what_a_gateway_last_noted_of_its_links_outlasts_its_lock`.
+- With the kernel's own files, `what_a_gateway_last_noted_of_its_links_outlasts_its_lock` and `a_gateways_lock_says_whether_it_is_cut_off`.
 
 ## Cost
 The report of an exit has one more field, on the link and in the ledger, and heartbeats say how links ended. A gateway sets the length of one file ten times a second.

@@ -1,11 +1,11 @@
 //! What a gateway says and does about streams that the anchors have abandoned.
 
-use link::{GatewayLock, Tcp};
+use link::{GatewayLock, Network, Tcp};
 use protocol::serving::{End, Exit, FromGateway, Opened, Refusal, StreamAction, ToGateway};
 use protocol::{Epoch, GatewayId, Position, StreamId};
 use serde_json::{Value, json};
 
-use crate::rig::{Event, FINISHED, Ledger, OWNER, Response, Rig, opened};
+use crate::rig::{Event, FINISHED, GRACE, Health, Ledger, OWNER, Response, Rig, opened};
 
 const CREATE: &str = "POST /v1/responses";
 const KEY: [(&str, &str); 1] = [("idempotency-key", "one")];
@@ -161,4 +161,19 @@ async fn a_gateway_that_has_been_copied_takes_one_new_id_and_makes_other_ids_for
         streams.push(rig.hear_open().await.opening.stream);
     }
     assert_ne!(streams[0], streams[1]);
+}
+
+/// Bug 268. This gateway has a seed of its own, so that no other rig has taken its lock.
+#[cfg(target_os = "linux")]
+#[tokio::test(start_paused = true)]
+async fn a_gateways_lock_says_whether_it_is_cut_off() {
+    let seed = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ());
+    let mut rig = Rig::with(|settings| settings.seed = seed).await;
+    let (response, ..) = abandoned_response(&mut rig).await;
+    let (gateway, locks) = (holder(&mut rig, &response).await, Tcp.locks().unwrap());
+    tokio::time::sleep(GRACE).await;
+    assert!(locks.was_linked(gateway));
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
+    tokio::time::sleep(GRACE).await;
+    assert!(!locks.was_linked(gateway));
 }
