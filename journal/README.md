@@ -281,12 +281,12 @@ since changed; [a table below](#old-words) translates them.
 - [255](bug-255-peer-keeps-a-refused-model.md): a peer kept a draft model that the anchors refused.
 - [257](bug-257-commands-give-up-at-a-stall.md): an operator's command gave up at an election, or at a stall of a second.
 - [258](bug-258-pilot-yields-to-a-removed-newcomer.md): a pilot gave up its ledger for that of a newcomer that it had removed.
+- [259](bug-259-revocation-ignores-a-stalled-witness.md): a revocation ignored what a stalled anchor knew of a removal.
+- [260](bug-260-revocation-reaches-only-a-thief.md): a revocation that reached only a thief reported success.
 - [268](bug-268-plain-crash-begins-a-grace.md): a plain crash of a gateway that was seen late began a new grace.
 - [269](bug-269-gateway-wakes-and-dies.md): a client lost its reply if its hung gateway woke for a moment and then died.
 - [270](bug-270-paused-anchor-disproves-an-exit.md): an anchor that woke from a pause could have a gateway's real exit disbelieved.
 - [271](bug-271-late-reads-fill-a-link.md): late reads of one stream could shut out a gateway's other callers.
-- [259](bug-259-revocation-ignores-a-stalled-witness.md): a revocation ignored what a stalled anchor knew of a removal.
-- [260](bug-260-revocation-reaches-only-a-thief.md): a revocation that reached only a thief reported success.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

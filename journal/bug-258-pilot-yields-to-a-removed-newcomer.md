@@ -22,3 +22,4 @@ The same holds for a pilot whose newcomer has died just before its promotion, an
 ## Independent check
 The case was run again with real processes, in two ways. The release from before the fix removed the newcomer and lost a stored response both times. This one refused the removal, and kept the response.
 A seeded search then tried 1,525 stories in simulated time, in which three newcomers joined a pilot, died, and were removed or kept, and the pilot lost power. None lost a commit, made the pilot give way, or left the cluster stuck.
+With the fix switched off, its test fails, and the same search left the cluster stuck in 10 of 1,079 stories.
