@@ -188,7 +188,12 @@ impl RequestTokenizer {
         account: AccountId,
         task: TokenizerTask,
     ) -> Result<Tokenized, Refusal> {
-        let (tokenizer, bytes) = (self.tokenizer.clone(), protocol::encoded_len(&task));
+        let messages = match &task {
+            TokenizerTask::Encode(chat) => &chat.messages[..],
+            TokenizerTask::Decode(_) => &[],
+        };
+        let bytes = size_of_val(messages) + protocol::encoded_len(&task);
+        let tokenizer = self.tokenizer.clone();
         let work = move |must_be_quick| match &task {
             TokenizerTask::Encode(chat) => {
                 let chat = Chat { date: PromptDate::today(), must_be_quick, ..Chat::clone(chat) };

@@ -164,6 +164,53 @@ async fn an_ordinary_prompt_is_served_before_any_slow_one_ends_and_then_all_thos
     assert!(slow.iter().all(Result::is_ok));
 }
 
+/// How long `asking` takes, while thirty accounts have renderings of 0.5 s in `queue`.
+async fn wait_behind_thirty(queue: &FairQueue, asking: impl Future) -> Duration {
+    let rendering = || async { tokio::time::sleep(Duration::from_millis(500)).await };
+    let others = (2..32).map(|other| queue.run(CallerId(other).into(), rendering()));
+    let ask = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let began = Instant::now();
+        asking.await;
+        began.elapsed()
+    };
+    tokio::join!(futures::future::join_all(others), ask).1
+}
+
+/// Bug 176.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited for other accounts' prompts")]
+async fn an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts() {
+    let tokenizer = &new_tokenizer(Tokenizing::Inline);
+    let asking = async { tokenizer.prepare(long_prompt(CallerId(1))).await.unwrap() };
+    let wait = wait_behind_thirty(&tokenizer.long, asking).await;
+    assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
+}
+
+/// Bug 176.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited for other accounts' prompts")]
+async fn a_slow_prompt_does_not_wait_for_the_slow_prompts_of_other_accounts() {
+    let tokenizer = &new_tokenizer(Tokenizing::Inline);
+    let work = |must_be_quick| if must_be_quick { Err(Failure::Slow) } else { Ok(()) };
+    let asking = async { tokenizer.in_turn(CallerId(1).into(), 0, work).await.unwrap() };
+    let wait = wait_behind_thirty(&tokenizer.slow, asking).await;
+    assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
+}
+
+/// Bug 249. An empty message is sent as four bytes, and held as twenty times as many.
+#[test]
+fn chats_of_many_empty_messages_take_the_places_of_long_prompts() {
+    let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
+    let chat = Chat::new(vec![Message::new(Role::User, ""); LONG_BYTES / 5]);
+    let task = || TokenizerTask::Encode(chat.clone().into());
+    assert!(protocol::encoded_len(&task()) < LONG_BYTES);
+    let flood: FuturesUnordered<_> =
+        (0..33).map(|_| tokenizer.run(CallerId(1).into(), task())).collect();
+    let answers: Vec<_> = with_all_offered_first(flood.collect());
+    assert_eq!(answers.iter().filter(|it| it.as_ref().err() == Some(&BUSY)).count(), 1);
+}
+
 /// Has `caller` render a short prompt for each of `millis`, one after another.
 async fn render(tokenizer: &RequestTokenizer, caller: u64, millis: impl Iterator<Item = u64>) {
     for millis in millis {
