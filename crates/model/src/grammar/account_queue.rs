@@ -7,7 +7,7 @@
 //! Within an account, replies that have overrun lately get only some of the threads, those whose time has
 //! been extended get one of their own, and a reply that waits for a worker holds none. Nothing tells
 //! whether a reply that has overrun will need an extension. So such replies take turns by grammar, and one
-//! costly grammar delays no other, however many replies it has.
+//! costly grammar delays another's rebuild by one call at most, however many replies it has.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
@@ -18,8 +18,11 @@ use super::workers::Reply;
 
 /// The most calls that one account's replies make at once, within the usual limit on time.
 const USUAL_CALLS: usize = 4;
-/// How many of those calls may be for replies that have overrun lately. Each grammar gets only one.
+/// How many of those calls may be for replies that have overrun lately.
 const COSTLY_CALLS: usize = 2;
+/// While several grammars want those calls, and for this long afterwards, each gets only one. A reply
+/// leaves the queue between its tokens, and would otherwise wait for a call to end at every token.
+const SHARING_TIME: Duration = Duration::from_secs(2);
 /// The most calls whose time has been extended. They have the lowest priority.
 const EXTENDED_CALLS: usize = 1;
 const THREADS: usize = USUAL_CALLS + EXTENDED_CALLS;
@@ -56,6 +59,8 @@ struct State {
     idle_threads: usize,
     /// The cost of each call that is being made.
     running: Vec<Cost>,
+    /// When replies with several grammars last wanted costly calls.
+    last_shared: Option<Instant>,
 }
 
 /// A reply's next call.
@@ -75,6 +80,7 @@ impl Turn {
 impl State {
     /// Takes the first turn that may begin.
     fn take_turn(&mut self, now: Instant) -> Option<Turn> {
+        self.note_sharing(now);
         let may_begin = |turn: &Turn| turn.not_before <= now && self.has_room_for(turn.cost);
         let turn = self.turns.remove(self.turns.iter().position(may_begin)?)?;
         if let Cost::Costly(_) = turn.cost {
@@ -85,13 +91,23 @@ impl State {
         Some(turn)
     }
 
+    fn note_sharing(&mut self, now: Instant) {
+        let costs = self.turns.iter().map(|turn| turn.cost).chain(self.running.iter().copied());
+        let mut grammars = costs.filter(|cost| matches!(cost, Cost::Costly(_)));
+        if grammars.next().is_some_and(|first| grammars.any(|other| other != first)) {
+            self.last_shared = Some(now);
+        }
+        self.last_shared.take_if(|it| now >= *it + SHARING_TIME);
+    }
+
     fn has_room_for(&self, cost: Cost) -> bool {
         let count = |cost| self.running.iter().filter(|it| **it == cost).count();
         let usual = self.running.len() - count(Cost::Extended);
         let costly = usual - count(Cost::Ordinary);
         match cost {
             Cost::Ordinary => usual < USUAL_CALLS,
-            Cost::Costly(_) => usual < USUAL_CALLS && costly < COSTLY_CALLS && count(cost) == 0,
+            Cost::Costly(_) if self.last_shared.is_some() && count(cost) > 0 => false,
+            Cost::Costly(_) => usual < USUAL_CALLS && costly < COSTLY_CALLS,
             Cost::Extended => count(cost) < EXTENDED_CALLS,
         }
     }
@@ -149,6 +165,7 @@ impl AccountQueue {
             drop(session);
             drop(reply);
             let mut state = self.state();
+            state.note_sharing(Instant::now());
             let at = state.running.iter().position(|it| *it == cost);
             state.running.swap_remove(at.expect("its turn has been taken"));
             state.turns.extend(unfinished);
@@ -274,13 +291,45 @@ mod tests {
         assert_eq!(begin(&mut queued([Ordinary; THREADS], now), now), [Ordinary; USUAL_CALLS]);
     }
 
+    /// Bug 247.
     #[test]
-    fn the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar() {
+    fn replies_that_share_their_accounts_only_costly_grammar_rebuild_two_at_a_time() {
         let now = Instant::now();
-        let mut state = queued([Extended, Costly(0)].repeat(15), now);
-        begin(&mut state, now);
-        state.turns.extend(queued([Costly(1)], now).turns);
-        assert_eq!(begin(&mut state, now), [Costly(1)]);
+        assert_eq!(begin(&mut queued([Costly(0); 30], now), now), [Costly(0); COSTLY_CALLS]);
+    }
+
+    #[test]
+    fn one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it() {
+        let now = Instant::now();
+        let mut state = queued([Costly(0), Extended].repeat(15), now);
+        assert_eq!(begin(&mut state, now), [Costly(0), Extended, Costly(0)]);
+        for _token in 0..3 {
+            state.turns.extend(queued([Costly(1)], now).turns);
+            state.running.truncate(2);
+            assert_eq!(begin(&mut state, now), [Costly(1)]);
+            state.running.pop();
+            assert_eq!(begin(&mut state, now), []);
+        }
+        assert_eq!(begin(&mut state, now + SHARING_TIME), [Costly(0)]);
+    }
+
+    #[test]
+    fn a_reply_that_only_rebuilds_does_not_wait_for_new_replies_of_one_other_costly_grammar() {
+        assert_eq!(rounds_behind([Costly(0); 30], Costly(1)), Some(0));
+    }
+
+    /// Bug 185. The costly replies have the same grammar as the one that only rebuilds.
+    #[test]
+    #[should_panic(expected = "it waits for the new costly replies")]
+    fn a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar() {
+        let now = Instant::now();
+        let mut state = queued([Costly(0); 31], now);
+        let cheap = state.turns[30].reply.clone();
+        let rounds = (0..).position(|_| {
+            state.running.clear();
+            std::iter::from_fn(|| state.take_turn(now)).any(|it| Arc::ptr_eq(&it.reply, &cheap))
+        });
+        assert!(rounds <= Some(1), "it waits for the new costly replies, for {rounds:?} rounds");
     }
 
     #[test]

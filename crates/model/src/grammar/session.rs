@@ -18,7 +18,7 @@
 mod tests;
 
 use std::collections::BTreeMap;
-use std::hash::{DefaultHasher, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -135,7 +135,8 @@ pub(super) enum Start {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Cost {
     Ordinary,
-    /// It has overrun lately. The number is a hash of its grammar.
+    /// It has overrun lately. The number is a hash of its grammar and its cache scope. Without the
+    /// scope, how long a reply waits would tell whether another caller has sent the same grammar.
     Costly(u64),
     /// Its calls may take longer than the usual limit.
     Extended,
@@ -150,10 +151,12 @@ pub(super) struct Call {
     paths: Vec<Vec<Token>>,
 }
 
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
 impl Session {
     pub(super) fn new(source: &str, limits: GrammarLimits) -> Self {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(source.as_bytes());
         Self {
             is_queued: false,
             account: 0,
@@ -161,7 +164,7 @@ impl Session {
             is_optional: false,
             forced: Vec::new(),
             source: source.into(),
-            source_hash: hasher.finish(),
+            source_hash: hash(source),
             limits,
             reply: Vec::new(),
             answers: BTreeMap::new(),
@@ -256,7 +259,7 @@ impl Session {
         if self.is_extended() {
             Cost::Extended
         } else if self.is_costly() {
-            Cost::Costly(self.source_hash)
+            Cost::Costly(hash((self.source_hash, self.scope)))
         } else {
             Cost::Ordinary
         }
