@@ -235,7 +235,7 @@ since changed; [a table below](#old-words) translates them.
 - [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [172](bug-172-partial-copy-hides-a-lost-disk.md): a voter that had copied only part of the log hid the loss of its disk, and commits were silently lost.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
-- [176](bug-176-first-slow-prompts-delay-others.md): the first slow prompts of a few accounts delayed everyone's tokenizing.
+- [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay long prompts, and other slow ones.
 - [177](bug-177-gateways-follow-a-restored-pilot.md): the intact servers' gateways followed a restored pilot, and then shut out their own anchors.
 - [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
@@ -244,7 +244,7 @@ since changed; [a table below](#old-words) translates them.
 - [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
 - [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
-- [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild. One costly schema no longer delays the key's other schemas.
+- [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild. One costly schema now hardly delays the key's other schemas.
 - [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (open): crashes with another cause can mimic a deadly stream, or hide one.
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
@@ -274,6 +274,9 @@ since changed; [a table below](#old-words) translates them.
 - [232](bug-232-revoked-operator-revokes-honest-keys.md): a revoked operator key could revoke honest keys through a restored pilot.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
+- [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
+- [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
+- [249](bug-249-empty-messages-fill-the-tokenizers-queue.md): requests to `/tokenize` with thousands of empty messages filled an anchor's memory.
 - [251](bug-251-right-anchor-exits.md): the anchor with the right model exited when the other two had the wrong one.
 - [252](bug-252-peers-exit-for-the-anchors-mistake.md): peers exited when the anchors were started with the wrong model.
 - [253](bug-253-long-unstreamed-replies.md) (open): an unstreamed reply can take over 90 s.

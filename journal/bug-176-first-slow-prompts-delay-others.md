@@ -1,5 +1,7 @@
 # Bug 176: the first slow prompts of a few accounts delay everyone's tokenizing
 
+This bug is open, for prompts that are long or are themselves slow.
+
 ## How it showed
 An independent check of [bug 129](bug-129-quick-prompts-hide-slow-ones.md) gave a real anchor a chat template that is slow on some short prompts. As four keys began to send those, another key's `/tokenize` took up to 1.9 s on a
 busy machine, where it otherwise took 0.05 s. Four keys whose prompts stayed too quick to be marked held it at up to 0.25 s for as long as they liked. That broke L15 in [the list](../docs/verdicts.md), by which no account waits for another's template.
@@ -34,11 +36,33 @@ This is the longest that another key's `/tokenize` took in the first 5 s.
 The anchor and its workers reached 381 MiB, and 344 MiB before. One key's 400 ordinary requests at once were all served.
 
 ## Cost
-A slow prompt is begun twice, and an account renders only one at a time. A prompt that is itself slow still waits if three other accounts have slow ones, as a long prompt waits for two others.
-Memory allows no thread of 32 MiB for every account. Beside 30 such keys, most of their own requests got 503, as they did before.
+A slow prompt is begun twice, and an account renders only one at a time.
 
 More than six accounts can still fill the first queue, but each rendering holds a thread for only 20 ms of CPU time. Tokenizing can now take 17 of an anchor's threads, and not six.
-The new queue can hold 32 MiB of requests. The attack that takes an anchor to 1,346 MiB was not run again.
+The new queue can hold 32 MiB of requests.
+
+## What is left
+A prompt that is itself slow waits if three other accounts have slow ones. A prompt over 32 KiB, however ordinary, waits if two others have long ones that are slow.
+Both break L15. The template need not be odd: deeply nested tools are slow in any that uses `tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md).
+
+No fix has been built. Memory allows no thread of 32 MiB for every account. Renderings would have to share a budget as grammars do, and so would the tokenizing of their text, which is not in the sandbox.
+A quick first try for long prompts would help only those up to 128 KiB, and would need a second queue of large requests.
+
+`an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts` and `a_slow_prompt_does_not_wait_for_the_slow_prompts_of_other_accounts` are expected to fail.
 
 ## Independent check
-There has been none yet.
+A real anchor was given a template of the usual kind, with `tojson(indent=4)`, on a machine with five or six runnable threads for each core. Every prompt had the same tokens in every queue, under every load,
+and before the fix. Chats of 100 tools or of 301 turns were never refused beside slow prompts, nor when one key sent the first kind from 100 clients. This is another key's longest wait, in seconds.
+
+| what the other keys send | the prompt | before | after |
+|---|---|---|---|
+| 4 keys, nested tools of 16 KB | 100 ordinary tools | 3.1 | 0.21 |
+| 30 keys, the same | 100 ordinary tools | 503 after 4 | 0.22 |
+| 30 keys, the same | nested tools of 6 KB | 503 after 4 | 503 after 4 |
+| 30 keys, nested tools and a long message | 40 KB of plain text | 503 after 4 | 503 after 4 |
+
+So the fix holds for short ordinary prompts, and the bug was opened again for the last two rows. The anchor and its workers reached 331 MiB, against 290. The fix adds no cache, and by reading, a wait tells only that others have slow prompts.
+The check also found [bug 249](bug-249-empty-messages-fill-the-tokenizers-queue.md).
+
+The attack that reached 1,346 MiB was not repeated exactly. It uses the stand-in, which has no template, so none of its prompts can enter the new queue.
+Eight keys that sent costly grammars, stored replies and new prompts for four minutes took an anchor and its workers to 757 MiB, but did not fill its storage.

@@ -11,7 +11,7 @@ All of an account's replies that had overrun took turns on two threads. A costly
 Until then, nothing tells it from one that only rebuilds. So 30 of them hold both threads for at least 18 s.
 
 ## Fix for one costly schema
-Replies that have overrun now take turns by grammar, and one grammar may hold only one of the two threads. Extended calls have a fifth thread, at the lowest priority, and no longer hold one of the two.
+Replies that have overrun now take turns by grammar, and one grammar may hold only one of the two threads while another wants one. Extended calls have a fifth thread, at the lowest priority, and no longer hold one of the two.
 So one costly schema leaves a thread for the account's others, however many replies it has. Only the order of calls has changed, and it has no part in how a reply ends.
 
 On a real anchor, one key began 30 replies with masks of about 2 s, and then a reply that rebuilds, which takes 6 to 10 s alone. Its text was the same in every run.
@@ -25,10 +25,10 @@ The machine had three to five runnable threads for each core, so the figures are
 
 The scripts of bugs 15, 16 and 19 were run again, and held.
 
-The cost is that an account's replies with one schema rebuild one at a time, and not two. An account can make five calls at once, and not four. There has been no independent check yet.
+The cost is that an account's replies with one schema rebuild one at a time while those with another do too. An account can make five calls at once, and not four.
 
 ## What is left
-Two or more costly schemas still fill both threads. And a reply still waits for the costly replies that have its own schema.
+Two or more costly schemas still fill both threads. So does one that several patrons or salts use ([bug 248](bug-248-turns-tell-anothers-schema.md)). And a reply still waits for the costly replies that have its own schema.
 
 Two further orders were built and taken out. Each let a reply go first once it had shown that it only rebuilds: by getting a mask within its first 1.2 s, or else within 0.11 s.
 Beside one schema, the reply still took 31 to 89 s with the first, and 82 s with the second. Costly calls were seen on both threads, so the costly replies had passed as well: their first masks are cheap.
@@ -41,12 +41,21 @@ These were not built.
 - Sharing the two threads by the time that each reply has used would need a call to be suspended, with its memory, while another runs. The sandbox cannot do that.
 
 ## Test
-- `the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar`
+- `a_reply_that_only_rebuilds_does_not_wait_for_new_replies_of_one_other_costly_grammar`
+- `one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it`
 - `grammars_take_turns_however_many_replies_each_has`
 - `replies_that_have_overrun_have_the_same_cost_only_if_they_have_the_same_grammar`
 - `the_thread_for_extended_calls_makes_no_others`
 
 `a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time` is still expected to fail. Its 30 costly replies now have a grammar each.
+So is `a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar`.
+
+## Independent check
+At first a grammar never got both threads, which slowed honest replies that share one schema ([bug 247](bug-247-one-schema-rebuilds-on-one-thread.md)). The table above is from before that was mended.
+The turns could also tell one patron of another's schema, which is bug 248. The scripts of bugs 15, 16, 19, 46, 47, 49, 52 and 69 held.
+
+The test that is expected to fail had been given 30 grammars. That is a real case, but not the first one, in which all 31 replies had the same grammar and which still fails.
+So the first is back as a test of its own, and a third has 30 replies of one other grammar.
 
 ## A long pause of the costly reply itself
 With a real vocabulary, one reply [paused for 210 s](bug-141-cpu-time-decides-a-costly-reply.md#independent-check) before it ended with `schema_too_costly`. That breaks no promise.

@@ -1,0 +1,32 @@
+# Bug 247: honest replies that share one schema rebuilt on one thread
+
+## How it showed
+An independent check of [bug 185](bug-185-new-costly-replies-delay-a-rebuild.md) had one key run many replies with one schema on three real anchors, and killed an anchor.
+The machine had about six runnable threads for each core. The two programs ran side by side, and their tokens were the same.
+
+| replies | median of their longest pauses before that fix, s | with it, s | longest pause before that fix, s | with it, s |
+|---|---|---|---|---|
+| 90, with an ordinary schema | 0.1 | 0.1 | 0.3 | 0.3 |
+| 30, with a schema that overruns | 1.6 | 2.2 | 2.9 | 4.4 |
+| 60, with that schema | 4.8 | 7.1 | 8.6 | 15.5 |
+
+Two more runs with 60 replies gave medians of 3.9 and 3.6 s before, and 5.4 s both times with it. A failover alone does no harm, since replaying a reply is not an overrun.
+
+## Cause
+One grammar could use only one of the two threads for replies that have overrun, even if no other grammar wanted the second.
+
+## Fix
+A grammar is held to one thread only while another grammar of its account wants one, and for 2 s afterwards. That time covers the gaps between a reply's tokens.
+
+In one run of the 60 replies, the median was then 4.5 s, against 4.3 s before the fix of bug 185. The longest pause was 9.3 s, against 6.4.
+
+## Test
+`replies_that_share_their_accounts_only_costly_grammar_rebuild_two_at_a_time`
+
+## Cost
+A reply with another schema may wait for one call to end when it begins to rebuild. Beside 30 replies of one very costly schema, such a reply took 23 s and paused once for 6.6 s, against 11 s and 0.2 s.
+So the test by which it got a thread at once was replaced with
+`one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it`.
+
+## Independent check
+There has been none yet.
