@@ -13,13 +13,15 @@ No voter could reach the floor, and the learner did not know that it might campa
 A message of uncommitted entries is extended as far as the receiver's promotion, if that has been logged (`rpc/client.rs`). The receiver writes them together, so its disk has either none of them or its vote too.
 Raft is told only of the entries that it asked to have sent, and sends the rest again.
 
-The extension is limited to 4 MB, so that the message fits on the link. If more than that is uncommitted when a promotion is logged, the old risk remains for that moment.
+The extension is limited to 4 MB, so that the message fits on the link. If the promotion is further away, the message waits until its entries are committed or on the leader's disk. The leader can then reach the floor.
 
 ## Test
-`a_returning_voter_that_alone_has_the_entries_before_its_promotion_can_be_elected`
+- `a_returning_voter_that_alone_has_the_entries_before_its_promotion_can_be_elected`
+- `a_promotion_that_is_megabytes_behind_an_uncommitted_entry_leaves_a_candidate`
 
 ## Cost
-A few entries are sent twice at a change of members.
+A few entries are sent twice at a change of members. If over 4 MB is uncommitted then, a message may wait for one sync of the leader's disk.
 
 ## Independent check
-None has been made yet.
+The first fix sent the message as it was if the promotion did not fit. The check added commands of 0.7 to 1 MB to the stall, and no anchor could be elected in two of its timings. It added the wait for the leader's disk,
+with which 132 combinations of timing and size recovered.

@@ -111,13 +111,19 @@ impl Client {
     /// Extends a message of uncommitted entries as far as the receiver's promotion, if that has been
     /// logged since. The receiver may become the only one to have those entries on disk. It must
     /// then know that it votes, because no other candidate could reach the floor.
-    fn add_promotion(&self, append: &mut AppendEntriesRequest<Types>) {
+    ///
+    /// If the message has no room for that, waits until this voter has the entries on disk too.
+    async fn add_promotion(&self, append: &mut AppendEntriesRequest<Types>) {
         let Connections { applier, log, .. } = &self.connections;
-        if let Some(last) = append.entries.last().map(|entry| entry.log_id.index)
-            && last >= applier.count()
-        {
-            let (to, leader) = (self.connection.route.to, append.vote.leader_id);
-            append.entries.extend(log.up_to_promotion(last + 1, to, leader));
+        let last = append.entries.last().map(|entry| entry.log_id.index);
+        let Some(last) = last.filter(|last| *last >= applier.count()) else { return };
+        match log.up_to_promotion(last + 1, self.connection.route.to, append.vote.leader_id) {
+            Some(entries) => append.entries.extend(entries),
+            None => tokio::select! {
+                biased;
+                () = applier.reaches(last) => {}
+                () = log.flush() => {}
+            },
         }
     }
 
@@ -136,7 +142,7 @@ impl Client {
             let lately =
                 |heard: &Option<Instant>| heard.is_some_and(|at| at.elapsed() < DEAF_AFTER);
             timeout(LEASE, heard.wait_for(lately)).await.map_err(|_| unreachable())?.ok();
-            self.add_promotion(&mut append);
+            self.add_promotion(&mut append).await;
             &self.connection.bulk
         };
         let reply = channel.call(Request::Append(append));

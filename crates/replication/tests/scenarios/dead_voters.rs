@@ -44,8 +44,13 @@ fn an_anchor_that_lost_its_vote_has_it_back_by_the_time_it_serves() {
     cluster.recovers_on(&[dead, other]);
 }
 
-/// The disks of two voters stall at this `moment` of the third's return, and all then lose power.
 fn lose_power_during_a_return(moment: u64, stalled_for: u64) {
+    lose_power_under_load(moment, stalled_for, 0);
+}
+
+/// The disks of two voters stall at this `moment` of the third's return, and all then lose power.
+/// Meanwhile each note comes with a command of `bulk` bytes.
+fn lose_power_under_load(moment: u64, stalled_for: u64, bulk: usize) {
     let mut cluster = Cluster::new(3, moment);
     for anchor in cluster.anchors() {
         cluster.configure(anchor, |settings| settings.replace_after = ms(400));
@@ -57,7 +62,9 @@ fn lose_power_during_a_return(moment: u64, stalled_for: u64) {
     cluster.start(returning);
     cluster.run(ms(moment));
     [leader, other].into_iter().for_each(|anchor| cluster.disk(anchor).set_delay(ms(1_000)));
+    cluster.set_bulk(bulk);
     cluster.run(ms(stalled_for));
+    cluster.set_bulk(0);
     cluster.anchors().for_each(|it| cluster.restart_after(it, |disk| disk.set_delay(ms(2))));
     cluster.recovers();
 }
@@ -73,6 +80,11 @@ fn a_loss_of_all_power_at_any_moment_of_a_voters_return_needs_no_operator() {
 fn a_returning_voter_that_alone_has_the_entries_before_its_promotion_can_be_elected() {
     (0..400).step_by(20).for_each(|moment| lose_power_during_a_return(moment, 120));
     (100..200).step_by(4).for_each(|moment| lose_power_during_a_return(moment, 50));
+}
+
+#[test]
+fn a_promotion_that_is_megabytes_behind_an_uncommitted_entry_leaves_a_candidate() {
+    (100..=120).step_by(10).for_each(|moment| lose_power_under_load(moment, 50, 1_000_000));
 }
 
 #[test]

@@ -13,31 +13,27 @@ const MOST_BYTES: usize = MAX_MESSAGE_BYTES / 4;
 
 impl Log {
     /// The entries from `start` up to the first membership in which `voter` votes. Empty if there is
-    /// none, if they are too large, or if this may no longer be the log that `leader` wrote.
+    /// none, or if this may no longer be the log that `leader` wrote. `None` if they are too large.
     pub(crate) fn up_to_promotion(
         &self,
         start: u64,
         voter: AnchorId,
         leader: Ballot,
-    ) -> Vec<Entry> {
+    ) -> Option<Vec<Entry>> {
         let memory = lock(&self.0.memory);
-        let mut bytes = 0;
-        let fits = |entry: &&Entry| {
-            bytes += size_of::<Entry>();
-            if let EntryPayload::Normal(command) = &entry.payload {
-                bytes += command.0.len();
-            }
-            bytes <= MOST_BYTES
-        };
         let promotes = |entry: &&Entry| match &entry.payload {
             EntryPayload::Membership(members) => members.voter_ids().any(|id| id == voter),
             _ => false,
         };
-        match memory.between(start, u64::MAX).take_while(fits).find(promotes) {
-            Some(promotion) if memory.header.ballot == Some(leader) => {
-                memory.between(start, promotion.log_id.index + 1).cloned().collect()
-            }
-            _ => Vec::new(),
-        }
+        let promotion = memory.between(start, u64::MAX).find(promotes);
+        let Some(promotion) = promotion.filter(|_| memory.header.ballot == Some(leader)) else {
+            return Some(Vec::new());
+        };
+        let entries = || memory.between(start, promotion.log_id.index + 1);
+        let bytes = entries().map(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => size_of::<Entry>() + command.0.len(),
+            _ => size_of::<Entry>(),
+        });
+        (bytes.sum::<usize>() <= MOST_BYTES).then(|| entries().cloned().collect())
     }
 }
