@@ -72,4 +72,5 @@ A second check attacked the present rule with seeded searches in simulated time:
 `--trust-disk`. Each run lost at most one disk, let it catch up, and then lost at most one more. The only runs that waited for an operator had lost a disk before the third founder had an entry, which the first fix often survived.
 That is now part of [bug 145](bug-145-two-lost-disks-need-an-operator.md). The check also found bugs [147](bug-147-interrupted-founding-needs-an-operator.md) and [172](bug-172-partial-copy-hides-a-lost-disk.md), which both fixes had.
 
-The enlisting of empty anchors has not had an independent check.
+A third check read the enlisting of empty anchors, and found no way to a second cluster without a new order from an operator. With it, the simulation's random faults, its replay in another process, the model checks and the tests of
+real servers passed. That check made no seeded search of its own.
