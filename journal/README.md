@@ -271,8 +271,10 @@ since changed; [a table below](#old-words) translates them.
 - [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, until an anchor has heard both.
 - [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
 - [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): on very slow disks, a stream that no one reads still stops late.
-- [232](bug-232-revoked-operator-revokes-honest-keys.md): a revoked operator key could revoke honest keys through a restored pilot.
+- [232](bug-232-revoked-operator-revokes-honest-keys.md) (open): a revoked operator key can revoke honest keys through a restored pilot.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
+- [234](bug-234-honest-key-falls-with-its-author.md) (open): an honest key from a pilot is revoked if a cluster that never had it revokes its author.
+- [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key can add a key through a restored pilot that has grown again.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 - [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
 - [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.

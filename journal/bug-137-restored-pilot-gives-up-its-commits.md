@@ -26,7 +26,7 @@ The letters below name promises in [the list](../docs/verdicts.md).
 
 - **The server answers from its old image until it meets the others,** against O2 and D7. Its disk and its network are then exactly those of a pilot that has only restarted, so the two must act alike.
   A pilot that never served after a restart would keep O2, but then no pilot could survive a crash.
-  So an operator key that was revoked after the image works there meanwhile. Its changes of keys are undone when the two sides meet (bugs [205](bug-205-revoked-operator-adds-a-key.md) and [232](bug-232-revoked-operator-revokes-honest-keys.md)).
+  So an operator key that was revoked after the image works there meanwhile. The keys that it adds are revoked when the two sides meet ([bug 205](bug-205-revoked-operator-adds-a-key.md)), but those that it revokes stay revoked ([bug 232](bug-232-revoked-operator-revokes-honest-keys.md)).
 - **Clients of one side do not see what the other confirmed,** against O3 and B3. Both sides can accept one `Idempotency-Key` with different seeds, or replace one revision of the page, so no single ledger can
   show both. Nothing is discarded until the operator chooses which to keep.
 - **The server that waits does not come back by itself,** against D4, and [keeps its text meanwhile](bug-166-stopped-anchor-keeps-text.md), against P6. To keep those two it would have to destroy the only

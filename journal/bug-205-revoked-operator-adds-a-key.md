@@ -11,21 +11,23 @@ The pilot cannot know of the revocation, which is the open part of bug 137. It w
 A ledger cannot simply refuse a key whose author has been revoked. After a recovery or a fresh start it takes honest keys from the folders in just that way, and their author may have retired since.
 So the rule is narrower (`protocol/src/keys/provisional.rs`):
 
-1. A change that a lone anchor confirms is *provisional*, and the grant records which operator key asked for it. A change that a grown cluster confirms, or that `draftmesh secrets` makes, is final at once.
-2. When a grown cluster holds the revocation of an operator key, it *seals* that key. In the same step, every change by that key that the ledger holds becomes final. A key that was revoked on the pilot is sealed as soon as the cluster has grown.
-3. Any node or folder that has a seal, and a change by that key that is still provisional, undoes the change. A key that is revoked in this way is sealed too, so a whole chain of keys falls.
+1. A key that a lone anchor adds is *provisional*, and its grant records which operator key asked for it. A key that a grown cluster adds, or that `draftmesh secrets` makes, depends on no other.
+2. When a grown cluster holds the revocation of an operator key, it *seals* that key with a list of the key's provisional additions that the ledger holds. A key that was revoked on the pilot is sealed as soon as the cluster has grown.
+3. Any node or folder that has a seal revokes each provisional addition by that key which the seal does not list. A key that is revoked in this way gets an empty list, so a whole chain of keys falls.
 
-Grants are always copied together, so a seal never arrives without the changes that it made final. That is why the rule needs no ledger's identity, position or clock, and why it does not matter which side is kept.
-It also undoes revocations, which is [bug 232](bug-232-revoked-operator-revokes-honest-keys.md). The page's settings do not pass through the folders, so they go with the side that is given up.
+If two ledgers have sealed one key, only what both list stays in force. Lists only shrink and no key comes back, so copies can be merged in any order, and it does not matter which side is kept.
+The page's settings do not pass through the folders, so they go with the side that is given up.
 
 ## What the rule does not cover
-- It trusts every ledger that has several voters. So it does not undo what is done on the second cluster of [bug 138](bug-138-retired-anchors-with-no-record.md), or on the side that a forced recovery left out.
-- If an operator grows the restored pilot again, or founds a cluster from its folder, before any node brings it the others' grants, that cluster seals the operator keys that were revoked on the pilot.
-  Their revocations then stand, and so do the changes that they made there.
+- What the revoked key revokes there stays revoked ([bug 232](bug-232-revoked-operator-revokes-honest-keys.md)).
+- It trusts every ledger that has several voters ([bug 235](bug-235-revoked-operator-on-a-regrown-pilot.md)).
 
 ## Test
 - `a_key_that_a_revoked_operator_adds_on_a_restored_pilot_does_not_work_on_the_other_servers`, which used to be expected to fail
-- `all_that_a_revoked_operator_does_on_an_old_copy_is_undone_whichever_ledger_is_kept`
+- `a_chain_of_keys_from_a_restored_pilot_is_revoked_and_the_honest_keys_are_not`
+- `the_keys_that_a_revoked_operator_adds_on_an_old_copy_are_revoked_whichever_ledger_is_kept`
+- `they_are_revoked_even_if_the_old_copy_grows_before_it_hears_of_the_others`
+- `the_order_of_merges_does_not_matter`
 - `a_revocation_from_before_the_cluster_grew_counts_although_it_is_not_sealed_yet`
 - `a_revocation_in_a_folder_undoes_as_much_as_one_by_an_operator`
 - `what_an_operator_did_on_a_pilot_outlasts_its_revocation_a_recovery_and_a_fresh_start`
@@ -33,13 +35,16 @@ It also undoes revocations, which is [bug 232](bug-232-revoked-operator-revokes-
 - `what_an_operator_in_force_does_on_an_old_copy_reaches_the_others`
 - `a_list_of_grants_that_records_no_authors_is_still_read`
 
-With real processes, the revoked key added an operator key, which added another, and two honest keys were revoked. Before the fix, both new keys got 200 on all three servers and the honest ones 401. With the fix it was the other way round,
-whichever side was kept, and also if the revocation was made before the cluster grew. The keys that the operator had added before its revocation still worked. The scripts of bugs 6, 22 and 31 to 33 hold.
+The first form of the rule was tried with real processes. The revoked key added an operator key, which added another. Before the fix, both new keys got 200 on all three servers. With it they got 401,
+whichever side was kept, and also if the revocation was made before the cluster grew. The keys that the operator had added before its revocation still worked. The scripts of bugs 6, 22 and 31 to 33 held.
 
 ## Cost
 - A grant has one more field, in `grants.json`, on the link and in the ledger. Older folders are still read, and their grants count as final. Two of the log's commands say whether the anchor was alone.
-- An honest change is undone too if a lone anchor confirmed it, and a grown cluster that has never had it revokes its author. That takes a restored pilot, or a ledger that was founded or recovered from a copy
-  older than the change, while every folder that has the change stays out of reach until the revocation. The grants are then exactly those of the attack. The operator must repeat the change.
+- An honest key is revoked too if a lone anchor added it, and a grown cluster that has never had it revokes its author. That is [bug 234](bug-234-honest-key-falls-with-its-author.md).
 
 ## Independent check
-None has been made yet.
+The first form of the rule also undid revocations, which brought revoked keys back, so that part was [taken out](bug-232-revoked-operator-revokes-honest-keys.md). Its seal had no list, and instead erased the author from the grants that the ledger held.
+The result then depended on the order of merges. A thief who also revoked his own key on the pilot kept his new keys if the pilot grew before it heard of the others, which can happen when the operator keeps the pilot's side.
+
+The check wrote the present rule. It searched random histories of additions, revocations, restored copies and merged folders, on one voter and on several. Merging was commutative, associative and idempotent, no revoked key came back,
+and a history that never split lost no key in a recovery or a fresh start. The present rule has been run in simulated time, and has not had a check by someone else.

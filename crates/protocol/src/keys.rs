@@ -2,8 +2,7 @@
 //!
 //! The ledger, each node's memory and each secrets folder hold a [`Grants`]. Nothing is ever removed
 //! from one, and a grant's [`Status`] only advances. So copies can be merged in any order, and no
-//! old copy can bring back a revoked key. The one exception is a revocation that was ordered with a
-//! key that had itself been revoked, which `provisional` undoes.
+//! old copy can bring back a revoked key.
 
 mod provisional;
 
@@ -116,9 +115,7 @@ impl Grant {
 
     /// The change that revokes it.
     pub fn revoked(&self) -> Self {
-        let mut revoked = Self { status: Status::Revoking, ..self.clone() };
-        revoked.provenance.revoked_by.clear();
-        revoked
+        Self { status: Status::Revoking, ..self.clone() }
     }
 
     /// The id of whoever holds this key. It is the same on every gateway.
@@ -190,7 +187,7 @@ impl Grants {
             self.digests.insert(grant.caller().into(), grant.digest.clone());
             self.by_digest.insert(grant.digest.clone(), grant);
         }
-        self.undo_changes_by_sealed_keys();
+        self.revoke_unlisted_additions();
         self.by_digest != before
     }
 
@@ -217,11 +214,15 @@ impl Grants {
         if !self.is_operator(operator) {
             return Err(KeyRefusal::NotAnOperator);
         }
-        let mut fresh: Vec<_> = match action {
+        let fresh: Vec<_> = match action {
             KeyAction::Add(new) if self.named(&new.name).next().is_some() => {
                 return Err(KeyRefusal::NameTaken);
             }
-            KeyAction::Add(new) => vec![new.committed()],
+            KeyAction::Add(new) => {
+                let mut new = new.committed();
+                new.provenance.added_by = (voters == Voters::One).then_some(operator);
+                vec![new]
+            }
             KeyAction::Revoke(name) => {
                 self.named(name).map(|it| it.revoked().committed()).collect()
             }
@@ -231,14 +232,6 @@ impl Grants {
         }
         if self.operators().all(|operator| fresh.iter().any(|it| it.digest == operator.digest)) {
             return Err(KeyRefusal::LastOperatorKey);
-        }
-        if voters == Voters::One {
-            for Grant { provenance, .. } in &mut fresh {
-                match action {
-                    KeyAction::Add(_) => provenance.added_by = Some(operator),
-                    KeyAction::Revoke(_) => provenance.revoked_by = [operator].into(),
-                }
-            }
         }
         self.record(fresh, voters);
         Ok(())

@@ -156,11 +156,27 @@ fn a_key_that_a_revoked_operator_adds_on_a_restored_pilot_does_not_work_on_the_o
 }
 
 #[test]
-fn a_revoked_operator_cannot_use_a_restored_pilot_to_withdraw_the_honest_keys() {
+fn a_chain_of_keys_from_a_restored_pilot_is_revoked_and_the_honest_keys_are_not() {
     let alone = vec![add("bob", "cy"), add("ann", "dee"), revoke("ann", "bob")];
-    let restored = vec![add("bob", "second"), add("second", "third"), revoke("third", "ann")];
+    let restored = vec![add("bob", "second"), add("second", "third"), revoke("third", "bob")];
     let grants = keys_after_a_restore([alone, vec![], restored]);
     let is_in_force = |name| grants.find(name).is_some();
     assert_eq!(["ann", "cy", "dee"].map(is_in_force), [true; 3], "an honest key is lost");
     assert_eq!(["bob", "second", "third"].map(is_in_force), [false; 3]);
+}
+
+#[test]
+fn a_revocation_on_a_restored_pilot_stands_although_the_others_have_retired_its_author() {
+    let grown = vec![add("ann", "new ann"), revoke("new ann", "ann")];
+    let grants = keys_after_a_restore([vec![], grown, vec![revoke("ann", "bob")]]);
+    assert!(grants.find("bob").is_none(), "a revoked key works again");
+}
+
+/// See `journal/bug-232-revoked-operator-revokes-honest-keys.md`.
+#[test]
+#[should_panic(expected = "an honest key is lost")]
+fn a_revoked_operator_cannot_use_a_restored_pilot_to_withdraw_the_honest_keys() {
+    let grants =
+        keys_after_a_restore([vec![], vec![revoke("ann", "bob")], vec![revoke("bob", "ann")]]);
+    assert!(grants.find("ann").is_some(), "an honest key is lost");
 }
