@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use crate::error::FatalError;
 use crate::machine::{Encoder, ErasedMachine};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
-use crate::storage::{Snapshots, Source, Taken};
+use crate::storage::{Check, Snapshots, Source, Taken};
 use crate::{Error, IoMode, lock};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
@@ -117,9 +117,14 @@ impl Applier {
 
     pub(crate) async fn restore(&self, meta: SnapshotMeta, snapshot: Bytes) -> Result<(), Error> {
         let (applied, count) = (self.applied.clone(), meta.last_log_id.next_index());
+        let baseline = self.snapshots.baseline.clone();
         let restore = move || {
+            baseline.clear();
             let mut applied = lock(&applied);
-            applied.machine.restore(&snapshot).map(|()| applied.meta = meta)
+            applied.machine.restore(&snapshot).map(|()| {
+                baseline.set_restored(&meta, applied.machine.state());
+                applied.meta = meta;
+            })
         };
         self.io_mode.run(restore).await?;
         self.count.send_replace(count);
@@ -129,7 +134,8 @@ impl Applier {
 
     fn take(&self) -> Taken {
         let Applied { machine, meta, .. } = &*lock(&self.applied);
-        Taken { meta: meta.clone(), data: machine.snapshot(), twin: machine.twin() }
+        let check = Check { twin: machine.twin(), state: machine.state() };
+        Taken { meta: meta.clone(), data: machine.snapshot(), check }
     }
 
     fn meta(&self) -> SnapshotMeta {
@@ -237,9 +243,9 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Taken { meta, data, twin } =
+        let Taken { meta, data, check } =
             lock(&self.taken).take().expect("Raft uses a builder once");
-        self.applier.store(&meta, data, Source::Own(twin)).await?;
+        self.applier.store(&meta, data, Source::Own(check)).await?;
         Ok(Snapshot { meta, snapshot: SnapshotData::Live })
     }
 }

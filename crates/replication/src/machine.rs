@@ -1,5 +1,6 @@
 //! The [`Machine`] trait, which the replicated state implements.
 
+use std::any::Any;
 use std::io::{self, BufWriter, Write};
 
 use bytes::Bytes;
@@ -51,7 +52,8 @@ pub trait Machine: Send + 'static {
     }
 
     /// The present state. No command is applied while this runs, so it must be cheap. The result is
-    /// encoded on another thread.
+    /// encoded on another thread. One is kept until the next is stored, so it should share its memory
+    /// with the machine.
     fn snapshot(&self) -> Self::Snapshot;
 
     /// Replaces the whole state with a later one.
@@ -64,6 +66,9 @@ pub trait Machine: Send + 'static {
 
 /// Writes out a snapshot that was taken earlier, so that its bytes are never all in memory.
 pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
+/// A [`Machine::Snapshot`] that has not been encoded.
+pub(crate) type ErasedState = Box<dyn Any + Send>;
 
 pub(crate) fn digest_of(snapshot: Encoder) -> io::Result<Digest> {
     let mut hasher = blake3::Hasher::new();
@@ -80,6 +85,8 @@ pub(crate) trait ErasedMachine: Send {
     fn has_own_model(&self) -> bool;
     fn snapshot(&self) -> Encoder;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed>;
+    fn state(&self) -> ErasedState;
+    fn set_state(&mut self, state: ErasedState);
     fn twin(&self) -> Box<dyn ErasedMachine>;
 }
 
@@ -115,6 +122,14 @@ impl<M: Machine> ErasedMachine for M {
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed> {
         Machine::restore(self, decode(snapshot)?);
         Ok(())
+    }
+
+    fn state(&self) -> ErasedState {
+        Box::new(Machine::snapshot(self))
+    }
+
+    fn set_state(&mut self, state: ErasedState) {
+        Machine::restore(self, *state.downcast().expect("a twin has the same type of state"));
     }
 
     fn twin(&self) -> Box<dyn ErasedMachine> {

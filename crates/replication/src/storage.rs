@@ -26,10 +26,11 @@ use self::disk::{Disk, on_disk};
 pub(crate) use self::log::{Log, Writer};
 use self::log_file::{Contents, Header, LogFile};
 use self::replay::Replay;
+pub(crate) use self::replay::{Baseline, Check};
 use self::snapshot_file::SnapshotFile;
 use crate::Error;
 use crate::clock::Clock;
-use crate::machine::{Encoder, ErasedMachine, digest_of};
+use crate::machine::{Encoder, digest_of};
 use crate::raft::{LogId, SnapshotMeta};
 
 /// An empty file that stands in for a log which this replica has deleted, until it makes a new one.
@@ -79,7 +80,8 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recover
     .await?;
     let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
     let (log, writer) = Log::new(contents, file, disk.clone(), clock);
-    let snapshots = Snapshots { disk, log: log.clone(), turn: Arc::default() };
+    let snapshots =
+        Snapshots { disk, log: log.clone(), turn: Arc::default(), baseline: Baseline::default() };
     Ok(Recovered { log, writer, snapshots, data: meta.zip(data.map(Bytes::from)) })
 }
 
@@ -179,16 +181,16 @@ fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Resul
 
 /// Whose state a snapshot was taken of.
 pub(crate) enum Source {
-    /// This replica's, which is checked by a replay into this twin before it replaces the log.
-    Own(Box<dyn ErasedMachine>),
+    /// This replica's, which is checked by a replay before it replaces the log.
+    Own(Check),
     Leader,
 }
 
-/// The machine's state between two commands, and a twin with which to check it.
+/// The machine's state between two commands, and what is needed to check it.
 pub(crate) struct Taken {
     pub(crate) meta: SnapshotMeta,
     pub(crate) data: Encoder,
-    pub(crate) twin: Box<dyn ErasedMachine>,
+    pub(crate) check: Check,
 }
 
 /// Stores snapshots, one at a time, while the log goes on being written.
@@ -197,6 +199,7 @@ pub(crate) struct Snapshots {
     disk: Arc<dyn Disk>,
     log: Log,
     turn: Arc<Mutex<()>>,
+    pub(crate) baseline: Baseline,
 }
 
 impl Snapshots {
@@ -208,8 +211,10 @@ impl Snapshots {
     /// Fails if the state that `take` gives is not the one that the disk leads to.
     pub(crate) async fn check(&self, take: impl FnOnce() -> Taken) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
-        let Taken { meta, data, twin } = take();
-        let Some(replay) = Replay::new(&self.log, &meta, twin) else { return Ok(()) };
+        let Taken { meta, data, check } = take();
+        let Some(replay) = Replay::new(&self.log, &self.baseline, &meta, check) else {
+            return Ok(());
+        };
         on_disk(&self.disk, |disk| replay.check(disk, digest_of(data)?)).await
     }
 
@@ -225,7 +230,7 @@ impl Snapshots {
             return Ok(());
         }
         let (replay, is_copy) = match source {
-            Source::Own(twin) => (Replay::new(&self.log, &meta, twin), false),
+            Source::Own(check) => (Replay::new(&self.log, &self.baseline, &meta, check), false),
             Source::Leader => (None, true),
         };
         let (snapshot, fresh) = on_disk(&self.disk, |disk| {

@@ -1,8 +1,10 @@
 //! Replicas on real folders, sockets and threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::DirEntry;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, Mutex};
 
 use draftmesh_replication::{Disk, Error, Folder, Machine, Replica, Settings};
@@ -67,6 +69,15 @@ async fn start(folders: &[&Path]) -> Result<Running, Error> {
         });
     }
     Ok(Running { replicas, _listening: listening })
+}
+
+/// Starts a lone replica that compacts its log often.
+async fn start_alone<M: Machine>(folder: &Path, machine: M) -> Replica<M> {
+    let anchors = BTreeMap::from([(AnchorId(0), "unused".into())]);
+    let mut settings = Settings::new(AnchorId(0), anchors, Fingerprint([0; 16]));
+    settings.compact_every = Duration::from_millis(50);
+    let links = Links::new(Arc::new(Tcp), Identity::unchecked());
+    Replica::start(settings, machine, links, Arc::new(Folder::new(folder))).await.unwrap()
 }
 
 async fn eventually(holds: impl AsyncFn() -> bool) {
@@ -228,12 +239,7 @@ impl Machine for Stalling {
 async fn storing_a_snapshot_holds_up_neither_commits_nor_stopping() {
     let (folder, gate) = (tempfile::tempdir().unwrap(), Arc::new(RwLock::new(())));
     let stall = gate.write().await;
-    let anchors = BTreeMap::from([(AnchorId(0), "unused".into())]);
-    let mut settings = Settings::new(AnchorId(0), anchors, Fingerprint([0; 16]));
-    settings.compact_every = Duration::from_millis(50);
-    let links = Links::new(Arc::new(Tcp), Identity::unchecked());
-    let disk = Arc::new(Folder::new(folder.path()));
-    let replica = Replica::start(settings, Stalling(gate.clone()), links, disk).await.unwrap();
+    let replica = start_alone(folder.path(), Stalling(gate.clone())).await;
     // A snapshot's file is made before the snapshot is encoded into it.
     eventually(async || files(folder.path(), "snapshot").next().is_some()).await;
     eventually(async || replica.propose(()).await.is_ok()).await;
@@ -243,4 +249,68 @@ async fn storing_a_snapshot_holds_up_neither_commits_nor_stopping() {
     eventually(async || status.borrow().leader.is_none()).await;
     drop(stall);
     eventually(async || Folder::new(folder.path()).list().is_ok()).await;
+}
+
+/// Its snapshots share their cells with it, as the ledger's share their streams.
+#[derive(Clone, Default)]
+struct Sharing {
+    cells: Arc<Mutex<Cells>>,
+    /// Whether it or one of its twins has been given a state that was decoded.
+    has_decoded: Arc<AtomicBool>,
+}
+
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+struct Cells {
+    values: Vec<Arc<AtomicU8>>,
+    #[serde(skip)]
+    is_shared: bool,
+}
+
+impl Machine for Sharing {
+    type Command = ();
+    type Outcome = ();
+    type Snapshot = Cells;
+
+    fn apply(&mut self, (): ()) {
+        self.cells.lock().unwrap().values.push(Arc::default());
+    }
+
+    fn snapshot(&self) -> Cells {
+        Cells { is_shared: true, ..self.cells.lock().unwrap().clone() }
+    }
+
+    fn restore(&mut self, cells: Cells) {
+        self.has_decoded.fetch_or(!cells.is_shared, SeqCst);
+        *self.cells.lock().unwrap() = cells;
+    }
+
+    fn twin(&self) -> impl Machine<Command = (), Snapshot = Cells> {
+        Self { cells: Arc::default(), ..self.clone() }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_decodes_no_second_state_until_the_memory_that_it_shares_has_gone_bad() {
+    let (folder, machine) = (tempfile::tempdir().unwrap(), Sharing::default());
+    let replica = start_alone(folder.path(), machine.clone()).await;
+    eventually(async || replica.propose(()).await.is_ok()).await;
+    let snapshots = Mutex::new(BTreeSet::new());
+    eventually(async || {
+        _ = replica.propose(()).await;
+        let mut snapshots = snapshots.lock().unwrap();
+        snapshots.extend(files(folder.path(), "snapshot").map(|file| file.file_name()));
+        snapshots.len() > 4
+    })
+    .await;
+    assert!(!machine.has_decoded.load(SeqCst), "it held a second state");
+
+    machine.snapshot().values[0].store(1, SeqCst);
+    let proposing = eventually(async || {
+        _ = replica.propose(()).await;
+        false
+    });
+    tokio::select! {
+        error = replica.failed() => assert!(matches!(error, Error::Damaged { .. })),
+        () = proposing => {}
+    }
 }

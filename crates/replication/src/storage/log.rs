@@ -30,6 +30,9 @@ use crate::{Unavailable, lock};
 /// The size of one message of entries. The last entry may take it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
+/// Commands in their order, each with the id of its entry.
+pub(super) type Commands = Vec<(LogId, Bytes)>;
+
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Shared>);
 
@@ -169,7 +172,7 @@ impl Log {
     }
 
     /// The stored snapshot and the commands after it, up to `last`, if the log has them all.
-    pub(super) fn leading_to(&self, last: LogId) -> Option<(Option<SnapshotFile>, Vec<Bytes>)> {
+    pub(super) fn leading_to(&self, last: LogId) -> Option<(Option<SnapshotFile>, Commands)> {
         let memory = lock(&self.0.memory);
         let (mut reached, mut commands) = (memory.header.snapshot_end(), Vec::new());
         if memory.purged > reached {
@@ -177,7 +180,7 @@ impl Log {
         }
         for entry in memory.between(reached.next_index(), last.index + 1) {
             if let EntryPayload::Normal(command) = &entry.payload {
-                commands.push(command.0.clone());
+                commands.push((entry.log_id, command.0.clone()));
             }
             reached = Some(entry.log_id);
         }
