@@ -151,15 +151,20 @@ pub(crate) async fn digest(node: &Node) -> Error {
 
 /// Compares each digest with the others', until this replica is found to differ.
 pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
-    let mut latest = node.checkpoint.subscribe();
+    let (mut latest, mut copy_since) = (node.checkpoint.subscribe(), None);
     loop {
         _ = latest.changed().await;
         let Some(Checkpoint { index, digest, .. }) = *latest.borrow_and_update() else { continue };
         // A new leader's first entry is a checkpoint, and can be applied before the status names it.
         let Some(leader) = raft.server_metrics().borrow_watched().current_leader else { continue };
-        let voters = raft.server_metrics().borrow_watched().membership_config.clone();
-        let voters = Vec::from_iter(voters.voter_ids());
+        let members = raft.server_metrics().borrow_watched().membership_config.clone();
+        let voters = Vec::from_iter(members.voter_ids());
         let is_copy = node.log.is_copy();
+        copy_since = is_copy.then(|| copy_since.unwrap_or_else(Instant::now));
+        // With two voters, a copy agrees only with its source. A third that has lost its vote can
+        // still test both, by returning before the log that it needs has been compacted.
+        let awaits_a_third = voters.len() < members.nodes().count().min(3)
+            && copy_since.is_some_and(|since| since.elapsed() < node.settings.compact_every);
         // Ask the leader first. Agreeing with it is enough, and needs no new links.
         let is_witness = |answer: &Answer| answer.digest == digest && !answer.is_copy;
         if leader != node.settings.id
@@ -184,7 +189,9 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
         // A copy has nothing of its own to lose, so it gives way to any majority.
         match if is_copy { majority(answers.iter(), voters.len()) } else { witnessed } {
             Some(majority) if majority != digest => return Error::Diverged { index },
-            _ if witnessed.is_some() || (have_all_answered && !is_contradicted) => {
+            _ if witnessed.is_some()
+                || (have_all_answered && !is_contradicted && !awaits_a_third) =>
+            {
                 node.log.confirm(index);
                 note_agreement(node);
             }
