@@ -276,6 +276,7 @@ since changed; [a table below](#old-words) translates them.
 - [234](bug-234-honest-key-falls-with-its-author.md) (open): an honest key from a pilot is revoked if a cluster that never had it revokes its author.
 - [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key can add a key through a restored pilot that has grown again.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
+- [237](bug-237-a-replay-doubles-the-memory.md): the replay of the disk doubled an anchor's memory.
 - [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
 - [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
 - [249](bug-249-empty-messages-fill-the-tokenizers-queue.md): requests to `/tokenize` with thousands of empty messages filled an anchor's memory.

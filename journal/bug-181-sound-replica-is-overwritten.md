@@ -40,7 +40,7 @@ Text that was erased just before a dispute [stays on the disks](bug-166-stopped-
 A follower that needs a snapshot waits for one more commit and one digest, or for about a second if the third voter answers heartbeats but gives no digest.
 After such a wait, copies are compared only with the disk for twice as long. A first version without that pause, which also waited for voters that needed a copy themselves, starved two followers of five in the scenarios with random faults.
 
-Every snapshot now costs a replay on another thread, and memory for a second state and for the stored snapshot's bytes. With snapshots of 80 MB the leader's peak was 533 MiB, where it had been about 320. A full ledger was not tried.
+Every snapshot now costs a replay on another thread. At first that took memory for a second state and for the stored snapshot's bytes, which was [bug 237](bug-237-a-replay-doubles-the-memory.md).
 A copy that no voter can vouch for waits for a replay too, for at most 10 s and 20 times the time of a digest. A damaged leader restarts, so without `--trust-disk` nothing is served until the absent voter is back.
 The log's header and the request to install a snapshot each have one more field.
 
@@ -67,5 +67,9 @@ for 4 s, and made the third voter stutter or hang during the catch-up. No anchor
 In two runs a paused anchor never returned. Both processes ended in the same instant, as the shell that had started the runs exited, and a run that kept its shell had no such case.
 With five voters, two that were emptied or paused together served again within about a second, even while a third hung. Larger states were not tried, memory was not corrupted, and the fix was not switched off.
 The record on the disk and the replay came after both checks.
+
+A third check ran them on real processes with full storage, under 400 clients. No anchor reported a difference in two runs of six minutes, but memory doubled, which is [bug 237](bug-237-a-replay-doubles-the-memory.md). Nor did one with a retention of 10 s, and so a compaction every few seconds. The machine was too busy for pauses to be judged.
+It found by reading no way for a recorded dispute to outlast agreement, and fixed part of [bug 236](bug-236-damage-that-a-replay-repeats.md). The changed tests ask what they asked before. Their damage outlasts a restart only once a snapshot
+holds it, as it always did. A restart for differing from the disk does not count as a loss in them, which is right, since it keeps the disk and the state is checked separately.
 
 The scenarios' check that replicas agree now panics after each step of the simulation, and no longer inside a replica's task. By reading, it is as strict: every replica runs within that one step, and a conflict is never forgotten.

@@ -6,14 +6,24 @@ next comparison, and the other needed a copy. Both then served the damage, and t
 
 ## Cause
 With no voter to compare with, the leader's only witness is its own disk. That says nothing if the leader runs a faulty release that applies a command wrongly every time, or if a command goes bad in its memory
-after it has been sent to the others and before it is applied. The leader also sends its state unchecked if its stored snapshot cannot be read, or if its disk hangs.
+after it has been sent to the others and before it is applied. The leader also sends its state unchecked if its disk hangs.
 
-## What was tried
-The replay was built, and covers a fault in the state's memory. For the rest, the two anchors that are present hold nothing that tells this case from two ordinary faults. Three more cures were considered, and not built:
+## What was fixed
+The sound voter was overwritten even if it returned within seconds, while the leader still had the log that it needed. It had lost its vote, the copy then agreed with the only other voter, which was its source, and so it counted as sound.
 
-- Holding the copy back until the third voter returns would make an outage of those two faults.
-- Keeping the log for an absent voter would keep erased text for as long as it is away.
-- The sound voter could set its old state aside before it installs a snapshot. That state lacks all that was committed since, it holds erased text, and nothing would tell an operator that it is needed.
+Now a copy is not taken for sound on the word of its source alone, for one interval of compaction, while a third member has no vote. A voter that catches up from the log in that time computes the state for itself. If it differs it
+keeps its state, and a dispute begins once it has its vote again. The cost is that a third voter which is itself damaged then stops the service too, where it used to be outvoted.
+
+## Why the rest has no fix
+The sound state is the absent voter's old state with all later commands applied. So once the others have compacted those commands away, no anchor can compute it, whatever the returning voter does. That leaves four ways out, and each breaks a promise:
+
+- The others could commit nothing until the voter returns. But they hold exactly what they would hold with a sound leader, so they would also stop whenever one anchor is down and another has been briefly behind.
+- They could keep the log. It holds erased text, which must leave within two compactions, and a voter can stay away for longer than any such limit.
+- The copy could compute its state from the log, and so be a second witness. It needs a copy only because that log is gone, for the same reason.
+- The returning voter could refuse the snapshot, or set its old state aside. It cannot tell this snapshot from a sound one, so it would have to do so after every absence. Its old state lacks what was confirmed since, and holds erased text.
+
+Putting compaction off up to the limit on erased text would cover a somewhat longer absence, and was not built.
 
 ## Test
+`a_sound_voter_that_has_lost_its_vote_keeps_its_state_if_it_can_still_catch_up_from_the_log` fails without the fix. That fix has had no independent check.
 `a_sound_voter_that_is_away_keeps_its_state_although_a_replay_repeats_the_leaders_damage` is expected to fail.

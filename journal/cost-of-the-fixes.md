@@ -62,7 +62,7 @@ Some costs show only under other loads:
 - After a running gateway has been [copied](bug-229-copy-speaks-for-a-silent-gateway.md), the exit of the process that keeps its id goes unseen.
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
 - Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader. It [goes on](bug-181-sound-replica-is-overwritten.md) while a voter that differs is stopped. A follower installs a snapshot only after one more comparison, which takes a commit and a digest.
-- Each snapshot is [checked by a replay of the disk](bug-181-sound-replica-is-overwritten.md), and so is a copy that no third voter can vouch for. With snapshots of 80 MB that adds about 200 MiB to an anchor's peak memory, and a few seconds to such a copy.
+- Each snapshot is [checked by a replay of the disk](bug-181-sound-replica-is-overwritten.md), and so is a copy that no third voter can vouch for. With full storage that adds [about 120 MiB](bug-237-a-replay-doubles-the-memory.md) to an anchor's memory, and seconds to such a copy.
 - A request under which two anchors have crashed [gets its 503 after 4 s](bug-189-short-stall-refuses-requests.md), and no longer at once.
 - With a `--grace` of under 4 s, a repeat that comes too late [may get its reply after all](bug-213-short-grace-cancels-an-opening.md), if it waits for a whole grace while a link breaks.
 - After a change to a model of another family, peers [take up to a minute](bug-252-peers-exit-for-the-anchors-mistake.md) to ask for the new draft model.
