@@ -72,9 +72,13 @@ fn any_step() -> impl Strategy<Value = Step> {
     ]
 }
 
-fn assert_only_grew(before: &State, after: &State) {
+/// The stream that has just been `erased` must instead be gone.
+fn assert_only_grew(before: &State, after: &State, erased: Option<StreamId>) {
     for stream in (0..STREAMS).map(StreamId) {
         match (before.reply(stream), after.reply(stream)) {
+            _ if erased == Some(stream) => {
+                assert_eq!(after.find(request(&opening(stream.0)).lookup()), Err(Refusal::Erased))
+            }
             (Some((old, None)), new) => assert!(new.unwrap().0.starts_with(old)),
             (old @ Some(_), new @ Some(_)) => assert_eq!(old, new),
             (Some(_), None) => {
@@ -138,15 +142,17 @@ proptest! {
                     continue;
                 }
             };
-            let (before, is_an_action) = (cluster.state.clone(), matches!(command, Command::Act(..)));
+            let before = cluster.state.clone();
+            let erased = match command {
+                Command::Act(stream, StreamAction::Erase, _) => Some(stream),
+                _ => None,
+            };
             let mut restored: State = protocol::decode(&protocol::encode(&before)).unwrap();
             let outcome = restored.apply(command.clone(), &mut Vec::new());
             assert_eq!(cluster.apply(command), outcome);
             assert_eq!(protocol::encode(&cluster.state), protocol::encode(&restored));
             assert_eq!(cluster.state.totals(), cluster.state.clone().counted_in_blocks(0).totals());
-            if !is_an_action {
-                assert_only_grew(&before, &cluster.state);
-            }
+            assert_only_grew(&before, &cluster.state, erased);
             assert_everything_fits(&cluster.state);
             // Encoding the states has verified every request and every entry of their maps.
             [&cluster.state, &restored].into_iter().for_each(assert_is_sound_and_charged);
