@@ -5,17 +5,28 @@
 //! A value is verified as it is encoded and gets a new checksum as it is decoded, so damage reaches
 //! neither a disk nor another node, and a node that has restarted does not meet it again.
 
+use std::any::Any;
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::panic::panic_any;
 
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+const DAMAGE: &str = "a record has gone bad in this node's memory; have the memory tested";
+
 /// Stops this node unless `is_intact`.
 #[track_caller]
 pub fn verify(is_intact: bool) {
-    assert!(is_intact, "a record has gone bad in this node's memory; have the memory tested");
+    if !is_intact {
+        panic_any(DAMAGE);
+    }
+}
+
+/// Whether a panic with this payload came from [`verify`]. Code that catches panics must pass those on.
+pub fn is_damage(payload: &(dyn Any + Send)) -> bool {
+    payload.downcast_ref() == Some(&DAMAGE)
 }
 
 /// A fast checksum of a value's encoding. It is no defence against someone who chooses the damage.

@@ -5,13 +5,17 @@
 //! changes nothing except the planner's hints, so it is safe to catch its panic and discard the
 //! hints. That round is then planned by rules that are too simple to fail: accepted streams keep
 //! running, and new ones are refused.
+//!
+//! Damage that a policy finds in this anchor's memory is no bug, and no other anchor has it. It stops
+//! this one as usual.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind, set_hook, take_hook};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind, set_hook, take_hook};
 use std::sync::Once;
 use std::time::Duration;
 
+use protocol::integrity::is_damage;
 use protocol::serving::Refusal;
 
 use crate::Placement;
@@ -30,7 +34,7 @@ pub(super) fn catch_panic<T>(policy: impl FnOnce() -> T) -> Option<T> {
     static WRAP_HOOK: Once = Once::new();
     WRAP_HOOK.call_once(|| {
         let stop_the_anchor = take_hook();
-        set_hook(Box::new(move |panic| match IN_POLICY.get() {
+        set_hook(Box::new(move |panic| match IN_POLICY.get() && !is_damage(panic.payload()) {
             true => tracing::error!("placement has a bug; please report this: {panic}"),
             false => stop_the_anchor(panic),
         }));
@@ -38,7 +42,10 @@ pub(super) fn catch_panic<T>(policy: impl FnOnce() -> T) -> Option<T> {
     IN_POLICY.set(true);
     let result = catch_unwind(AssertUnwindSafe(policy));
     IN_POLICY.set(false);
-    result.ok()
+    match result {
+        Err(payload) if is_damage(&*payload) => resume_unwind(payload),
+        result => result.ok(),
+    }
 }
 
 /// Gives each orphan to the available anchor with the fewest streams, and refuses new streams.

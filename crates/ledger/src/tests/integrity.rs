@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use protocol::integrity::is_damage;
 use protocol::page::Page;
 
 use super::checksums::is_taken;
@@ -11,8 +12,7 @@ use super::*;
 const STREAM: StreamId = StreamId(1);
 
 fn stops<T>(action: impl FnOnce() -> T) -> bool {
-    let panic = catch_unwind(AssertUnwindSafe(action)).err();
-    panic.is_some_and(|it| it.downcast_ref::<&str>().is_some_and(|it| it.contains("has gone bad")))
+    catch_unwind(AssertUnwindSafe(action)).is_err_and(|payload| is_damage(&*payload))
 }
 
 /// Every snapshot is encoded, whether it is for a disk, for another replica or for a digest.
@@ -77,6 +77,15 @@ fn a_private_chat_whose_record_has_gone_bad_gets_no_open_turn() {
     cluster.state.damage_privacy(request(&private()).chat);
     assert_makes_no_snapshot(&cluster);
     assert!(stops(|| cluster.state.privacy_of(&request(&next_turn(1, 2)))));
+}
+
+#[test]
+fn damage_that_placement_finds_stops_the_node_although_its_other_panics_do_not() {
+    let mut cluster = Cluster::new();
+    cluster.open(&private()).unwrap();
+    cluster.state.damage_privacy(request(&private()).chat);
+    let turn = request(&next_turn(1, 2));
+    assert!(stops(|| cluster.planner.check(&cluster.state, &turn)), "it only refused the request");
 }
 
 #[test]
