@@ -7,7 +7,6 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
-use protocol::page::Page;
 use protocol::{CallerId, Privacy};
 use secrets::{Grant, Kind, looks_like_key};
 
@@ -17,6 +16,7 @@ use crate::limits::quotas::Permit;
 use crate::limits::request_kind::RequestKind;
 use crate::openai::headers::bearer_token;
 use crate::state::Gateway;
+use crate::upstream::KnownPage;
 
 /// Someone who sent a valid API key, or a patron if the gateway runs with `--patrons`.
 #[derive(Clone)]
@@ -27,7 +27,7 @@ pub(crate) struct Caller {
     pub(crate) permit: Arc<Permit>,
     /// Set if the operator's system prompt, from these settings, is put before its chats. That is
     /// always so for a patron, and for an API key if the request asks for it.
-    pub(crate) page: Option<Arc<Page>>,
+    pub(crate) page: Option<Arc<KnownPage>>,
 }
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
@@ -58,7 +58,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
 }
 
 /// The page's settings, if the request is of a kind that can begin a chat.
-async fn page_for(request: &Parts, gateway: &Gateway) -> Result<Option<Arc<Page>>, ApiError> {
+async fn page_for(request: &Parts, gateway: &Gateway) -> Result<Option<Arc<KnownPage>>, ApiError> {
     match request.method {
         Method::POST => gateway.upstream.page().await.map(Some).map_err(|_| gateway.unavailable()),
         _ => Ok(None),

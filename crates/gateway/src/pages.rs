@@ -13,11 +13,11 @@ use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use protocol::page::Page;
 use secrets::Kind;
 use serde_json::json;
 
 use crate::state::Gateway;
+use crate::upstream::KnownPage;
 use crate::{admin, auth};
 
 /// The chat page's settings that each gateway has for itself. The rest are in the ledger.
@@ -113,7 +113,7 @@ fn headers(content_type: &'static str) -> [(HeaderName, &'static str); 6] {
 
 /// The page's settings, and the status to send with them. A gateway that cannot catch up gives 503,
 /// but still sends what it last heard, so that the page can draw itself during an outage.
-async fn latest_page(gateway: &Gateway) -> (StatusCode, Arc<Page>) {
+async fn latest_page(gateway: &Gateway) -> (StatusCode, Arc<KnownPage>) {
     let upstream = &gateway.upstream;
     let is_current = upstream.anchors_serving() > 0 && upstream.catch_up_unmetered().await.is_ok();
     let status = if is_current { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
@@ -121,7 +121,8 @@ async fn latest_page(gateway: &Gateway) -> (StatusCode, Arc<Page>) {
 }
 
 async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
-    let (status, page) = latest_page(&gateway).await;
+    let (status, known) = latest_page(&gateway).await;
+    let page = &known.settings;
     match page.logo_type() {
         Some(content_type) => (status, headers(content_type), page.logo.clone()).into_response(),
         None => {
@@ -133,7 +134,8 @@ async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
 /// The settings that the chat page needs before it can draw itself. They do not include the system
 /// prompt.
 async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl IntoResponse {
-    let (status, page) = latest_page(&gateway).await;
+    let (status, known) = latest_page(&gateway).await;
+    let page = &known.settings;
     let mut languages: BTreeMap<String, BTreeMap<String, String>> =
         serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages");
     for (tag, texts) in gateway.page.languages.clone() {

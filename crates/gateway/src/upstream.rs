@@ -7,6 +7,7 @@ mod catch_up;
 mod connection;
 mod discovery;
 mod ids;
+mod page;
 mod pauses;
 mod reply;
 mod reports;
@@ -23,7 +24,7 @@ use link::{Links, Network};
 use protocol::changes::ChangeId;
 use protocol::cluster::Awaited;
 use protocol::keys::{KeyChange, KeyRefusal};
-use protocol::page::{Page, PageChange, PageRefusal};
+use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
@@ -33,6 +34,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use abandonment::Opening;
+pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
@@ -154,14 +156,13 @@ impl Upstream {
     }
 
     /// The chat page's settings, with every change that was committed before the call.
-    pub(crate) async fn page(&self) -> Result<Arc<Page>, Refusal> {
+    pub(crate) async fn page(&self) -> Result<Arc<KnownPage>, Refusal> {
         self.catch_up().await.map(|_| self.known_page())
     }
 
     /// The chat page's settings as they were last heard of, or the built-in ones.
-    pub(crate) fn known_page(&self) -> Arc<Page> {
-        let page = self.router().page();
-        Arc::new(page.verified().clone())
+    pub(crate) fn known_page(&self) -> Arc<KnownPage> {
+        self.router().page()
     }
 
     /// An id that no gateway has made before.

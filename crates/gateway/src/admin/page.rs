@@ -26,8 +26,10 @@ pub(crate) async fn read(
     operator: Operator,
 ) -> Result<impl IntoResponse, ApiError> {
     operator.confirm(&gateway).await?;
-    let page = gateway.upstream.known_page();
-    let mut answer = json!(Page { logo: Default::default(), ..Page::clone(&page) });
+    let known = gateway.upstream.known_page();
+    // The operator's next change is made from this answer, and would carry its damage to the ledger.
+    let page = known.settings.verified();
+    let mut answer = json!(Page { logo: Default::default(), ..page.clone() });
     answer["logo"] = BASE64_STANDARD.encode(&page.logo).into();
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(answer)))
 }

@@ -45,7 +45,7 @@ pub(super) fn opening(
     repeatable: bool,
 ) -> Result<(OpenStream, Objection), ApiError> {
     let ChatRequest { mut chat, model, privacy, cache_salt, .. } = request;
-    let prompt = caller.page.as_ref().map(|page| &page.system_prompt).filter(|it| !it.is_empty());
+    let prompt = caller.page.as_ref().map(|page| page.system_prompt()).filter(|it| !it.is_empty());
     let objection = match prompt.map(|prompt| add_system_prompt(&mut chat, prompt)) {
         Some(Err(error)) if !repeatable => return Err(error),
         // The request may repeat one that was accepted before the operator set a system prompt.

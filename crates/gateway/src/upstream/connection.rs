@@ -7,15 +7,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
 use protocol::cluster::{LedgerId, MembershipId};
-use protocol::integrity::Checked;
-use protocol::page::Page;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId, GatewayId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Upstream;
+use super::{KnownPage, Upstream};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.
@@ -33,7 +31,7 @@ pub(super) struct AnchorConnection {
     /// The last status instead, if that was of a ledger which the gateway does not follow.
     pub(super) disowned: Option<Status>,
     /// The chat page's settings, as its anchor has them.
-    pub(super) page: Arc<Checked<Page>>,
+    pub(super) page: Arc<KnownPage>,
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
     /// says that it is serving.
     pub(super) is_removed: bool,

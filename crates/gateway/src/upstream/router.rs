@@ -6,13 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
-use protocol::integrity::Checked;
-use protocol::page::Page;
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, Status, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 
+use super::KnownPage;
 use super::abandonment::IfAbandoned;
 use super::backup::Backup;
 use super::connection::{AnchorConnection, ConnectionId};
@@ -61,7 +60,7 @@ pub(super) struct AnchorRouter {
     next_request_id: u64,
     links_broken: u64,
     model: watch::Sender<Option<String>>,
-    page: Arc<Checked<Page>>,
+    page: Arc<KnownPage>,
     metrics: Arc<Metrics>,
 }
 
@@ -115,7 +114,7 @@ impl AnchorRouter {
         self.model.subscribe()
     }
 
-    pub(super) fn page(&self) -> Arc<Checked<Page>> {
+    pub(super) fn page(&self) -> Arc<KnownPage> {
         self.page.clone()
     }
 
@@ -227,7 +226,7 @@ impl AnchorRouter {
                 }
             }
             ToGateway::Page(page) => {
-                self.connections[connection.0].page = Arc::new(Checked::new(page));
+                self.connections[connection.0].page = Arc::new(KnownPage::new(page));
                 self.update_page();
             }
             ToGateway::Working(requests) => {
@@ -463,7 +462,7 @@ impl AnchorRouter {
     /// Takes the latest settings that a serving anchor has, and keeps them while none serves.
     fn update_page(&mut self) {
         let serving = self.connections.iter().filter(|it| it.serving().is_some());
-        if let Some(page) = serving.map(|it| &it.page).max_by_key(|page| page.revision) {
+        if let Some(page) = serving.map(|it| &it.page).max_by_key(|page| page.settings.revision) {
             self.page = page.clone();
         }
     }
