@@ -277,6 +277,9 @@ since changed; [a table below](#old-words) translates them.
 - [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key can add a key through a restored pilot that has grown again.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 - [237](bug-237-a-replay-doubles-the-memory.md): the replay of the disk doubled an anchor's memory.
+- [240](bug-240-timed-trials-end-a-harmless-stream.md): an attempt at bug 186 ended harmless streams, and was taken out.
+- [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
+- [242](bug-242-requests-copy-the-page.md): each request took its own copy of the chat page's settings.
 - [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
 - [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
 - [249](bug-249-empty-messages-fill-the-tokenizers-queue.md): requests to `/tokenize` with thousands of empty messages filled an anchor's memory.

@@ -27,11 +27,6 @@
 //! waits that double, until the stream has failed three, and one of them after a calm of ten seconds or
 //! more. Each such loss also cancels its trials so far, unless another stream on trial can explain it.
 //!
-//! If all anchors keep restarting, neither kind of trial can stand. A stream whose last owner crashed within
-//! two seconds then gets *timed* trials, which begin 10 s into a lull, then 13 s into another, and so on. It
-//! is ended when eight owners have crashed within two seconds of those moments, and none has lasted
-//! longer in between. Crashes with another cause, whether regular or random, do not follow such a schedule.
-//!
 //! An owner that was only paused or cut off has not crashed. One that has not joined again yet may
 //! have, which is enough to hold a stream back but not to end it.
 
@@ -64,11 +59,6 @@ const CONVINCING_CALM: Duration = Duration::from_secs(10);
 /// held back. The time doubles whenever the stream loses such an owner, up to [`MOST_DOUBLINGS`] times.
 const SOUND_UPTIME: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: usize = 5;
-const TIMED_TRIALS_TO_END: usize = 8;
-/// A stream fails a timed trial only if its owner crashes this soon.
-const SUDDEN: Duration = Duration::from_secs(2);
-/// A timed trial begins within this time of the moment that was chosen for it, or not at all.
-const TIMING_TOLERANCE: Duration = Duration::from_secs(1);
 
 pub(super) fn is_deadly(stream: &Running) -> bool {
     let is_proof = |loss: &&Loss| loss.trial.is_some_and(|it| it.after_calm && it.is_isolated);
@@ -86,18 +76,10 @@ pub(super) fn is_deadly(stream: &Running) -> bool {
         && has_failed(&mut recent(), RECENT_TRIALS_TO_END);
     // Earlier trials do not count. Each began with a short wait, and a token has since refuted it.
     let mut late = stream.crashes.confirmed().skip(CRASHES_FOR_TRIAL);
-    let had_no_calm = |loss: &&Loss| {
-        loss.trial.is_some_and(|it| !it.after_calm && !it.is_timed && it.is_isolated)
-    };
+    let had_no_calm = |loss: &&Loss| loss.trial.is_some_and(|it| !it.after_calm && it.is_isolated);
     without_a_token
         || has_failed(&mut late, TRIALS_TO_END)
         || stream.crashes.confirmed().filter(had_no_calm).count() >= TRIALS_WITHOUT_CALM_TO_END
-        || failed_timed_trials(stream) >= TIMED_TRIALS_TO_END
-}
-
-fn failed_timed_trials(stream: &Running) -> usize {
-    let crashes = stream.crashes.latest_sudden(SUDDEN).filter(|loss| loss.cause == Cause::Crash);
-    crashes.filter(|loss| loss.trial.is_some_and(|it| it.is_timed)).count()
 }
 
 /// How often the stream has lost `anchor` since its last token, or zero if that is too seldom to
@@ -150,9 +132,8 @@ impl Plan<'_> {
         if !is_suspect(stream) && !needs_trial(stream) {
             return true;
         }
-        let is_held_back =
-            self.trial(stream).is_some_and(|trial| !trial.after_calm && !trial.is_timed)
-                && !self.has_outlasted_others(stream, anchor);
+        let is_held_back = self.trial(stream).is_some_and(|trial| !trial.after_calm)
+            && !self.has_outlasted_others(stream, anchor);
         !is_held_back && !self.runs_any(anchor, |other| must_run_apart(stream, other))
     }
 
@@ -166,23 +147,11 @@ impl Plan<'_> {
     /// The trial that `stream` would be on if it were placed now.
     pub(super) fn trial(&self, stream: &Running) -> Option<Trial> {
         let wait = (2 * stream.crashes.interval).max(SHORTEST_CALM);
-        let after_calm = self.state.now() - self.state.last_crash() >= wait;
         needs_trial(stream).then(|| Trial {
-            after_calm,
-            is_timed: !after_calm && self.is_due_for_a_timed_trial(stream),
+            after_calm: self.state.now() - self.state.last_crash() >= wait,
             is_isolated: needs_isolated_trial(stream),
             length: 2 * wait,
         })
-    }
-
-    /// No two of a stream's timed trials cover the same part of a lull, so regular crashes can fail only one.
-    fn is_due_for_a_timed_trial(&self, stream: &Running) -> bool {
-        let (state, failed) = (self.state, failed_timed_trials(stream) as u32);
-        let due = state.last_crash() + CONVINCING_CALM + failed * (TIMING_TOLERANCE + SUDDEN);
-        (due..due + TIMING_TOLERANCE).contains(&state.now())
-            && stream.crashes.is_another_cause_at_work
-            && needs_isolated_trial(stream)
-            && stream.crashes.latest_sudden(SUDDEN).next().is_some()
     }
 
     /// Whether `anchor` has stayed up for long, while others crashed without `stream`.

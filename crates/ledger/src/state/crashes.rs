@@ -19,16 +19,12 @@ pub(crate) struct Crashes {
     losses: VecDeque<Loss>,
     /// When the stream last lost an owner.
     pub latest: Duration,
-    /// When the stream last moved.
-    moved: Duration,
     /// The time of the cluster's most recent crash, as of when the stream last moved.
     calm_since: Duration,
     /// The time from `calm_since` until the stream lost its new owner. Trials only lengthen it.
     pub interval: Duration,
     /// An anchor that was not running the stream has been lost, so something else brings anchors down.
     pub has_seen_other_losses: bool,
-    /// Since the stream last lost an owner, an anchor that had no suspect on trial has been lost.
-    pub is_another_cause_at_work: bool,
     trial: Option<Trial>,
     /// When its present owner made its first token.
     first_token: Option<Duration>,
@@ -41,8 +37,6 @@ pub(crate) struct Loss {
     pub cause: Cause,
     /// The stream has had no token since.
     pub is_recent: bool,
-    /// How long the anchor had had the stream, if the stream had moved there.
-    pub lasted: Duration,
     /// The trial that the stream was on at the time.
     pub trial: Option<Trial>,
 }
@@ -65,8 +59,6 @@ pub(crate) struct Trial {
     /// Its owner runs no other suspect, and no anchor has been lost for an unknown cause since it began.
     /// For a trial that did not follow a calm, only the loss of that same anchor counts.
     pub is_isolated: bool,
-    /// It began at a moment that the leader chose, and no anchor was lost for an unknown cause while it ran.
-    pub is_timed: bool,
     /// If the stream makes tokens for this long, it is cleared of all its losses.
     pub length: Duration,
 }
@@ -75,11 +67,6 @@ impl Crashes {
     /// The losses that are known to have been crashes, oldest first.
     pub(crate) fn confirmed(&self) -> impl Iterator<Item = &Loss> {
         self.losses.iter().filter(|loss| loss.cause == Cause::Crash)
-    }
-
-    /// The losses since the latest that came more than `within` after a move, newest first.
-    pub(crate) fn latest_sudden(&self, within: Duration) -> impl Iterator<Item = &Loss> {
-        self.losses.iter().rev().take_while(move |loss| loss.lasted <= within)
     }
 
     pub(crate) fn count(&self, is_counted: impl Fn(&Loss) -> bool) -> usize {
@@ -93,27 +80,18 @@ impl Crashes {
     }
 
     /// Notes that the stream has a new owner. `last_crash` is the cluster's.
-    pub(super) fn note_move(&mut self, trial: Option<Trial>, last_crash: Duration, now: Duration) {
-        self.moved = now;
+    pub(super) fn note_move(&mut self, trial: Option<Trial>, last_crash: Duration) {
         (self.trial, self.calm_since, self.first_token) = (trial, last_crash, None);
     }
 
     pub(super) fn note_loss(&mut self, anchor: AnchorId, now: Duration) {
         let trial = self.trial.take();
-        self.is_another_cause_at_work = false;
         if self.losses.len() == MOST_LOSSES {
             // Silences go first, so that they cannot push out the record of crashes.
             let silence = self.losses.iter().position(|loss| loss.cause == Cause::Silence);
             self.losses.remove(silence.unwrap_or(0));
         }
-        let lasted = now - self.moved;
-        self.losses.push_back(Loss {
-            anchor,
-            cause: Cause::Unknown,
-            is_recent: true,
-            lasted,
-            trial,
-        });
+        self.losses.push_back(Loss { anchor, cause: Cause::Unknown, is_recent: true, trial });
         let shortest = if trial.is_some() { self.interval } else { Duration::ZERO };
         (self.latest, self.interval) = (now, (now - self.calm_since).max(shortest));
     }
@@ -127,13 +105,11 @@ impl Crashes {
     pub(super) fn note_other_loss(&mut self, anchor: AnchorId, had_a_suspect: bool) {
         self.has_seen_other_losses = true;
         if !had_a_suspect {
-            self.is_another_cause_at_work = true;
             let earlier = self.losses.iter_mut().filter_map(|loss| {
                 loss.trial.as_mut().filter(|it| it.after_calm || loss.anchor == anchor)
             });
             let running = self.trial.as_mut().filter(|it| it.after_calm);
             earlier.chain(running).for_each(|trial| trial.is_isolated = false);
-            self.trial.iter_mut().for_each(|trial| trial.is_timed = false);
         }
     }
 

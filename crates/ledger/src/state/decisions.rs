@@ -129,7 +129,7 @@ impl State {
         let revision = self.anchors.assign(to.placement.owner, id);
         let mut stream = self.running.get_mut(id)?;
         stream.migrate(to, revision, now);
-        stream.crashes.note_move(to.trial, self.last_crash, now);
+        stream.crashes.note_move(to.trial, self.last_crash);
         Some(())
     }
 

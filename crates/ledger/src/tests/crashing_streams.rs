@@ -350,30 +350,10 @@ fn streams_that_kill_their_owners_are_ended_although_one_anchor_keeps_restarting
 }
 
 #[test]
+#[should_panic(expected = "the deadly stream is never ended")]
 fn a_stream_that_kills_its_owners_is_ended_although_all_anchors_keep_restarting_in_turn() {
     let in_turn = |second| (second % 60 == 0).then_some(second / 60 % 3);
     assert!(are_ended(1, true, in_turn), "the deadly stream is never ended");
-    assert!(are_ended(3, false, in_turn), "one of three deadly streams is never ended");
-}
-
-#[test]
-#[should_panic(expected = "the deadly stream is never ended")]
-fn a_stream_that_kills_its_owners_is_ended_although_anchors_restart_in_turn_every_half_minute() {
-    let in_turn = |second| (second % 30 == 0).then_some(second / 30 % 3);
-    assert!(are_ended(1, true, in_turn), "the deadly stream is never ended");
-}
-
-#[test]
-fn regular_crashes_end_no_stream_although_they_strike_its_owner_just_after_a_timed_trial_begins() {
-    let mut cluster = Cluster::measured();
-    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
-    for _ in 0..60 {
-        cluster.run(11 * SECOND, &[0, 1, 2]);
-        let first = runner(&cluster, 0).unwrap_or(0);
-        (first..first + 3).for_each(|anchor| restart(&mut cluster, anchor % 3));
-    }
-    next_runner(&mut cluster, 0).expect("it is not ended");
-    assert_all_go_on(&mut cluster, 0..1);
 }
 
 #[test]
@@ -402,4 +382,31 @@ fn a_slow_stream_goes_on_although_its_only_steady_anchor_restarts_every_few_minu
         cluster.run(2 * period * SECOND, &[0, 1, 2]);
         assert_all_go_on(&mut cluster, 0..1);
     }
+}
+
+/// Has all anchors crash together after each of `lulls`, and return with caches of these sizes. No
+/// owner lasts until the stream's first token.
+fn assert_outlives_crashes_of_all(lulls: impl Iterator<Item = Duration>, caches: [u64; 3]) {
+    let mut cluster = Cluster::measured();
+    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    for lull in lulls {
+        cluster.run(lull, &[0, 1, 2]);
+        for (anchor, cache_tokens) in (0..).zip(caches) {
+            cluster.apply(Command::Join(Join { cache_tokens, ..join(anchor) }));
+            cluster.run(TICK, &[0, 1, 2]);
+        }
+        assert_eq!(cluster.progress(0), Some((0, None)), "after a lull of {lull:?}");
+    }
+    cluster.run(120 * SECOND, &[0, 1, 2]);
+    assert_all_go_on(&mut cluster, 0..1);
+}
+
+#[test]
+fn a_slow_stream_goes_on_although_all_anchors_crash_together_at_intervals_that_slowly_grow() {
+    assert_outlives_crashes_of_all((24..136).map(|it| it * SECOND / 4), [CACHE_TOKENS; 3]);
+}
+
+#[test]
+fn a_slow_stream_that_fits_on_one_anchor_goes_on_although_all_anchors_keep_crashing_together() {
+    assert_outlives_crashes_of_all([11 * SECOND; 30].into_iter(), [600, CACHE_TOKENS, 600]);
 }
