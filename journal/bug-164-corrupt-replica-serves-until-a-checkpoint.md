@@ -18,7 +18,7 @@ Other records have checksums that exist only in memory (`protocol/src/integrity.
 |---|---|
 | a request, with its prompt, settings and privacy | at its admission, and whenever an owner takes it |
 | a key or a revocation, in the ledger and in each anchor's and gateway's keyring | at every read |
-| the chat page's settings, with the system prompt | when an anchor sends them, and whenever a gateway uses them |
+| the chat page's settings, with the system prompt | when an anchor sends them and when an operator reads them, and the system prompt at each chat |
 | a tombstone, a private chat's level, the answer to an operator's change, the retention clock | at every read |
 | the maps of keys, streams and tombstones | at every lookup, against a second copy of their keys, so that a miss is verified too |
 
@@ -43,7 +43,7 @@ The full remedy is memory that corrects its errors.
 - `a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again` and `a_leader_whose_clock_has_gone_bad_abandons_no_stream_early` show the rest, and are expected to fail.
 
 These alter a stream at each step of its life, in tests of the ledger. The random histories, which now have erasures, private chats and keys too, verify every record
-after every command and across a snapshot. The trial on a real process was not repeated, and no test damages a gateway's copy of the page.
+after every command and across a snapshot.
 
 ## Cost
 A stream is charged 64 bytes more, and 8 for every 32 tokens. Each lookup hashes the description, and each read up to 62 tokens more than it returns. Reading the newest token takes
@@ -61,6 +61,7 @@ The other checksums cost the following, in the tests' optimized build on a busy 
 | the memory of a tombstone | 265 bytes | 312 bytes |
 
 A tombstone is therefore charged 320 bytes instead of 256, and their room has grown from 192 to 240 MiB so that as many fit. A stream is charged another 48 bytes.
+Records of refusals and of private chats have grown by about as much, and are charged as before so that as many fit. When full, each kind therefore takes about 15 MiB more than its 64.
 The ledger's version changes. The exit of an anchor is a crash like any other, so its replies pause while they move.
 
 ## Independent check
