@@ -65,8 +65,14 @@ Records of refusals and of private chats have grown by about as much, and are ch
 The ledger's version changes. The exit of an anchor is a crash like any other, so its replies pause while they move.
 
 ## Independent check
-This was of the checksums of replies.
+The first was of the checksums of replies.
 On real processes, 200 readers at once got the same bytes of replies of up to 8,000 tokens, both stored and running, and 30 did so with 20 log probabilities for each token.
 A stream was revived after its gateway's pause, and 640 streams went through a blackout, an emptied disk and restarts. No checksum raised a false alarm, and
 the random histories of the ledger now check that after every command and across a snapshot. That machine was too busy for the limits on pauses to be judged.
 One gap was found and closed: a new owner went on from its own copy of the reply unchecked, so its wrong tokens would have been committed on every anchor.
+
+A second was of the other checksums. No type that they cover has an unordered map or changes in place, and floats are hashed by their bits. On real processes, requests with negative zeros,
+subnormal numbers, repeated biases, schemas and tools raised no false alarm, before or after all anchors restarted. When a bit of the system prompt was flipped in a running anchor, it exited within 3 s, its reply
+finished elsewhere, and it came back sound. A gateway exited at its next chat. Two faults were found and fixed: [placement caught the panic](bug-241-placement-hides-damage.md) that should stop an anchor,
+and [each request copied and hashed the whole page](bug-242-requests-copy-the-page.md). The random histories had stopped checking that replies only grow during a cancellation or an erasure, and now exempt only
+the erased stream. An anchor's memory was not measured with every kind of record full.

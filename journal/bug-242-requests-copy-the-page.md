@@ -2,7 +2,7 @@
 
 ## How it showed
 An independent check of [bug 164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) found that a caller with no key made a gateway hash up to 224 KiB, with the logo, at each request for the page's
-settings or for a chat. Each chat also held its own copy of up to 96 KiB of text, for which no account was charged. On a real gateway, 1,500 requests that waited for their bodies added 207 MiB, and each held the system prompt. No release had this bug.
+settings or for a chat. Each chat also held its own copy of up to 96 KiB of text, for which no account was charged. On a real gateway, 1,500 requests that waited for their bodies added 207 MiB, against 55 MiB after the fix. No release had this bug.
 
 ## Cause
 The gateway verified and cloned all the settings whenever any part of them was wanted.
