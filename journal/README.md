@@ -296,6 +296,7 @@ since changed; [a table below](#old-words) translates them.
 - [269](bug-269-gateway-wakes-and-dies.md): a client lost its reply if its hung gateway woke for a moment and then died.
 - [270](bug-270-paused-anchor-disproves-an-exit.md): an anchor that woke from a pause could have a gateway's real exit disbelieved.
 - [271](bug-271-late-reads-fill-a-link.md): late reads of one stream could shut out a gateway's other callers.
+- [273](bug-273-revoked-keys-stall-the-ledger.md): many keys from a revoked operator key could stall the ledger.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

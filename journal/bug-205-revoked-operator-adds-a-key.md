@@ -47,4 +47,8 @@ The first form of the rule also undid revocations, which brought revoked keys ba
 The result then depended on the order of merges. A thief who also revoked his own key on the pilot kept his new keys if the pilot grew before it heard of the others, which can happen when the operator keeps the pilot's side.
 
 The check wrote the present rule. It searched random histories of additions, revocations, restored copies and merged folders, on one voter and on several. Merging was commutative, associative and idempotent, no revoked key came back,
-and a history that never split lost no key in a recovery or a fresh start. The present rule has been run in simulated time, and has not had a check by someone else.
+and a history that never split lost no key in a recovery or a fresh start.
+
+A second check ran the present rule through 20,000 seeded histories of the grants alone, with five folders that fell behind, growth, shrinking to one anchor, fresh starts and recoveries from any earlier state. No honest key was lost,
+and every copy agreed in the end, so long as revocations were made through the ledger or in a folder that was up to date. One that is made in an old folder can cause [bug 234](bug-234-honest-key-falls-with-its-author.md).
+A seal adds about 9 bytes to the 89 of each key that it lists, and 100,000 keys fit in one message. The check also found [bug 273](bug-273-revoked-keys-stall-the-ledger.md). The present rule has not been tried with real processes.

@@ -6,7 +6,9 @@ This is open. It is the price of the fix of [bug 205](bug-205-revoked-operator-a
 An operator adds a key through a lone anchor. A cluster is then founded, grown or recovered from a copy that is older than the key, and revokes that operator's key before any node has brought it the new one.
 When a folder that has both is read, the new key gets 401 everywhere. That breaks D7 in [the list](../docs/verdicts.md). The operator must add another key.
 
-A key that `draftmesh secrets add` made, or that a grown cluster confirmed, is not affected. Nor is any key in a history that never splits.
+That needs no second cluster. It is enough that `draftmesh secrets revoke` is run on a folder that is older than the key, and that a ledger which lacks the key reads that folder first, as it may after a fresh start.
+
+A key that `draftmesh secrets add` made, or that a grown cluster confirmed, is not affected. Nor is a key whose author is revoked only in ledgers and folders that have the key.
 
 ## Cause
 The cluster's seal on the operator key does not list the new key, so the key is taken for one that was added after the revocation.

@@ -18,4 +18,4 @@ Placement passes on a panic that comes from a checksum (`placement/policy_panics
 None.
 
 ## Independent check
-None has been made yet.
+The test fails without the fix. The check read every other place that catches a panic. The program's hook ends the process before a task or thread can be joined, and the only other hook that holds a panic back is llguidance's, whose code reads no checked record.

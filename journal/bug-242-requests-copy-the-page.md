@@ -17,4 +17,4 @@ Requests share one copy again (`gateway/src/upstream/page.rs`). A chat verifies 
 A gateway does not notice damage to the name, greeting, logo or sampling settings that it gives to a browser, until an operator reads them there.
 
 ## Independent check
-None has been made yet.
+Both tests fail without the fix. The check read every use of the shared copy, and found no chat that takes an unverified system prompt.

@@ -8,7 +8,7 @@
 //!
 //! Nothing here puts a key back in force. Lists only shrink, so the order of merges does not matter.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -66,24 +66,36 @@ impl Grants {
     pub(super) fn seal(&mut self, held: &Self) {
         let is_due =
             |it: &&Grant| it.awaits_seal() && self.latest(it).is_some_and(Grant::awaits_seal);
-        let sealed =
-            |author: &Grant| author.sealed_with(held.added_by(author).map(Grant::caller).collect());
+        let additions = held.additions();
+        let sealed = |author: &Grant| {
+            let added = additions.get(&author.caller()).into_iter().flatten();
+            author.sealed_with(added.map(Grant::caller).collect())
+        };
         self.merge(Vec::from_iter(held.iter().filter(is_due).map(sealed)));
     }
 
-    fn added_by(&self, author: &Grant) -> impl Iterator<Item = &Grant> {
-        let author = Some(author.caller());
-        self.iter().filter(move |grant| grant.provenance.added_by == author)
+    /// The provisional grants, by author. A search for each author would stall the ledger, since a
+    /// thief can make every key one.
+    fn additions(&self) -> BTreeMap<CallerId, Vec<Grant>> {
+        let mut additions = BTreeMap::<_, Vec<_>>::new();
+        for grant in self.iter() {
+            if let Some(author) = grant.provenance.added_by {
+                additions.entry(author).or_default().push(grant.clone());
+            }
+        }
+        additions
     }
 
     /// Revokes each provisional key that its author's seal does not list, and all that it added.
     pub(super) fn revoke_unlisted_additions(&mut self) {
         let is_author = |it: &&Grant| it.kind == Kind::OperatorKey && it.provenance.seal.is_some();
         let mut authors: Vec<_> = self.iter().filter(is_author).cloned().collect();
+        let additions = self.additions();
         while let Some(author) = authors.pop() {
             let listed = author.provenance.seal.as_ref().expect("it is sealed");
-            let unlisted = self.added_by(&author).filter(|it| !listed.contains(&it.caller()));
-            for revoked in Vec::from_iter(unlisted.map(|it| it.sealed_with(BTreeSet::new()))) {
+            let added = additions.get(&author.caller()).into_iter().flatten();
+            let unlisted = added.filter(|it| !listed.contains(&it.caller()));
+            for revoked in unlisted.map(|it| it.sealed_with(BTreeSet::new())) {
                 if self.latest(&revoked) != Some(&revoked) {
                     self.by_digest.insert(revoked.digest.clone(), revoked.clone());
                     authors.push(revoked);

@@ -1,3 +1,5 @@
+use std::time::{Duration, Instant};
+
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -133,6 +135,23 @@ fn a_thief_cannot_bring_a_key_back_by_revoking_the_operator_who_revoked_it_on_a_
     let pilot = after(image(), One, [("ann", revoke("bob"))]);
     let others = after(image(), Several, [("bob", revoke("ann"))]);
     assert_eq!(names(&reading(others, &[&pilot])), ["cy"]);
+}
+
+/// This takes about a second. It took minutes when each revoked key cost a search of all the others.
+#[test]
+fn a_long_chain_of_keys_from_an_old_copy_does_not_stall_the_ledger() {
+    let mut author = operator("bob").caller();
+    let chain = Vec::from_iter((0..50_000).map(|number| {
+        let mut key = operator(&number.to_string());
+        key.provenance.added_by = Some(author);
+        author = key.caller();
+        key
+    }));
+    let mut real = after(image(), Several, [("ann", revoke("bob"))]);
+    let began = Instant::now();
+    real.record(chain, Several);
+    assert!(began.elapsed() < Duration::from_secs(60), "the ledger stalls");
+    assert_eq!(names(&real), ["ann", "cy"]);
 }
 
 /// See `journal/bug-234-honest-key-falls-with-its-author.md`.
