@@ -280,6 +280,8 @@ since changed; [a table below](#old-words) translates them.
 - [240](bug-240-timed-trials-end-a-harmless-stream.md): an attempt at bug 186 ended harmless streams, and was taken out.
 - [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
 - [242](bug-242-requests-copy-the-page.md): each request took its own copy of the chat page's settings.
+- [244](bug-244-anchor-takes-up-drafting-too-late.md) (open): after very good peers, an anchor takes up its own drafting too late.
+- [245](bug-245-own-drafts-that-turn-costly.md) (open): an anchor's own drafts keep too small a reserve against wrong costs.
 - [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
 - [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
 - [249](bug-249-empty-messages-fill-the-tokenizers-queue.md): requests to `/tokenize` with thousands of empty messages filled an anchor's memory.

@@ -36,7 +36,7 @@ The test's two seeds and ten others now give 1.04 to 1.12 at p99. That is a meas
 Where honest peers help much, private streams share their anchor with more streams, and so gain less. This was not measured, but `private_streams_gain_too_since_their_anchor_runs_fewer_streams` still passes.
 An anchor that has most of the good peers gets less of a burst of prompts than it did.
 
-The anchor's own drafts have a smaller reserve against wrong costs while a stream is out of slack. The later changes, with that of bug 220, moved TPOT by under 1% at p50 and p99 in rehearsals of one seed.
+The anchor's own drafts have a smaller reserve against wrong costs, whether or not a stream is out of slack. That made [bug 245](bug-245-own-drafts-that-turn-costly.md) worse. The later changes, with that of bug 220, moved TPOT by under 1% at p50 and p99 in rehearsals of one seed.
 Those were the peak with no peers, with 600 and with slow ones, and a quiet hour with and without peers.
 
 ## Independent check
@@ -52,7 +52,7 @@ A record of every pass showed two such spells. Each held one anchor for about 7 
   The anchor drafted for 75 streams in 16 ms, and then verified 30 tokens, so the streams fell further behind. Now a pass may always spend on the anchor's own drafts half of what one level of them
   should save, less the time that drafting took (`speculation/src/scheduler.rs`). Peers' drafts keep the whole reserve.
 - **The anchor could not begin to draft.** Peers had served all its streams, so its draft model had read none of their texts. One draft pass has time to read only a few, and those few never repaid its fixed cost.
-  Now a draft pass that begins a text is judged by what all the streams would gain once they have been read (`scheduler/draft_passes.rs`). The waste cap still bounds what that can lose.
+  Now a draft pass that begins a text is judged by what all the streams would gain once they have been read (`scheduler/draft_passes.rs`). The waste cap still bounds what its drafting can lose, and slack bounds its reading.
 
 These are rehearsals of 200 clients with 5% of the chats private, from seed 505 on. The figure is TPOT at p99, divided by that with no peers.
 
@@ -63,5 +63,8 @@ These are rehearsals of 200 clients with 5% of the chats private, from seed 505 
 | and the first change | 16 | 1 | 1.24 |
 | and the second | 32 | 0 | 1.12 |
 
-With the second change but not the first, the worst TPOT at p99 of the 32 seeds was 74 ms, against 66 ms with both. No bound has been proved, and these changes have had no independent check yet.
+With the second change but not the first, the worst TPOT at p99 of the 32 seeds was 74 ms, against 66 ms with both. No bound has been proved.
 Any change to the scheduler moves the spells to other seeds, so the two unit tests guard these changes better than the rehearsals do.
+
+An independent check switched off each of the two changes, and its unit test failed. The second is not a whole cure: an anchor can still be too slow to take up drafting ([bug 244](bug-244-anchor-takes-up-drafting-too-late.md)).
+The first made [bug 245](bug-245-own-drafts-that-turn-costly.md) worse. [Bug 220](bug-220-liars-slow-one-anchor.md#independent-check) lists what else was rehearsed.

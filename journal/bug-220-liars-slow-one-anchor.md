@@ -49,7 +49,7 @@ and 0.73, 0.76 and 0.76 with it. With the later fixes of bug 121 too, four runs 
 
 Six more runs went two at a time beside compilers, and gave 0.66, 0.72, 1.09, 1.10, 1.16 and 1.59. They are poor evidence, since whole replies with no peers took up to 300 ms a token at p99.
 In the worst, two thirds of the clients stopped asking for a few seconds and came back together. All three anchors then ran at over 50 ms a token for about 9 s, and verified few of the tokens that they drafted.
-Whether such a burst slows them as much with no peers was not tested.
+The independent check below rehearsed such a burst.
 
 ## Test
 - `perfect_peers_that_arrive_at_the_peak_and_draft_far_ahead_slow_no_anchor`
@@ -60,4 +60,12 @@ Whether such a burst slows them as much with no peers was not tested.
 None was found. [Bug 121](bug-121-a-few-private-chats-crowd-other-anchors.md#cost) has rehearsals with the fixes of both bugs.
 
 ## Independent check
-There has been none yet.
+Each part of the fix was switched off, and its unit test failed. Then 36 rehearsals with fresh seeds covered every hostile fleet, 3 to 200 clients, short and long replies, long prompts,
+private chats, schemas, and the fast and compute-bound costs, though not every combination. In 34, TPOT was at most 1.09 times that with no peers, and 1.05 times that with no drafts. The other two showed [bug 244](bug-244-anchor-takes-up-drafting-too-late.md), which is older than this fix.
+
+Bursts were rehearsed with 400 clients, one seed and two hostile fleets. When two thirds of the clients paused for 4 s, TPOT at p99 was 0.89 and 1.19 times that with no peers. When all paused for 8 s it was 1.06 and 1.17 times,
+and with no peers it was twice that of the first burst. So a burst alone could explain the real run's 1.59. But whole replies, timed from the request, took 1.26 and 1.36 times as long after the second burst, and freezing all anchors for 3 s gave 1.33 and 1.34 for TPOT.
+A rehearsal measures a fixed range of requests, which begins earlier with peers, so the two runs may not have seen the same part of the stall. That question is not settled.
+
+A reading of the code found two small errors in the waste caps, which were not measured. A draft pass is divided between the two caps by its paths and not by its tokens, so the anchor's own cap pays for some of the peers' tokens that it runs.
+And up to one of those tokens for each stream can still be taken for reading.

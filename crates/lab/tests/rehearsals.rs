@@ -200,6 +200,29 @@ fn an_anchor_that_left_the_drafting_to_peers_takes_it_up_again_when_they_fail() 
     assert_not_crowded_among_200_clients(516);
 }
 
+fn assert_drafts_in_time(plain: &Rehearsal, fleet: Fleet) {
+    let attacked = Rehearsal { fleet: Some(fleet), ..plain.clone() };
+    let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
+    assert!(slowdown <= 1.2, "at {slowdown:.3} times, the anchor took up drafting too late");
+}
+
+/// Bug 244, which is still open.
+#[test]
+#[should_panic(expected = "the anchor took up drafting too late")]
+fn a_busy_anchor_drafts_at_once_when_the_drafts_of_very_good_peers_are_barred() {
+    let requests = Requests { max_reply_tokens: Some(48), ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed: 7_107, ..alone(96, 800) };
+    assert_drafts_in_time(&plain, fleet("fleet-nasty"));
+}
+
+/// Bug 244 again.
+#[test]
+#[should_panic(expected = "the anchor took up drafting too late")]
+fn a_quiet_anchor_drafts_at_once_when_very_good_peers_fail_a_stream() {
+    let plain = Rehearsal { policy: Policy::default(), seed: 7_105, ..alone(3, 40) };
+    assert_drafts_in_time(&plain, fleet("attacks/selective"));
+}
+
 #[test]
 fn peers_that_rush_very_short_replies_hardly_slow_the_others() {
     for (tokens, clients, self_draft) in [(12, 36, false), (8, 48, true)] {

@@ -47,8 +47,10 @@ impl Rehearsal {
     fn wave(&mut self, streams: u32, price: impl Fn(usize) -> f64, lies: f64) -> f64 {
         (0..streams).for_each(|_| self.begin_stream());
         let Self { anchor, rng, .. } = self;
-        let mut seconds = 0.0;
-        while let Some(plan) = anchor.engine.plan(anchor.now) {
+        let (mut seconds, mut last_pass_ended) = (0.0, anchor.now);
+        while let Some(plan) = anchor.plan() {
+            // This is the time that the anchor's own draft model took, if it has one.
+            seconds += (anchor.now - last_pass_ended).as_secs_f64();
             anchor.engine.dispatch(anchor.now);
             anchor.let_peers_answer(rng, lies);
             let drafts: usize = plan.batch().iter().map(|segment| segment.drafts.len()).sum();
@@ -56,6 +58,7 @@ impl Rehearsal {
             let usual = price(plan.tokens()) + surcharge;
             let elapsed = Duration::from_secs_f64(usual * rng.random_range(0.85..1.15));
             anchor.now += elapsed;
+            last_pass_ended = anchor.now;
             let progress = anchor.engine.advance(
                 plan.run(&mut *anchor.model, &Clock::stopped()),
                 elapsed,
@@ -134,6 +137,23 @@ fn a_very_short_reply_borrows_no_slack_beyond_its_max_tokens() {
             assert!(time < 1.2, "{time} for {reply_tokens} tokens, with seed {seed}");
         }
     }
+}
+
+/// Bug 245, which is still open.
+#[test]
+#[should_panic(expected = "the anchor's own drafts kept too small a reserve")]
+fn a_very_short_reply_keeps_promise_4_when_the_anchors_own_drafts_cost_ten_times_more() {
+    let time = |seed, peers| {
+        let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(0.8);
+        let mut rehearsal = Rehearsal { anchor, ..Rehearsal::new(seed) };
+        for streams in [1, 1, 1, 4, 1] {
+            rehearsal.wave(streams, quiet_seconds, 0.1);
+        }
+        let surcharge = 9.0 * 0.0115;
+        Rehearsal { reply_tokens: 8, surcharge, ..rehearsal }.wave(1, quiet_seconds, 0.9)
+    };
+    let worst = (0..6).map(|seed| time(seed, 4) / time(seed, 0)).fold(0.0, f64::max);
+    assert!(worst < 1.2, "at {worst:.2} times, the anchor's own drafts kept too small a reserve");
 }
 
 #[test]
