@@ -122,8 +122,8 @@ impl RequestTokenizer {
 
     async fn tokenize(&self, opening: Arc<OpenStream>) -> Result<(Request, u32), Refusal> {
         let (tokenizer, context_tokens) = (self.tokenizer.clone(), self.context_tokens);
-        let (account, messages) = (opening.account, opening.chat.messages.len());
-        let bytes = messages * size_of::<Message>() + protocol::encoded_len(&*opening);
+        let account = opening.account;
+        let bytes = overhead(&opening.chat.messages) + protocol::encoded_len(&*opening);
         let work = move |must_be_quick| {
             let seed = ledger::fallback_seed(opening.stream);
             let chat = Chat { must_be_quick, ..opening.chat.clone() };
@@ -192,7 +192,7 @@ impl RequestTokenizer {
             TokenizerTask::Encode(chat) => &chat.messages[..],
             TokenizerTask::Decode(_) => &[],
         };
-        let bytes = size_of_val(messages) + protocol::encoded_len(&task);
+        let bytes = overhead(messages) + protocol::encoded_len(&task);
         let tokenizer = self.tokenizer.clone();
         let work = move |must_be_quick| match &task {
             TokenizerTask::Encode(chat) => {
@@ -218,6 +218,11 @@ impl RequestTokenizer {
             }
         }
     }
+}
+
+/// The memory that messages and their tool calls take even if they are empty.
+fn overhead(messages: &[Message]) -> usize {
+    messages.iter().map(|message| size_of_val(message) + size_of_val(&*message.tool_calls)).sum()
 }
 
 /// How many of the prompt's first tokens depend only on the operator's system prompt, and so may be

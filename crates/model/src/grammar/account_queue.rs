@@ -83,7 +83,7 @@ impl State {
         self.note_sharing(now);
         let may_begin = |turn: &Turn| turn.not_before <= now && self.has_room_for(turn.cost);
         let turn = self.turns.remove(self.turns.iter().position(may_begin)?)?;
-        if let Cost::Costly(_) = turn.cost {
+        if matches!(turn.cost, Cost::Costly(_)) && self.last_shared.is_some() {
             // Its grammar has had a turn, so the other replies with that grammar go to the back.
             self.turns.make_contiguous().sort_by_key(|other| other.cost == turn.cost);
         }
@@ -296,6 +296,25 @@ mod tests {
     fn replies_that_share_their_accounts_only_costly_grammar_rebuild_two_at_a_time() {
         let now = Instant::now();
         assert_eq!(begin(&mut queued([Costly(0); 30], now), now), [Costly(0); COSTLY_CALLS]);
+    }
+
+    /// Bug 247.
+    #[test]
+    fn replies_that_share_their_accounts_only_costly_grammar_keep_their_places_in_the_queue() {
+        let now = Instant::now();
+        let mut state = queued([Costly(0); 30].into_iter().chain([Ordinary; 30]), now);
+        assert_eq!(begin(&mut state, now), [Costly(0), Costly(0), Ordinary, Ordinary]);
+    }
+
+    /// Bug 185.
+    #[test]
+    #[should_panic(expected = "it waits for a call to end")]
+    fn the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar() {
+        let now = Instant::now();
+        let mut state = queued([Extended, Costly(0)].repeat(15), now);
+        begin(&mut state, now);
+        state.turns.extend(queued([Costly(1)], now).turns);
+        assert_eq!(begin(&mut state, now), [Costly(1)], "it waits for a call to end");
     }
 
     #[test]

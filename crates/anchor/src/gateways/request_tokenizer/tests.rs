@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{Fingerprint, GrammarWorkers, PromptOptions, ReplyFormat, Vocabulary};
+use model::{Fingerprint, GrammarWorkers, PromptOptions, ReplyFormat, ToolCall, Vocabulary};
 use protocol::{CallerId, StreamId};
 use stand_in::Weights;
 use tokio::time::timeout;
@@ -198,17 +198,48 @@ async fn a_slow_prompt_does_not_wait_for_the_slow_prompts_of_other_accounts() {
     assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
 }
 
+/// Bug 176. The limits of a first try do not cover the parsing of its tools, which is not in the sandbox.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited for other accounts' prompts")]
+async fn a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts() {
+    let tokenizer = &new_tokenizer(Tokenizing::Inline);
+    let asking = async { tokenizer.in_turn(CallerId(1).into(), 0, |_| Ok(())).await.unwrap() };
+    let wait = wait_behind_thirty(&tokenizer.ordinary, asking).await;
+    assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
+}
+
+/// How many are refused, if one account sends `chat` to `/tokenize` once more than it has places for
+/// long prompts, and then does the same with completions.
+fn refusals_of_33(chat: Chat) -> [usize; 2] {
+    let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
+    let task = TokenizerTask::Encode(chat.clone().into());
+    let opening = OpenStream::new(StreamId(0), CallerId(1), chat);
+    assert!(protocol::encoded_len(&opening) < LONG_BYTES);
+    [true, false].map(|only_tokenizes| {
+        let ask = async || match only_tokenizes {
+            true => tokenizer.run(CallerId(1).into(), task.clone()).await.err(),
+            false => tokenizer.prepare(opening.clone()).await.err(),
+        };
+        let flood: FuturesUnordered<_> = (0..33).map(|_| ask()).collect();
+        let refusals: Vec<_> = with_all_offered_first(flood.collect());
+        refusals.iter().filter(|it| **it == Some(BUSY)).count()
+    })
+}
+
 /// Bug 249. An empty message is sent as four bytes, and held as twenty times as many.
 #[test]
 fn chats_of_many_empty_messages_take_the_places_of_long_prompts() {
-    let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
     let chat = Chat::new(vec![Message::new(Role::User, ""); LONG_BYTES / 5]);
-    let task = || TokenizerTask::Encode(chat.clone().into());
-    assert!(protocol::encoded_len(&task()) < LONG_BYTES);
-    let flood: FuturesUnordered<_> =
-        (0..33).map(|_| tokenizer.run(CallerId(1).into(), task())).collect();
-    let answers: Vec<_> = with_all_offered_first(flood.collect());
-    assert_eq!(answers.iter().filter(|it| it.as_ref().err() == Some(&BUSY)).count(), 1);
+    assert_eq!(refusals_of_33(chat), [1, 1]);
+}
+
+/// Bug 250.
+#[test]
+fn chats_of_many_empty_tool_calls_take_the_places_of_long_prompts() {
+    let (id, name, arguments) = Default::default();
+    let tool_calls = vec![ToolCall { id, name, arguments }; LONG_BYTES / 32];
+    let chat = Chat::new(vec![Message { tool_calls, ..Message::new(Role::Assistant, "") }]);
+    assert_eq!(refusals_of_33(chat), [1, 1]);
 }
 
 /// Has `caller` render a short prompt for each of `millis`, one after another.
