@@ -235,7 +235,7 @@ since changed; [a table below](#old-words) translates them.
 - [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [172](bug-172-partial-copy-hides-a-lost-disk.md): a voter that had copied only part of the log hid the loss of its disk, and commits were silently lost.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
-- [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay long prompts, and other slow ones.
+- [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay long prompts and other slow ones, and that dozens of accounts can still delay short ones.
 - [177](bug-177-gateways-follow-a-restored-pilot.md): the intact servers' gateways followed a restored pilot, and then shut out their own anchors.
 - [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
@@ -285,6 +285,7 @@ since changed; [a table below](#old-words) translates them.
 - [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
 - [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
 - [249](bug-249-empty-messages-fill-the-tokenizers-queue.md): requests to `/tokenize` with thousands of empty messages filled an anchor's memory.
+- [250](bug-250-empty-calls-fill-the-tokenizers-queue.md): chats with thousands of empty tool calls did the same.
 - [251](bug-251-right-anchor-exits.md): the anchor with the right model exited when the other two had the wrong one.
 - [252](bug-252-peers-exit-for-the-anchors-mistake.md): peers exited when the anchors were started with the wrong model.
 - [253](bug-253-long-unstreamed-replies.md) (open): an unstreamed reply can take over 90 s.

@@ -1,6 +1,6 @@
 # Bug 176: the first slow prompts of a few accounts delay everyone's tokenizing
 
-This bug is open, for prompts that are long or are themselves slow.
+This bug is open, for prompts that are long or are themselves slow, and for all prompts beside dozens of hostile accounts.
 
 ## How it showed
 An independent check of [bug 129](bug-129-quick-prompts-hide-slow-ones.md) gave a real anchor a chat template that is slow on some short prompts. As four keys began to send those, another key's `/tokenize` took up to 1.9 s on a
@@ -38,12 +38,15 @@ The anchor and its workers reached 381 MiB, and 344 MiB before. One key's 400 or
 ## Cost
 A slow prompt is begun twice, and an account renders only one at a time.
 
-More than six accounts can still fill the first queue, but each rendering holds a thread for only 20 ms of CPU time. Tokenizing can now take 17 of an anchor's threads, and not six.
+More than six accounts can still fill the first queue, but each rendering holds a thread for only 20 ms of CPU time, once its tools have been parsed. Tokenizing can now take 17 of an anchor's threads, and not six.
 The new queue can hold 32 MiB of requests.
 
 ## What is left
 A prompt that is itself slow waits if three other accounts have slow ones. A prompt over 32 KiB, however ordinary, waits if two others have long ones that are slow.
 Both break L15. The template need not be odd: deeply nested tools are slow in any that uses `tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md).
+
+A short ordinary prompt waits too if dozens of accounts send nested tools. The limits of a first try do not cover the parsing of its tools, which is not in the sandbox.
+`a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts` is expected to fail.
 
 No fix has been built. Memory allows no thread of 32 MiB for every account. Renderings would have to share a budget as grammars do, and so would the tokenizing of their text, which is not in the sandbox.
 A quick first try for long prompts would help only those up to 128 KiB, and would need a second queue of large requests.
@@ -61,8 +64,11 @@ and before the fix. Chats of 100 tools or of 301 turns were never refused beside
 | 30 keys, the same | nested tools of 6 KB | 503 after 4 | 503 after 4 |
 | 30 keys, nested tools and a long message | 40 KB of plain text | 503 after 4 | 503 after 4 |
 
-So the fix holds for short ordinary prompts, and the bug was opened again for the last two rows. The anchor and its workers reached 331 MiB, against 290. The fix adds no cache, and by reading, a wait tells only that others have slow prompts.
+So the fix held for short ordinary prompts, and the bug was opened again for the last two rows. The anchor and its workers reached 331 MiB, against 290. The fix adds no cache, and by reading, a wait tells only that others have slow prompts.
 The check also found [bug 249](bug-249-empty-messages-fill-the-tokenizers-queue.md).
+
+A second check ran both versions side by side. An ordinary prompt of 40 KB was served or refused alike under each of five loads. Beside 30 keys' short slow prompts, it waited at most 0.57 s, against 0.75 before.
+Both versions gave it 503 beside four or more keys' slow long prompts. Both also gave a short ordinary prompt 503 beside 58 keys' nested tools of 31 KB.
 
 The attack that reached 1,346 MiB was not repeated exactly. It uses the stand-in, which has no template, so none of its prompts can enter the new queue.
 Eight keys that sent costly grammars, stored replies and new prompts for four minutes took an anchor and its workers to 757 MiB, but did not fill its storage.

@@ -12,7 +12,7 @@ Until then, nothing tells it from one that only rebuilds. So 30 of them hold bot
 
 ## Fix for one costly schema
 Replies that have overrun now take turns by grammar, and one grammar may hold only one of the two threads while another wants one. Extended calls have a fifth thread, at the lowest priority, and no longer hold one of the two.
-So one costly schema leaves a thread for the account's others, however many replies it has. Only the order of calls has changed, and it has no part in how a reply ends.
+So one costly schema gives up a thread to the account's others after one call, however many replies it has. Only the order of calls has changed, and it has no part in how a reply ends.
 
 On a real anchor, one key began 30 replies with masks of about 2 s, and then a reply that rebuilds, which takes 6 to 10 s alone. Its text was the same in every run.
 The machine had three to five runnable threads for each core, so the figures are rough.
@@ -28,7 +28,8 @@ The scripts of bugs 15, 16 and 19 were run again, and held.
 The cost is that an account's replies with one schema rebuild one at a time while those with another do too. An account can make five calls at once, and not four.
 
 ## What is left
-Two or more costly schemas still fill both threads. So does one that several patrons or salts use ([bug 248](bug-248-turns-tell-anothers-schema.md)). And a reply still waits for the costly replies that have its own schema.
+Two or more costly schemas still fill both threads. So does one that several patrons or salts use ([bug 248](bug-248-turns-tell-anothers-schema.md)). And a reply still waits for the costly replies that have its own schema,
+or for one call of those that have another.
 
 Two further orders were built and taken out. Each let a reply go first once it had shown that it only rebuilds: by getting a mask within its first 1.2 s, or else within 0.11 s.
 Beside one schema, the reply still took 31 to 89 s with the first, and 82 s with the second. Costly calls were seen on both threads, so the costly replies had passed as well: their first masks are cheap.
@@ -48,7 +49,7 @@ These were not built.
 - `the_thread_for_extended_calls_makes_no_others`
 
 `a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time` is still expected to fail. Its 30 costly replies now have a grammar each.
-So is `a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar`.
+So is `a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar`, and so is `the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar`.
 
 ## Independent check
 At first a grammar never got both threads, which slowed honest replies that share one schema ([bug 247](bug-247-one-schema-rebuilds-on-one-thread.md)). The table above is from before that was mended.

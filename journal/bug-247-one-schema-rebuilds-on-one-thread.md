@@ -21,12 +21,21 @@ A grammar is held to one thread only while another grammar of its account wants 
 In one run of the 60 replies, the median was then 4.5 s, against 4.3 s before the fix of bug 185. The longest pause was 9.3 s, against 6.4.
 
 ## Test
-`replies_that_share_their_accounts_only_costly_grammar_rebuild_two_at_a_time`
+- `replies_that_share_their_accounts_only_costly_grammar_rebuild_two_at_a_time`
+- `replies_that_share_their_accounts_only_costly_grammar_keep_their_places_in_the_queue`
 
 ## Cost
 A reply with another schema may wait for one call to end when it begins to rebuild. Beside 30 replies of one very costly schema, such a reply took 23 s and paused once for 6.6 s, against 11 s and 0.2 s.
-So the test by which it got a thread at once was replaced with
-`one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it`.
+So the test by which it got a thread at once is now expected to fail, as part of bug 185.
+`one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it` bounds the wait.
 
 ## Independent check
-There has been none yet.
+The fix had missed a case. At each turn of a grammar, its other replies went behind all the account's ordinary ones, even if it was the only costly grammar. They now keep their places in that case.
+
+The test of getting a thread at once had been replaced with a weaker one. It was not wrong, since the wait breaks L15, so it is back.
+
+A search of 2,000 seeds ran the order of turns alone in simulated time, with up to 61 replies and five grammars. Every reply ended, and no turn was left over.
+No wait was longer than 0.7 s for each reply in the account, with calls of up to 1.2 s.
+
+On real anchors, 58 replies with one schema ran beside two with another salt. Their tokens were the same as before the fix of bug 185. The median reply took 120 s against 102, and its longest pause was 5.7 s against 4.4.
+That was one run, with eight runnable threads for each core. The turns by grammar were kept, because they can at worst halve the threads of honest replies, and they cut the delay from one costly schema from over 140 s to 23.

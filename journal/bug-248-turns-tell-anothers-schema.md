@@ -17,4 +17,5 @@ The hash covers the cache scope too.
 One costly schema that two patrons or salts use can fill both of their account's threads, as two schemas can.
 
 ## Independent check
-There has been none yet.
+By reading, every reply has its scope before it first joins a queue, and nothing else in the order of turns depends on its grammar. The timing was not measured.
+[Bug 247's check](bug-247-one-schema-rebuilds-on-one-thread.md#independent-check) measured the cost to honest replies with two salts.

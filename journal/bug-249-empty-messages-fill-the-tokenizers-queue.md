@@ -16,7 +16,9 @@ The same load then took the anchor to 359 MiB, and no short prompt got 503. The 
 `chats_of_many_empty_messages_take_the_places_of_long_prompts`
 
 ## Cost
-`/tokenize` takes a chat of over about 400 messages as a long prompt.
+`/tokenize` takes a chat of over about 400 messages as a long prompt. Beside 30 keys' slow long prompts, one of 601 turns now gets 503 where it was served, as [bug 176](bug-176-first-slow-prompts-delay-others.md) describes.
 
 ## Independent check
-There has been none yet.
+Real anchors were sent 13 shapes of chat, and each had the same tokens as before the fix. A chat of 601 turns was never refused when one key sent it from 100 clients, or 30 keys from two each.
+Floods of empty parts, nested arrays and nested objects took an anchor to at most 333 MiB, and its gateway to 234. Empty tool calls were not counted, which is [bug 250](bug-250-empty-calls-fill-the-tokenizers-queue.md).
+The input items of the Responses API were only read, and not sent. They become the same messages and calls.

@@ -73,7 +73,7 @@ Some costs show only under other loads:
 - A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal.
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A prompt that [takes over 20 ms to render](bug-176-first-slow-prompts-delay-others.md) is begun twice, and an account renders one such at a time. While an account's replies with several schemas have overrun, those of each [rebuild one at a time](bug-185-new-costly-replies-delay-a-rebuild.md), and not two.
-  `/tokenize` takes a chat of [over about 400 messages](bug-249-empty-messages-fill-the-tokenizers-queue.md) as a long prompt, as a completion does.
+  `/tokenize` takes a chat of [over about 400 messages](bug-249-empty-messages-fill-the-tokenizers-queue.md) as a long prompt, as a completion does. For both, [each tool call](bug-250-empty-calls-fill-the-tokenizers-queue.md) counts as 72 bytes more.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).
 
 ## Formats and protocols

@@ -1,0 +1,21 @@
+# Bug 250: chats with thousands of empty tool calls filled an anchor's memory
+
+## How it showed
+In an independent check of [bug 249](bug-249-empty-messages-fill-the-tokenizers-queue.md), 58 keys kept sending `/tokenize` one message with 10,500 empty tool calls, on a busy machine.
+In 90 s a real anchor with SmolLM2 grew from about 330 MiB to 469, and other keys' short prompts got 503. The run had filled only about 250 of the 2,048 places for short prompts. The previous version did the same.
+
+## Cause
+A chat was taken as long by its size on the link and the memory of its messages, but not that of their calls. An empty call is sent as three bytes and held as 72.
+So each place for a short prompt could hold 750 KB. Completions had the same fault.
+
+## Fix
+The calls are counted too, so these requests share the 64 places for long prompts.
+
+## Test
+`chats_of_many_empty_tool_calls_take_the_places_of_long_prompts` covers `/tokenize` and completions, and fails for both without the fix.
+
+## Cost
+Each call counts as 72 bytes more towards the 32 KiB over which a prompt is long. So a chat with 100 calls is long 7 KB sooner, and can then wait for others' slow long prompts ([bug 176](bug-176-first-slow-prompts-delay-others.md)).
+
+## Independent check
+There has been none.
