@@ -21,4 +21,3 @@ The same load then took the anchor to 359 MiB, and no short prompt got 503. The 
 ## Independent check
 Real anchors were sent 13 shapes of chat, and each had the same tokens as before the fix. A chat of 601 turns was never refused when one key sent it from 100 clients, or 30 keys from two each.
 Floods of empty parts, nested arrays and nested objects took an anchor to at most 333 MiB, and its gateway to 234. Empty tool calls were not counted, which is [bug 250](bug-250-empty-calls-fill-the-tokenizers-queue.md).
-The input items of the Responses API were only read, and not sent. They become the same messages and calls.
