@@ -84,10 +84,12 @@ impl Replay {
     /// says nothing against the state in memory, which is then the only one that this replica has.
     pub(super) fn check(mut self, disk: &dyn Disk, in_memory: Digest) -> Result<(), Error> {
         let index = self.last.index;
-        match self.digest(disk) {
-            Some(replayed) if replayed != in_memory => return Err(Error::Damaged { index }),
-            Some(_) => {}
-            None => tracing::warn!(index, "the ledger could not be checked against the disk"),
+        let Some(replayed) = self.digest(disk) else {
+            tracing::warn!(index, "the ledger could not be checked against the disk");
+            return Ok(());
+        };
+        if replayed != in_memory {
+            return Err(Error::Damaged { index });
         }
         let (end, digest) = (Some(self.last), Some(in_memory));
         self.baseline.advance(Kept { end, digest, state: self.check.state });

@@ -23,6 +23,27 @@ pub(crate) enum Command {
 pub(crate) struct State {
     pub(crate) notes: Vec<u64>,
     pub(crate) kept: Vec<String>,
+    pub(crate) old_record: OldRecord,
+}
+
+/// No command changes it, and a state shares it with its clones, as the ledger does an ended stream.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct OldRecord(Arc<AtomicBool>);
+
+impl OldRecord {
+    pub(crate) fn damage(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+impl PartialEq for OldRecord {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_damaged() == other.is_damaged()
+    }
 }
 
 /// What any replica, in any life, has had in each place.

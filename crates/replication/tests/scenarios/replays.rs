@@ -51,14 +51,55 @@ fn a_sound_leader_with_no_witness_is_copied_at_once() {
     assert!(cluster.commits_through(&survivors) < ms(2_000));
 }
 
+/// Replaces the first bytes of a stored snapshot, and returns those that were there.
+fn overwrite_snapshot(cluster: &Cluster, anchor: usize, bytes: [u8; 3]) -> [u8; 3] {
+    let disk = cluster.disk(anchor);
+    let snapshot = disk.list().unwrap().into_iter().find(|name| name.starts_with("snapshot"));
+    let (file, mut old) = (disk.open(&snapshot.unwrap()).unwrap(), [0; 3]);
+    file.read(0, &mut old).unwrap();
+    file.write(0, &bytes).unwrap();
+    old
+}
+
 #[test]
 fn a_leader_whose_stored_snapshot_has_gone_bad_is_still_copied_and_stores_a_good_one() {
     let (mut cluster, survivors @ [leader, _]) = needing_a_copy();
-    let disk = cluster.disk(leader);
-    let snapshot = disk.list().unwrap().into_iter().find(|name| name.starts_with("snapshot"));
-    disk.open(&snapshot.unwrap()).unwrap().write(0, b"rot").unwrap();
+    overwrite_snapshot(&cluster, leader, *b"rot");
     cluster.heal();
     cluster.recovers_on(&survivors);
     cluster.run(COMPACT_EVERY);
     assert!(!cluster.stored(leader).notes.is_empty());
+}
+
+#[test]
+fn damage_that_the_last_checked_state_shares_reaches_neither_a_copy_nor_a_disk() {
+    for_seeds("0..4", |seed| {
+        let mut cluster = Cluster::serving(3, seed);
+        let [corrupt, copy, sound] = cluster.roles();
+        cluster.hold(copy);
+        cluster.run(COMPACT_EVERY + ms(300 * (seed % 12)));
+        cluster.state(corrupt).old_record.damage();
+        cluster.kill(sound);
+        cluster.run(COMPACT_EVERY * (seed % 2) as u32);
+        cluster.heal();
+        cluster.run(ms(8_000));
+        cluster.start(sound);
+        recovers_from(&mut cluster, sound);
+        let mut states = cluster.anchors().flat_map(|it| [cluster.state(it), cluster.stored(it)]);
+        assert!(!states.any(|it| it.old_record.is_damaged()), "the damage has stayed");
+    });
+}
+
+#[test]
+fn a_state_that_could_not_be_checked_is_not_where_the_next_replay_begins() {
+    let (mut cluster, [leader, behind]) = needing_a_copy();
+    cluster.run(COMPACT_EVERY);
+    cluster.state(leader).old_record.damage();
+    let sound_bytes = overwrite_snapshot(&cluster, leader, *b"rot");
+    cluster.heal();
+    cluster.until(|cluster| cluster.state(behind).old_record.is_damaged());
+    overwrite_snapshot(&cluster, leader, sound_bytes);
+    cluster.run(2 * COMPACT_EVERY);
+    assert!(!cluster.stored(leader).old_record.is_damaged(), "the damage has reached its disk");
+    assert!(matches!(cluster.take_restarts()[..], [(it, Error::Damaged { .. })] if it == leader));
 }
