@@ -277,6 +277,8 @@ since changed; [a table below](#old-words) translates them.
 - [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key can add a key through a restored pilot that has grown again.
 - [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
 - [237](bug-237-a-replay-doubles-the-memory.md): the replay of the disk doubled an anchor's memory.
+- [238](bug-238-damaged-voter-returns-to-a-copy.md) (open): a damaged voter that returns to a leader and its copy stops the service.
+- [239](bug-239-unchecked-state-becomes-the-baseline.md): a state that could not be checked was taken for sound by later replays.
 - [240](bug-240-timed-trials-end-a-harmless-stream.md): an attempt at bug 186 ended harmless streams, and was taken out.
 - [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
 - [242](bug-242-requests-copy-the-page.md): each request took its own copy of the chat page's settings.

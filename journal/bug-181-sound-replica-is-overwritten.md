@@ -73,3 +73,5 @@ It found by reading no way for a recorded dispute to outlast agreement, and fixe
 holds it, as it always did. A restart for differing from the disk does not count as a loss in them, which is right, since it keeps the disk and the state is checked separately.
 
 The scenarios' check that replicas agree now panics after each step of the simulation, and no longer inside a replica's task. By reading, it is as strict: every replica runs within that one step, and a conflict is never forgotten.
+
+A fourth check switched off the memory of a voter that differs and is away, the replay before a snapshot, and the replay before a copy, each in turn. At least one of the tests above failed each time.

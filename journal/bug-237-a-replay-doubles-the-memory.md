@@ -28,4 +28,12 @@ A replica whose memory has gone bad still decodes a second state, once, before i
 
 ## What was not shown
 The room for tombstones was not filled, and no grammars ran. The machine had five to ten times as much work as cores, and more in each later run, so the times say little. The copy with no witness took 16 s with a replay from the disk,
-and 48 s with this fix, during which the leader had to be elected again. The last run also served nothing for 13 s while the shared disk did not sync. This fix has had no independent check.
+and 48 s with this fix, during which the leader had to be elected again. The last run also served nothing for 13 s while the shared disk did not sync.
+
+## Independent check
+It ran in simulated time only. The scenarios' machine now has a record that its clones share. Damage to it reached neither a copy nor a disk, in `damage_that_the_last_checked_state_shares_reaches_neither_a_copy_nor_a_disk`,
+which fails if the kept state is not digested again. So bug 181 is not back for old records, and that rests on the digest and not on the checksums of bug 164. By reading, what the ledger leaves out of its digest is either counted afresh
+for each replay, as the totals are, or verified as it is encoded. The scenarios with random faults, installs, recoveries and truncations ran thousands of replays with no false alarm, and none had to decode a snapshot.
+
+One fault was found and fixed: [a state that could not be checked was kept too](bug-239-unchecked-state-becomes-the-baseline.md). No promise covers erased text in the ledger's memory, where the log already held it until the next compaction.
+Memory was not measured again.

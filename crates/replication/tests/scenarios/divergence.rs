@@ -1,6 +1,6 @@
 //! A replica whose state differs from the others'.
 
-use draftmesh_replication::{Disk, Error, MemoryDisk};
+use draftmesh_replication::{Error, MemoryDisk};
 use protocol::cluster::Awaited;
 
 use crate::branches::force_recovery;
@@ -64,7 +64,7 @@ fn is_emptied(why: &Error) -> bool {
     !matches!(why, Error::Disputed { .. } | Error::Damaged { .. })
 }
 
-fn none_serves(cluster: &Cluster) -> bool {
+pub(crate) fn none_serves(cluster: &Cluster) -> bool {
     cluster.anchors().all(|anchor| !cluster.status(anchor).serving)
 }
 
@@ -100,7 +100,7 @@ fn a_third_anchor_that_copies_the_corrupt_voter_neither_serves_nor_outvotes_the_
 }
 
 #[track_caller]
-fn assert_is_kept(cluster: &Cluster, sound: usize) {
+pub(crate) fn assert_is_kept(cluster: &Cluster, sound: usize) {
     let is_lost = cluster.take_restarts().iter().any(|(it, why)| *it == sound && is_emptied(why));
     assert!(!is_lost && cluster.state(sound).kept.is_empty(), "the sound copy was lost");
 }
@@ -308,36 +308,6 @@ fn copy_a_corrupt_leader_with_no_witness(seed: u64, corrupt_leader: fn(&Cluster,
 #[test]
 fn a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_state() {
     for_seeds("0..4", |seed| copy_a_corrupt_leader_with_no_witness(seed, Cluster::corrupt_state));
-}
-
-#[test]
-fn a_sound_voter_that_has_lost_its_vote_keeps_its_state_if_it_can_still_catch_up_from_the_log() {
-    for_seeds("0..4", |seed| {
-        let mut cluster = Cluster::new(3, seed);
-        for anchor in cluster.anchors() {
-            cluster.configure(anchor, |settings| {
-                (settings.compact_every, settings.compact_after_bytes) = (ms(600_000), 400_000);
-            });
-        }
-        cluster.recovers();
-        let [corrupt, copy, sound] = cluster.roles();
-        cluster.hold(copy);
-        // The log is compacted past the paused voter, and not again.
-        cluster.set_bulk(20_000);
-        cluster.until(|cluster| cluster.disk(corrupt).list().unwrap().len() > 1);
-        cluster.set_bulk(0);
-        cluster.run(ms(1_500));
-        cluster.corrupt_for_good(corrupt);
-        cluster.kill(sound);
-        cluster.heal();
-        cluster.until(|cluster| cluster.members(corrupt)[1] == [sound]);
-        cluster.run(ms(4_000));
-        assert!(!cluster.state(copy).kept.is_empty());
-        cluster.start(sound);
-        cluster.run(ms(10_000));
-        assert_is_kept(&cluster, sound);
-        recovers_from(&mut cluster, sound);
-    });
 }
 
 /// Bug 236.

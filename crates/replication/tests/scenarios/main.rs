@@ -21,4 +21,5 @@ mod recovery;
 mod removals;
 mod replays;
 mod restored_pilots;
+mod returning_voters;
 mod sockets;
