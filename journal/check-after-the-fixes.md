@@ -186,3 +186,65 @@ So B9 held for this load, and its two breaches in the third check were probably 
 
 In `brief`, two kills moved 136 and 139 streams, with pauses of at most 0.57 s. In `grace`, a stream stopped 31.0 s after its client had left.
 This check did not run `two_return`, `--trust-disk` or a real model, and did not count the snapshots that were sent.
+
+## A fifth check
+Someone who had written none of the code ran the same checker on a release build of 22aeb13, with fresh seeds and four clusters at a time on a crowded machine.
+Apart from the control, which failed as it must, there were 25 runs, with 38,972 streams, 6.5 million tokens and 739 faults. They added 4,778 keys and revoked 3,025.
+In 21 of them nothing broke, and the other four showed only bugs that were known. No run had a token that was wrong, lost or repeated.
+No node's log had a panic, or said that a record had gone bad or that a copy of the ledger differed.
+
+Three scenarios and one kind of client were new:
+
+- In `around_grace`, two gateways at a time are paused or cut off for 28 to 35 s, and an anchor fails meanwhile. Each gateway then goes on, or is killed, at times just after it wakes or twice in a row.
+  A *neighbour* is an idle gateway on the same machine, which can see the exit.
+- In `promotions`, an anchor returns after up to 11 s, or on an empty disk. Up to three power cuts then strike some or all anchors, at most 2.5 s apart. In 22 of the 48 cuts, the anchor that had returned did not serve yet.
+- In `pilot`, a lone anchor loses power twice, grows to three through six more power cuts, and then takes overlapping faults.
+- A *deputy* is an operator key that adds and revokes other keys, and is then revoked itself. Its changes must stand.
+
+Logs are compacted at least every third of the retention time, which is 60 s in `promotions`. With `--trust-disk`, an anchor's disk was emptied wherever the schedule called for an old copy.
+
+| scenario | seed | streams | tokens | faults | load | breaches |
+|---|---|---|---|---|---|---|
+| `around_grace`, with neighbours | 98001 | 583 | 401,699 | 12 | 99 to 185 | 0 |
+| `promotions` | 98002 | 3,167 | 302,721 | 37 | 99 to 185 | 0 |
+| `control` | 98004 | 733 | 70,144 | 2 | 101 to 149 | 1,247 |
+| `storm`, with old and emptied disks and a retention of 25 s | 98005 | 2,207 | 209,362 | 128 | 146 to 185 | 0 |
+| `overlap`, with `--trust-disk` | 98006 | 2,822 | 274,587 | 32 | 138 to 185 | 0 |
+| `other_model` | 98007 | 424 | 325,821 | 5 | 119 to 180 | 5 |
+| `overlap`, with recoveries, replacements and emptied disks | 98008 | 3,051 | 306,287 | 23 | 113 to 177 | 0 |
+| `around_grace`, with no neighbours | 98009 | 637 | 378,662 | 12 | 113 to 215 | 0 |
+| `promotions`, with replacements and `--trust-disk` | 98010 | 2,632 | 259,758 | 36 | 113 to 208 | 0 |
+| `pilot`, with deputies | 98011 | 887 | 97,306 | 21 | 113 to 255 | 0 |
+| `storm` | 98012 | 2,672 | 265,129 | 150 | 132 to 255 | 0 |
+| `long_gateways` | 98013 | 601 | 543,883 | 5 | 210 to 269 | 5 |
+| `brief_overlap`, with a retention of 60 s | 98014 | 3,191 | 639,447 | 18 | 216 to 269 | 0 |
+| `second_failure` | 98015 | 1,561 | 154,590 | 4 | 216 to 269 | 1 |
+| `requests` | 98016 | 0 | 0 | 1 | 230 to 269 | 0 |
+| `two_return` | 98017 | 1,686 | 826,003 | 2 | 218 to 266 | 2 |
+| `solo` | 98018 | 1,961 | 195,659 | 12 | 212 to 262 | 0 |
+| `overlap`, with deputies | 98019 | 1,985 | 205,489 | 24 | 194 to 227 | 0 |
+| `storm`, with deputies, recoveries, old disks and a retention of 25 s | 98020 | 1,987 | 193,270 | 43 | 194 to 237 | 0 |
+| `staggered` | 98021 | 1,544 | 160,545 | 16 | 194 to 233 | 0 |
+| `long_faults` | 98022 | 989 | 330,388 | 3 | 194 to 237 | 0 |
+| `pilot` | 98023 | 1,394 | 141,153 | 21 | 103 to 178 | 0 |
+| `pilot`, with deputies, recoveries and old disks | 98024 | 1,073 | 109,301 | 18 | 217 to 268 | 0 |
+| `storm`, with deputies, `--trust-disk` and a retention of 25 s | 98025 | 1,614 | 161,514 | 107 | 196 to 294 | 0 |
+| `grace` | 98026 | 0 | 0 | 0 | 232 to 255 | 0 |
+| `overlap`, with a 135M model | 98027 | 304 | 11,921 | 9 | 141 to 294 | 0 |
+
+| seeds | breaches | promise | what happened | judgement |
+|---|---|---|---|---|
+| 98015 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md), which is open. |
+| 98017 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bug-79-restart-after-a-death.md), which is open. After the recovery, replies went on within 3.3 s. |
+| 98007 | 5 | A15 | Unstreamed replies took 112 to 115 s. Their gateway was paused for 65 s of that. | [Bug 253](bug-253-long-unstreamed-replies.md), which is open. |
+| 98013 | 5 | A15 | Unstreamed replies took 91 to 133 s. They asked for 5,833 to 6,811 tokens each. | Bug 253. |
+
+Bugs 195, 251 and 252, which the fourth check had shown, did not recur. In `grace`, a stream stopped 30.9 s after its client had left.
+In seed 98023, an anchor logged that it was waiting for voters, and the list of them in that message was empty. All three served again by themselves.
+
+A separate test of the clients that never leave their connections flagged two broken streams in seed 98009. Both had been sent to a paused gateway, which woke and was killed within 0.3 s.
+The recorder read the replies' first bytes only after that kill, so the test had missed the fault. No promise was broken.
+
+Seed 98003 was stopped after 7 s, because its pilot had been set up without a cluster id and so could not have grown. The three new scenarios were also tried once each on 9643a31, to find such mistakes.
+This check did not run `brief`, `bad_peers`, `overload`, `partial_failures` or `jumbo_frames`, and did not restore a pilot from an image of its time alone.
+It does not cover the fixes that came after 22aeb13, among them those of bugs 234, 235, 237, 240 to 242, 247 to 250 and 273.
