@@ -154,23 +154,47 @@ async fn begin_alone(stolen: &mut Server, id: u32) {
     until(async || stolen.metric("draftmesh_serving").await == 1.0).await;
 }
 
+/// Starts the stopped server 2 as a cluster of its own, with its own key and nothing else of its data.
+async fn begin_alone_with_its_key(stolen: &mut Server) {
+    let (data, old, key) = (stolen.path("/var/lib/draftmesh"), stolen.path("/old"), "server.pem");
+    fs::rename(&data, &old).unwrap();
+    fs::create_dir(&data).unwrap();
+    fs::rename(old.join(key), data.join(key)).unwrap();
+    begin_alone(stolen, 2).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_revocation_that_reaches_only_a_thief_who_lists_no_other_anchor_fails() {
     let mut servers = cluster("--stand-in").await;
     join_all(servers.iter_mut().map(Server::stop)).await;
     let [first, _, stolen] = &mut servers;
-    let (certificate, data) =
-        (stolen.read("secrets/anchor.pem"), stolen.path("/var/lib/draftmesh"));
-    // The thief keeps the server's own key, and nothing else of its data.
-    let (old, key) = (stolen.path("/old"), "server.pem");
-    fs::rename(&data, &old).unwrap();
-    fs::create_dir(&data).unwrap();
-    fs::rename(old.join(key), data.join(key)).unwrap();
-    begin_alone(stolen, 2).await;
+    let certificate = stolen.read("secrets/anchor.pem");
+    begin_alone_with_its_key(stolen).await;
 
     let refusal = first.refusal(REVOKE).await;
     assert!(refusal.contains(&format!("do not list {}", first.address())), "{refusal}");
     assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got a new one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_thief_who_orders_the_removal_of_every_other_anchor_gets_no_certificates() {
+    let [first, mut second, mut stolen] = cluster("--stand-in").await;
+    let certificate = stolen.read("secrets/anchor.pem");
+    stolen.run("anchors remove 1").await;
+    second.stop().await;
+    // The last order is refused, but it is recorded.
+    until(async || {
+        stolen.try_run("anchors remove 0").await;
+        first.secrets().survivors().is_some_and(|survivors| survivors.len() == 1)
+    })
+    .await;
+    stolen.stop().await;
+    until(async || first.metric("draftmesh_serving").await == 0.0).await;
+    begin_alone_with_its_key(&mut stolen).await;
+
+    let output = first.try_run(REVOKE).await;
+    assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got one: {output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("only 1 of the 3"), "{output:?}");
 }
 
 /// Returns an address at which the command expects one of the operator's servers, and reaches `stolen`.

@@ -16,8 +16,8 @@ use secrets::{Folder, Role, ServerFingerprint};
 
 use crate::maintenance::{Session, links, retrying};
 
-const ADVICE: &str = "run `draftmesh secrets fingerprint` on each server that you know to be yours, \
-                      and name each in --recipients as HOST:PORT=FINGERPRINT";
+pub(super) const ADVICE: &str = "run `draftmesh secrets fingerprint` on each server that you know to \
+                                 be yours, and name each in --recipients as HOST:PORT=FINGERPRINT";
 
 /// What to do about a recipient with which no session could be opened.
 pub(super) const NO_SESSION: &str = "nothing was changed; start that anchor, run `draftmesh anchors \

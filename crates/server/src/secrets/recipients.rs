@@ -16,7 +16,7 @@ use protocol::{Address, AnchorId};
 use secrets::Folder;
 use tokio::time::{sleep, timeout};
 
-use super::fingerprints::{NO_SESSION, Recipient};
+use super::fingerprints::{ADVICE, NO_SESSION, Recipient};
 use crate::maintenance::{NoneServes, Session, retrying};
 
 /// How long the ledger may take to commit again after a revocation. It covers several elections.
@@ -80,18 +80,31 @@ pub(super) fn ensure_undoubted(
 
 /// Fails if `listed` lacks an anchor that `folder` knows, and has no reason to think removed. The list
 /// may then be a thief's, and the real cluster would never hear of the revocation.
+///
+/// A thief can order removals too, but cannot change the pins. So removals explain only the absence
+/// of fewer than half of the pinned servers.
 pub(super) fn ensure_complete(
     listed: &BTreeSet<(AnchorId, Address)>,
     folder: &Folder,
 ) -> Result<()> {
-    let (mut missing, survivors) = (folder.anchors(), folder.survivors());
-    missing.retain(|known| listed.iter().all(|(_, address)| address != known));
-    missing.retain(|known| survivors.as_ref().is_none_or(|it| it.values().any(|at| at == known)));
+    let is_listed = |known: &Address| listed.iter().any(|(_, address)| address == known);
+    let mut missing = folder.anchors();
+    missing.retain(|known| !is_listed(known));
+    if let Some(survivors) = folder.survivors() {
+        let pinned = folder.pins()?.servers;
+        let left = pinned.keys().filter(|address| is_listed(address)).count();
+        ensure!(
+            2 * left > pinned.len(),
+            "nothing was changed, because removals have left only {left} of the {} servers that \
+             this folder knows, and a thief may have ordered them; {ADVICE}",
+            pinned.len()
+        );
+        missing.retain(|known| survivors.values().any(|address| address == known));
+    }
     ensure!(
         missing.is_empty(),
-        "nothing was changed, because the anchors that serve do not list {}, and may be a thief's. \
-         Run `draftmesh secrets fingerprint` on each server that you know to be yours, and name each \
-         in --recipients as HOST:PORT=FINGERPRINT",
+        "nothing was changed, because the anchors that serve do not list {}, and may be a thief's; \
+         {ADVICE}",
         missing.join(", ")
     );
     Ok(())
