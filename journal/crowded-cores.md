@@ -32,3 +32,13 @@ whose test asserts that no request is refused. Those tests are unchanged, and ca
 A change of model waits for a stream whose gateway is paused. So `HeldReply` begins a streamed response, and pauses its gateway. The anchors stop the stream after `--grace`, and it then stays unfinished
 for up to `--retention`, however slow the machine is. The test ends the hold by resuming the gateway and cancelling the response, and checks that its status is then `cancelled`.
 The stream was stopped after about 3,000 of its 8,000 tokens, and a test that was itself paused for 110 s at that point still passed. All four tests that use it passed on two cores, beside two busy loops.
+
+## Independent check
+The old tests were wrong: they relied on a reply that lasts only for a time, and on never meeting a 503 that the API allows. The new ones assert all that the old ones did, apart from that 503. They also check that the set-up
+succeeded and that the reply was cancelled. The helpers in `stalls.rs` and `stolen.rs` were only moved or given a result, which each caller checks.
+
+But a held reply is soon stopped, and then it no longer shows that a change of model waits for a reply that is *running*. With that wait taken out of the ledger, the three tests with a held reply that were tried still passed,
+and so did the test of a change under load, whose replies are short. Only the ledger's own `the_model_changes_only_once_every_accepted_stream_has_ended` still asked for it.
+
+So `a_change_of_model_lets_the_replies_that_are_running_reach_their_end` was added, with real processes. Its clients ask for one long reply after another until the change is ordered, and each reply that begins must reach its end.
+It does not depend on when the order comes. Without the wait it failed in all of three runs, with `stream_erased`.

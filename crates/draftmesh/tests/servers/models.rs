@@ -1,5 +1,6 @@
 //! `draftmesh model`.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
@@ -131,6 +132,34 @@ async fn a_model_that_does_not_fit_on_the_disk_is_refused_before_any_of_it_is_se
     let output = pilot.try_run(&format!("model {}", huge.display())).await;
     let [said, refusal] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
     assert!(refusal.contains("there is no room") && !said.contains("Sending"), "{said}{refusal}");
+}
+
+#[tokio::test]
+async fn a_change_of_model_lets_the_replies_that_are_running_reach_their_end() {
+    let (pilot, key) = pilot().await;
+    let is_ordered = Cell::new(false);
+    // Each client asks again at once, so replies are running however late the order comes.
+    let client = async |tokens: u32| {
+        let long = json!({"model": "default", "stream": true, "max_tokens": tokens,
+            "ignore_eos": true, "messages": [{"role": "user", "content": "Hello."}]});
+        while !is_ordered.get() {
+            let mut curl = pilot.curl("POST /v1/chat/completions", &key, &long.to_string());
+            let reply = timeout(TIMEOUT, curl.output()).await.unwrap().unwrap().stdout;
+            let reply = String::from_utf8(reply).unwrap();
+            let is_refused = reply.ends_with("429") || reply.ends_with("503");
+            let is_whole = reply.contains(r#""finish_reason":"length""#);
+            assert!(is_refused || is_whole, "{:?}", Vec::from_iter(reply.lines().rev().take(5)));
+        }
+    };
+    let changing = async {
+        let mut change = pilot.command(&format!("model {}", small_model()));
+        let mut change = change.stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(change.stdout.as_mut().unwrap()).lines();
+        while !lines.next_line().await.unwrap().unwrap().contains("refused until") {}
+        is_ordered.set(true);
+        assert!(timeout(TIMEOUT, change.wait()).await.unwrap().unwrap().success());
+    };
+    tokio::join!(client(1000), client(1500), changing);
 }
 
 /// Orders a change to the small model, which waits for a reply. Returns the command and the reply.
