@@ -297,6 +297,7 @@ since changed; [a table below](#old-words) translates them.
 - [258](bug-258-pilot-yields-to-a-removed-newcomer.md): a pilot gave up its ledger for that of a newcomer that it had removed.
 - [259](bug-259-revocation-ignores-a-stalled-witness.md): a revocation ignored what a stalled anchor knew of a removal.
 - [260](bug-260-revocation-reaches-only-a-thief.md): a revocation that reached only a thief reported success.
+- [261](bug-261-thief-removes-the-other-anchors.md): a thief's own removals made it the only recipient of a revocation.
 - [268](bug-268-plain-crash-begins-a-grace.md): a plain crash of a gateway that was seen late began a new grace.
 - [269](bug-269-gateway-wakes-and-dies.md): a client lost its reply if its hung gateway woke for a moment and then died.
 - [270](bug-270-paused-anchor-disproves-an-exit.md): an anchor that woke from a pause could have a gateway's real exit disbelieved.

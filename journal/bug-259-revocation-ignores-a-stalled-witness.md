@@ -18,4 +18,5 @@ Once every recipient has proved which server it is, the doubts of each are check
 None. No further request is sent, and no format has changed.
 
 ## Independent check
-There has been none.
+The test fails with the fix switched off. An independent check also killed both honest anchors as soon as `anchors remove` had returned, and started them after the thief's forced recovery. The command refused, and named the thief.
+The helpers that the tests now share assert all that they did before.

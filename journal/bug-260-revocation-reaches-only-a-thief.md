@@ -17,4 +17,8 @@ Without `--recipients`, the command changes nothing if the anchors that serve le
 A copy of the folder that is older than a removal needs `--recipients`. No format has changed.
 
 ## Independent check
-There has been none.
+The test fails with the fix switched off. But a thief could order the removals that explain its list, which is [bug 261](bug-261-thief-removes-the-other-anchors.md).
+
+With and without that later fix, 23 honest revocations on real processes all succeeded. They were run from each founder's folder, from invited and removed servers, at once after a removal, after replacements under the same name
+and under another, and on a pilot as it grew. The cases of bugs 14, 33 to 36 and 59 to 66 held. That of bug 35 now ends in this fix's refusal, so it was also run with `--recipients`, and the stolen certificate was then refused.
+That of bug 62 needed a longer reply to set itself up on a busy machine.

@@ -1,0 +1,24 @@
+# Bug 261: a thief's own removals made it the only recipient of a revocation
+
+## How it showed
+An independent check of [bug 260](bug-260-revocation-reaches-only-a-thief.md) ran `anchors remove` for both honest anchors, from the stolen server. The second order was refused, but recorded.
+The thief then began a cluster of its own at its address. `secrets rotate --revoke-old`, on an honest server whose anchor was running, sent certificates to the thief alone, and said that every earlier one was revoked.
+A command that was given `--recipients`, as in the runbook, was safe.
+
+## Cause
+The fix of bug 260 let a recorded removal explain the absence of any number of anchors. But until the revocation, a thief can order removals as well as the operator can.
+
+## Fix
+After a removal, the command also requires its recipients to be more than half of the servers that its folder has [pinned](bug-158-thief-at-the-first-meeting.md). A thief cannot change those pins.
+
+Without `--recipients`, a stolen server still gets the certificates if no honest anchor has recorded an order to remove it, since it is then a member like any other.
+But one stolen server can no longer be the only recipient.
+
+## Test
+`a_thief_who_orders_the_removal_of_every_other_anchor_gets_no_certificates`, with real processes. Without the fix the thief gets the certificates.
+
+## Cost
+The command needs `--recipients` once half of the pinned servers have been removed, as when four shrink to two. A server that was invited and never joined counts as removed. No format has changed.
+
+## Independent check
+There has been none.
