@@ -18,4 +18,5 @@ An anchor that the gateway knows only from the folder is ignored while it serves
 None.
 
 ## Independent check
-None yet.
+The fix was read against other orders of statuses and lists. It could leave a new anchor ignored, which is [bug 284](bug-284-new-anchor-stays-ignored.md).
+By reading, a second cluster whose own membership has changed in a later term or entry than the real one's still passes, as part of [bug 138](bug-138-retired-anchors-with-no-record.md). It was not tried with real processes.

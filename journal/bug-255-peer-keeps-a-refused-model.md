@@ -19,4 +19,4 @@ At all other times it takes only a later model.
 A peer that stays refused checks its file's digest once a minute. The peer relies on how that refusal's reason begins, which [the protocol](../docs/peer-protocol.md) now states.
 
 ## Independent check
-None yet.
+The fix was read against a refusal by one anchor of several, a welcome during the check, and an offer that comes late. In each the peer has the right model by its next check at the latest. No new case was run.

@@ -475,12 +475,19 @@ impl AnchorRouter {
                 self.configured.iter_mut().for_each(|it| _ = it.take_if(|anchor| anchor == id));
             }
         }
-        self.unlisted.retain(|_, address| !listed.values().any(|it| it == address));
+        let is_listed = |_: &usize, address: &mut Address| listed.values().any(|it| it == address);
+        let vouched_for = Vec::from_iter(self.unlisted.extract_if(.., is_listed));
         self.listed = listed;
         self.recorded.clear();
         self.update_discovered();
         self.mark_removed();
         self.reroute();
+        // One that was only a moment behind does not say its status again when it catches up.
+        for (index, _) in vouched_for {
+            if let Some(status) = self.connections[index].disowned.take() {
+                self.handle_status(ConnectionId(index), status);
+            }
+        }
     }
 
     /// Marks the connections of anchors that have been removed. A retired machine that is restored

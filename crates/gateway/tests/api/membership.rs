@@ -199,6 +199,25 @@ async fn a_running_gateway_follows_no_retired_anchor_that_an_old_copy_of_its_fol
     assert_eq!((in_the_outage, anchors_serving(&rig).await), (0, 2));
 }
 
+/// Bug 284. Anchor 2 is new, and is first heard a moment before it learns of the latest membership.
+#[tokio::test(start_paused = true)]
+async fn an_anchor_from_the_folder_that_was_only_behind_is_used_once_another_lists_it() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = secrets::Folder::at(path.path());
+    let rig = Rig::with(|settings| {
+        settings.anchors.truncate(2);
+        settings.anchor_list = Some(folder.clone());
+        settings.last_membership = Some(membership(9));
+    })
+    .await;
+    folder.set_anchors(&["anchor-2".into()]).unwrap();
+    (0..2).for_each(|anchor| rig.set_serving(anchor, false));
+    sleep(Duration::from_secs(60)).await;
+    serve_with(&rig, 2, &[0, 2], 8).await;
+    serve_with(&rig, 0, &[0, 2], 9).await;
+    assert_eq!(anchors_serving(&rig).await, 2);
+}
+
 /// Bug 167. Anchor 2 has replaced the others, which were switched off before the gateway heard of it.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the gateway never found the cluster")]
