@@ -268,7 +268,7 @@ since changed; [a table below](#old-words) translates them.
 - [223](bug-223-late-resume-restarts-a-stream.md): a resume that came too late could restart a stream that a silent gateway still held.
 - [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
 - [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
-- [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, until an anchor has heard both.
+- [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, unless an anchor has heard both.
 - [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
 - [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): on very slow disks, a stream that no one reads still stops late.
 - [232](bug-232-revoked-operator-revokes-honest-keys.md) (open): a revoked operator key can revoke honest keys through a restored pilot.
@@ -303,6 +303,7 @@ since changed; [a table below](#old-words) translates them.
 - [270](bug-270-paused-anchor-disproves-an-exit.md): an anchor that woke from a pause could have a gateway's real exit disbelieved.
 - [271](bug-271-late-reads-fill-a-link.md): late reads of one stream could shut out a gateway's other callers.
 - [273](bug-273-revoked-keys-stall-the-ledger.md): many keys from a revoked operator key could stall the ledger.
+- [284](bug-284-new-anchor-stays-ignored.md): a gateway could go on ignoring a new anchor that had been a moment behind.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -25,3 +25,7 @@ If either sign is missing, the exit begins a grace as before, since the other mi
 ## Cost
 The report of an exit has one more field, on the link and in the ledger, and heartbeats say how links ended. A gateway sets the length of one file ten times a second.
 A gateway that hangs within a tenth of a second of a firewall's resetting all its links, and is then killed, passes for one that crashed.
+
+## Independent check
+With real processes, a killed gateway's response was `cancelled` soon after the grace, and the client of one that hung and was then killed got its whole reply. An anchor saw both exits at once.
+An exit that is seen late was checked only by reading, against resets, anchors that pause or restart, and lost reports. None of them releases a hung gateway's streams early.

@@ -17,3 +17,6 @@ A gateway that is heard again after a silence counts as silent for another 2 s, 
 
 ## Cost
 Such an exit also gives a grace to the clients that had left, as in [bug 227](bug-227-client-that-left-a-hung-gateway.md).
+
+## Independent check
+It was read against late reports that come just before and just after a second of silence, and nothing was found. No new case was run.

@@ -16,3 +16,6 @@ An exit is disbelieved only when its gateway has been heard for over 2 s since, 
 
 ## Cost
 A gateway whose copy has exited must be heard for that long, and not just once.
+
+## Independent check
+It was read together with the fix of [bug 229](bug-229-copy-speaks-for-a-silent-gateway.md), which disbelieves an exit as soon as a copy is exposed, and nothing was found. No new case was run.

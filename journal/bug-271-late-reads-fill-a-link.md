@@ -16,3 +16,6 @@ At most four requests for one stream wait at an anchor. Further ones are answere
 
 ## Cost
 A client that sends more than four repeats at once, before its gateway's exit has been reported, can get `stream_cancelled` for the others, as in [bug 228](bug-228-hung-gateway-dies-unseen.md).
+
+## Independent check
+By reading, the limit is for each stream, so a caller with over 500 abandoned streams on a silent gateway is held back only by the limits on its key. That was not run.

@@ -84,10 +84,10 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let mut connection = Connection {
+        listed: service.gateway_links.list(),
         service,
         sender,
         gateway: GatewayId::default(),
-        listed: None,
         review_holds: Instant::now(),
         said_membership: None,
         follower,
@@ -126,7 +126,7 @@ struct Connection {
     sender: Sender<ToGateway>,
     /// As in its `Hello`.
     gateway: GatewayId,
-    listed: Option<ListedLink>,
+    listed: ListedLink,
     review_holds: Instant,
     /// As in the last status.
     said_membership: Option<Membership>,
@@ -330,14 +330,15 @@ impl Connection {
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
-            FromGateway::Hello { gateway, connection } => {
+            FromGateway::Hello { gateway, connection, ticks } => {
                 self.gateway = gateway;
-                self.listed = Some(self.service.gateway_links.list(gateway, connection));
+                self.listed.greet(gateway, connection, ticks);
                 self.service.links.watch_for_exit(gateway);
                 if self.service.links.exit_of(gateway).is_some() {
                     self.service.ledger.report_copy(gateway);
                 }
             }
+            FromGateway::Ticks(ticks) => self.listed.note(ticks),
             FromGateway::Exited(exits) => {
                 exits.into_iter().for_each(|it| self.service.ledger.report_exit(it))
             }
@@ -355,19 +356,21 @@ impl Connection {
         self.review_holds = Instant::now() + REVIEW_HOLDS_EVERY;
         self.service.ledger.report_link(self.gateway);
         self.service.ledger.note_holder(self.gateway, self.follower.streams());
+        if self.listed.shares_its_id() {
+            return self.part_from_copy().await;
+        }
         let abandoned = self.service.ledger.abandoned_by(self.gateway, MAX_ABANDONED);
         if !abandoned.is_empty() {
             self.send(ToGateway::Abandoned(abandoned)).await?;
         }
-        self.part_from_copy().await?;
         self.ask_about_neighbours().await
     }
 
-    /// Has the gateway take a new id if another process has its own, since each could end the other's streams.
+    /// Has the gateway take a new id in place of one that another process has, since each could end the
+    /// other's streams.
     async fn part_from_copy(&mut self) -> Result<(), CloseReason> {
-        let Some(number) = self.listed.as_mut().and_then(ListedLink::review) else { return Ok(()) };
         self.service.ledger.report_copy(self.gateway);
-        let nonce = self.service.ledger.boot_id().wrapping_add(number);
+        let nonce = self.service.ledger.boot_id().wrapping_add(self.listed.number);
         self.send(ToGateway::Copied { gateway: self.gateway, nonce }).await
     }
 

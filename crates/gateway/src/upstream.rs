@@ -52,7 +52,7 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a gateway may need after a pause to make its links again and get an answer.
 const TIME_TO_WAKE: Duration = Duration::from_secs(1);
 /// How often the gateway asks again for tokens that it missed, forgets requests that no client
-/// waits for, and notes in its lock whether it is linked.
+/// waits for, and notes whether it is linked, in its lock and to the anchors.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A link's queue has room for every choice of every client to be opened, followed, backed up,
 /// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
@@ -125,7 +125,10 @@ impl Upstream {
                 upstream.router().repair_gaps();
                 upstream.router().sweep_requests();
                 let is_linked = upstream.anchors_serving() > 0;
-                upstream.ids().note_linked(is_linked);
+                let mut ids = upstream.ids();
+                if let Some(ticks) = ids.note_linked(is_linked) {
+                    upstream.router().send_to_all(|_| FromGateway::Ticks(ticks));
+                }
             }
         });
         tasks

@@ -131,11 +131,16 @@ pub enum FromGateway {
         gateway: GatewayId,
         /// Which of its connections this link is for. Each has one link at a time.
         connection: usize,
+        /// As in [`Ticks`](Self::Ticks).
+        ticks: u64,
     },
     /// The part of a [`ToGateway::Abandoned`] that no client of this gateway waits for.
     Release(Vec<(StreamId, Epoch)>),
     /// The part of a [`ToGateway::Neighbours`] whose processes have ended.
     Exited(Vec<Exit>),
+    /// A count that grows while the gateway is linked, and is sent on every link whenever it does.
+    /// It shows an anchor that a copy of this process has fallen behind, or runs beside it.
+    Ticks(u64),
 }
 
 /// What a node on its machine can see of a gateway whose process has ended.

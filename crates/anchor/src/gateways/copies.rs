@@ -1,42 +1,48 @@
 //! Noticing that two processes have one gateway id, as they do once a running virtual machine has been copied.
 //!
-//! A gateway ends the link of a connection before it makes the next. So two links that go on together,
-//! for the same connection of the same gateway, come from two processes.
+//! A gateway counts ticks while it is linked, and says the count on every link. It ends the link of a
+//! connection before it makes the next. So if an earlier link of that connection has said a higher count
+//! than a later one began with, the two come from different processes. That holds whether they are heard
+//! together or in turn, and however late a link ends.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use protocol::GatewayId;
 
-/// How many reviews in a row must find both links, which takes 2 s. A link that its gateway has given up
-/// may take a second to end. Reviews are counted, and not timed, since the anchor may be paused.
-const REVIEWS_TOGETHER: u32 = 8;
+/// How many links are remembered, including those that have ended.
+const LINKS_KEPT: usize = 4096;
 
-/// The links that gateways have to this anchor.
+/// The links that gateways have made to this anchor.
 #[derive(Clone, Default)]
 pub struct GatewayLinks(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
-    /// Each link's gateway, connection and number.
-    links: BTreeSet<(GatewayId, usize, u64)>,
+    /// The last count on each link, by its gateway, connection and number.
+    ticks: BTreeMap<(GatewayId, usize, u64), u64>,
     links_made: u64,
 }
 
-/// One link's place in the table, which it keeps until this is dropped.
+/// One link's place in the table.
 pub(super) struct ListedLink {
     table: GatewayLinks,
-    key: (GatewayId, usize, u64),
-    reviews_together: u32,
+    /// Links are numbered as they are accepted, since a `Hello` may be read late.
+    pub(super) number: u64,
+    /// The gateway, connection and count in its `Hello`.
+    hello: Option<(GatewayId, usize, u64)>,
 }
 
 impl GatewayLinks {
-    pub(super) fn list(&self, gateway: GatewayId, connection: usize) -> ListedLink {
+    pub(super) fn list(&self) -> ListedLink {
         let mut table = self.table();
+        while table.ticks.len() > LINKS_KEPT
+            && let Some(&oldest) = table.ticks.keys().min_by_key(|(.., number)| number)
+        {
+            table.ticks.remove(&oldest);
+        }
         table.links_made += 1;
-        let key = (gateway, connection, table.links_made);
-        table.links.insert(key);
-        ListedLink { table: self.clone(), key, reviews_together: 0 }
+        ListedLink { table: self.clone(), number: table.links_made, hello: None }
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -45,18 +51,21 @@ impl GatewayLinks {
 }
 
 impl ListedLink {
-    /// This link's number, if it is the later of two that must come from different processes.
-    pub(super) fn review(&mut self) -> Option<u64> {
-        let (gateway, connection, number) = self.key;
-        let earlier = (gateway, connection, 0)..self.key;
-        let has_earlier = self.table.table().links.range(earlier).next().is_some();
-        self.reviews_together = if has_earlier { self.reviews_together + 1 } else { 0 };
-        (self.reviews_together > REVIEWS_TOGETHER).then_some(number)
+    pub(super) fn greet(&mut self, gateway: GatewayId, connection: usize, ticks: u64) {
+        self.hello = Some((gateway, connection, ticks));
+        self.note(ticks);
     }
-}
 
-impl Drop for ListedLink {
-    fn drop(&mut self) {
-        self.table.table().links.remove(&self.key);
+    pub(super) fn note(&self, ticks: u64) {
+        if let Some((gateway, connection, _)) = self.hello {
+            self.table.table().ticks.insert((gateway, connection, self.number), ticks);
+        }
+    }
+
+    /// Whether an earlier link with this one's id must have come from another process.
+    pub(super) fn shares_its_id(&self) -> bool {
+        let Some((gateway, connection, first)) = self.hello else { return false };
+        let earlier = (gateway, connection, 0)..(gateway, connection, self.number);
+        self.table.table().ticks.range(earlier).any(|(_, &ticks)| ticks > first)
     }
 }

@@ -16,8 +16,12 @@ pub(crate) fn elsewhere(run: u32) -> GatewayId {
 }
 
 pub(crate) async fn linked(id: GatewayId) -> Gateway {
+    linked_after(id, 0).await
+}
+
+pub(crate) async fn linked_after(id: GatewayId, ticks: u64) -> Gateway {
     let mut gateway = Gateway::served_by(1).await;
-    gateway.send(FromGateway::Hello { gateway: id, connection: 0 }).await;
+    gateway.send(FromGateway::Hello { gateway: id, connection: 0, ticks }).await;
     gateway
 }
 

@@ -5,7 +5,9 @@ use protocol::serving::{End, FromGateway, Opened, StreamAction};
 use protocol::{GatewayId, Position, StreamId};
 use tokio::time::{sleep, timeout};
 
-use crate::abandonment::{elsewhere, exited, holding_a_stream, is_read_as_ended, linked};
+use crate::abandonment::{
+    elsewhere, exited, holding_a_stream, is_read_as_ended, linked, linked_after,
+};
 use crate::cluster::{Cluster, GRACE, Gateway, host, opening};
 
 /// Opens a stream through a gateway, which then loses its link until that stream has been abandoned.
@@ -159,9 +161,15 @@ fn a_copy_that_has_been_heard_beside_its_original_cannot_end_the_originals_strea
     Cluster::start().run(async {
         let lock = GatewayLock::take(&Simulated, 7);
         let (mut original, mut copy) = (linked(lock.gateway).await, linked(lock.gateway).await);
+        original.send(FromGateway::Ticks(1)).await;
         timeout(2 * GRACE, copy.until(|it| it.nonce.is_some())).await.ok();
         if let Some(nonce) = copy.nonce {
-            copy.send(FromGateway::Hello { gateway: elsewhere(nonce as u32), connection: 0 }).await;
+            copy.send(FromGateway::Hello {
+                gateway: elsewhere(nonce as u32),
+                connection: 0,
+                ticks: 0,
+            })
+            .await;
         }
         original.open(opening(1)).await.unwrap();
         assert_eq!(original.nonce, None);
@@ -174,21 +182,42 @@ fn a_copy_that_has_been_heard_beside_its_original_cannot_end_the_originals_strea
     });
 }
 
+/// Bug 229. The original runs on after the copy is made, and falls silent before the copy is started.
+#[test]
+fn a_copy_that_is_heard_only_after_its_original_cannot_end_the_originals_streams() {
+    Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let mut original = linked(lock.gateway).await;
+        original.send(FromGateway::Ticks(1)).await;
+        original.open(opening(1)).await.unwrap();
+        drop(original);
+        sleep(GRACE + GRACE / 2).await;
+        let mut copy = linked(lock.gateway).await;
+        copy.until(|it| it.nonce.is_some() || !it.abandoned.is_empty()).await;
+        copy.send(FromGateway::Release(copy.abandoned.clone())).await;
+        drop((copy, lock));
+        sleep(2 * GRACE).await;
+        assert!(!is_read_as_ended().await);
+    });
+}
+
+/// The link that it has given up delivers what was sent on it, and then stays open, as through a proxy.
 #[test]
 fn a_gateway_keeps_its_id_with_two_connections_to_one_anchor_and_a_link_that_ends_late() {
     Cluster::start().run(async {
-        let (ending, mut again) = (linked(elsewhere(7)).await, linked(elsewhere(7)).await);
+        let (mut ending, mut again) =
+            (linked(elsewhere(7)).await, linked_after(elsewhere(7), 5).await);
         let mut second = Gateway::served_by(1).await;
-        second.send(FromGateway::Hello { gateway: elsewhere(7), connection: 1 }).await;
-        sleep(GRACE * 3 / 4).await;
-        drop(ending);
-        for link in [&mut again, &mut second] {
+        second.send(FromGateway::Hello { gateway: elsewhere(7), connection: 1, ticks: 0 }).await;
+        ending.send(FromGateway::Ticks(5)).await;
+        again.send(FromGateway::Ticks(9)).await;
+        for link in [&mut again, &mut second, &mut ending] {
             assert!(timeout(2 * GRACE, link.until(|it| it.nonce.is_some())).await.is_err());
         }
     });
 }
 
-/// Bug 229. The original is never heard together with its copy.
+/// Bug 229. The copy is never heard.
 #[test]
 #[should_panic(expected = "the exit of its copy was taken for its own")]
 fn a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent() {
@@ -202,7 +231,8 @@ fn a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent() {
     assert!(!has_ended, "the exit of its copy was taken for its own");
 }
 
-/// Bug 229. The copy has no client for the stream, and says so in the original's name.
+/// Bug 229. The original is not heard after the copy is made. The copy has no client for the stream,
+/// and says so in the original's name.
 #[test]
 #[should_panic(expected = "its copy released its stream")]
 fn a_silent_gateway_keeps_its_streams_while_its_copy_runs() {

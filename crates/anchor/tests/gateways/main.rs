@@ -3,6 +3,7 @@
 mod abandonment;
 mod caches;
 mod cluster;
+mod copies;
 mod evictions;
 mod exits;
 mod long_replies;

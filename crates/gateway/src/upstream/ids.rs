@@ -1,7 +1,7 @@
 //! This gateway's own id, and the ids that it makes for streams.
 //!
 //! Both come from one random seed. A copy of a running virtual machine has the same seed, so an anchor
-//! that has links to both processes gives one of them a nonce, from which it derives another.
+//! that has heard both processes gives one of them a nonce, from which it derives another.
 
 use link::{GatewayLock, Links, Network};
 use protocol::serving::FromGateway;
@@ -13,6 +13,8 @@ use super::stream_id;
 pub(super) struct Ids {
     seed: u64,
     made: u64,
+    /// How many times it has noted that it is linked.
+    ticks: u64,
     lock: GatewayLock,
     /// The locks of its earlier ids. Freeing one would look like the exit of the process that kept that id.
     earlier_locks: Vec<GatewayLock>,
@@ -21,7 +23,7 @@ pub(super) struct Ids {
 impl Ids {
     pub(super) fn new(seed: u64, network: &dyn Network) -> Self {
         let lock = GatewayLock::take(network, run(seed));
-        Self { seed, made: 0, lock, earlier_locks: Vec::new() }
+        Self { seed, made: 0, ticks: 0, lock, earlier_locks: Vec::new() }
     }
 
     pub(super) fn gateway(&self) -> GatewayId {
@@ -29,11 +31,15 @@ impl Ids {
     }
 
     pub(super) fn hello(&self, connection: ConnectionId) -> FromGateway {
-        FromGateway::Hello { gateway: self.gateway(), connection: connection.0 }
+        FromGateway::Hello { gateway: self.gateway(), connection: connection.0, ticks: self.ticks }
     }
 
-    pub(super) fn note_linked(&self, is_linked: bool) {
+    /// Returns the count that the anchors are to hear. It stands still while the gateway is cut off,
+    /// or a copy that began with no network would catch up with its original.
+    pub(super) fn note_linked(&mut self, is_linked: bool) -> Option<u64> {
         self.lock.note_linked(is_linked);
+        self.ticks += u64::from(is_linked);
+        is_linked.then_some(self.ticks)
     }
 
     pub(super) fn fresh_stream(&mut self) -> StreamId {

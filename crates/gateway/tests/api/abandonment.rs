@@ -155,7 +155,8 @@ async fn a_gateway_that_has_been_copied_takes_one_new_id_and_makes_other_ids_for
         assert_ne!(gateway, shared);
         assert_eq!(hellos.len(), 3);
         for (connection, hello) in hellos {
-            assert_eq!(hello, FromGateway::Hello { gateway, connection });
+            let FromGateway::Hello { ticks, .. } = hello else { panic!("{hello:?}") };
+            assert_eq!(hello, FromGateway::Hello { gateway, connection, ticks });
         }
         let _keyless = rig.ask(&[], json!({}));
         streams.push(rig.hear_open().await.opening.stream);

@@ -318,7 +318,7 @@ async fn play_anchor(
                     Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
                         backed_up.send((anchor, message)).ok();
                     }
-                    Ok(FromGateway::Acknowledge { .. }) => {}
+                    Ok(FromGateway::Acknowledge { .. } | FromGateway::Ticks(_)) => {}
                     Ok(FromGateway::Hello { .. }) if !is_greeted => is_greeted = true,
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,

@@ -73,7 +73,7 @@ impl Ledger {
             FromGateway::Grants(_) | FromGateway::CatchUp { .. } => {}
             FromGateway::Hello { .. } | FromGateway::Release(_) | FromGateway::Exited(_) => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
-            FromGateway::Acknowledge { .. } => {}
+            FromGateway::Acknowledge { .. } | FromGateway::Ticks(_) => {}
             FromGateway::Open { request_id, opening } => {
                 let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
                 if starts {
