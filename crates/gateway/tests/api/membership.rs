@@ -155,16 +155,21 @@ async fn a_replaced_server_that_boots_does_not_displace_the_anchor_that_has_its_
     assert_eq!(rig.get("/health").await.json().await["anchors_serving"], 2);
 }
 
+/// A gateway that starts with anchors 0 and 1, and looks for others in `folder`.
+async fn rig_that_reads(folder: &secrets::Folder) -> Rig {
+    Rig::with(|settings| {
+        settings.anchors.truncate(2);
+        settings.anchor_list = Some(folder.clone());
+    })
+    .await
+}
+
 /// Bug 167, on a server whose own anchor records the successor.
 #[tokio::test(start_paused = true)]
 async fn a_gateway_finds_the_successor_of_all_its_anchors_in_its_servers_folder() {
     let path = tempfile::tempdir().unwrap();
     let folder = secrets::Folder::at(path.path());
-    let rig = Rig::with(|settings| {
-        settings.anchors.truncate(2);
-        settings.anchor_list = Some(folder.clone());
-    })
-    .await;
+    let rig = rig_that_reads(&folder).await;
     (0..2).for_each(|anchor| rig.set_health(anchor, Health::Killed));
     folder.set_anchors(&["anchor-2".into()]).unwrap();
     sleep(Duration::from_secs(60)).await;
@@ -181,11 +186,7 @@ async fn a_gateway_finds_the_successor_of_all_its_anchors_in_its_servers_folder(
 async fn a_running_gateway_follows_no_retired_anchor_that_an_old_copy_of_its_folder_lists() {
     let path = tempfile::tempdir().unwrap();
     let folder = secrets::Folder::at(path.path());
-    let rig = Rig::with(|settings| {
-        settings.anchors.truncate(2);
-        settings.anchor_list = Some(folder.clone());
-    })
-    .await;
+    let rig = rig_that_reads(&folder).await;
     serve_with(&rig, 0, &[0, 1], 9).await;
     folder.set_anchors(&["anchor-2".into()]).unwrap();
     (0..2).for_each(|anchor| rig.set_serving(anchor, false));

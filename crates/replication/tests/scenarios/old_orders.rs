@@ -7,7 +7,9 @@ use protocol::cluster::Awaited;
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
 use crate::recovery::{carry_out, plan};
-use crate::removals::{assert_no_second_cluster, retire_and_restore};
+use crate::removals::{
+    assert_no_second_cluster, assert_the_retired_commit_nothing, retire_and_restore,
+};
 
 /// Anchors 1 and 2 have lost their disks. Anchor 0 has taken the order to recover, and has been cut
 /// off from them ever since.
@@ -74,11 +76,7 @@ fn erased_retired_anchors_do_not_carry_out_a_recovery_whose_source_has_been_cut_
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
     cluster.heal();
     (0..3).for_each(|old| (3..5).for_each(|new| cluster.cut(old, new)));
-    let start = cluster.now();
-    cluster.run(ms(15_000));
-    cluster.take_restarts();
-    let commits = cluster.acknowledged_since(start);
-    assert!(commits.iter().all(|it| it.by >= 3), "retired anchors formed a second cluster");
+    assert_the_retired_commit_nothing(cluster);
 }
 
 #[test]

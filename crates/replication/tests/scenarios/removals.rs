@@ -86,6 +86,11 @@ pub(crate) fn assert_no_second_cluster(mut cluster: Cluster) {
     cluster.allow_splits();
     cluster.start(0);
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    assert_the_retired_commit_nothing(cluster);
+}
+
+/// Anchors 0 to 2 are the retired ones.
+pub(crate) fn assert_the_retired_commit_nothing(mut cluster: Cluster) {
     let start = cluster.now();
     cluster.run(ms(15_000));
     cluster.take_restarts();
