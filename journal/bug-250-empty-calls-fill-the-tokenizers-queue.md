@@ -22,4 +22,8 @@ Each call counts as 72 bytes more towards the 32 KiB over which a prompt is long
 Such a flood, like that of bug 249, now gives ordinary long prompts 503, where it gave that to short ones. Its sender could already do so, by making each chat longer than 32 KiB.
 
 ## Independent check
-There has been none.
+The same flood, from 58 keys for 90 s, took a real anchor with SmolLM2 to 365 MiB. Five other keys' prompts, short and long, got no 503, though the gateway refused some with 429. Twelve shapes of chat had the same tokens as before the fix.
+Chats of 400 calls with one-byte fields, which just count as short, took an anchor to 268 MiB in 30 s. Requests to `/detokenize` with 32,000 tokens, mixed with slow prompts, then took it to 354 in 70 s.
+
+The source shows what is still not counted: 72 bytes for each of at most 128 tools, the allocator's rounding of short strings, and up to three of the four bytes of each token that is sent to `/detokenize`.
+Completions were not flooded. The test was read, and was not run.

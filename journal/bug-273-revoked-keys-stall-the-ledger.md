@@ -17,4 +17,14 @@ A merge groups the provisional grants by author once (`protocol/src/keys/provisi
 A change of keys copies the provisional grants, as it already copied the whole set.
 
 ## Independent check
-None has been made yet. The seeded histories of bug 205's check gave the same counts with and without this change.
+The seeded histories of bug 205's check gave the same counts with and without this change.
+
+With real processes, a revoked operator key began a chain of 50 operator keys on a restored pilot. More were written into its folder as those keys' additions, and it rejoined the other two with an empty data folder.
+Another server's folder showed all the written keys as revoked, the chain got 401 on all three, and a key that the operator had added before its revocation still worked. No chat failed meanwhile.
+
+| Keys written | Slowest chat | Each of three later changes of keys | An anchor's peak memory |
+|---|---|---|---|
+| 3,000 | 0.2 s | at most 0.2 s | 72 MiB |
+| 30,000 | 3.8 s | 1.1 to 2.8 s | 384 MiB |
+
+So a thief's keys still have a lasting cost, since revoked keys are kept. The machine was busy, and the code without the fix was not run. The test was read, and was not run.
