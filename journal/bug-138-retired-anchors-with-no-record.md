@@ -74,3 +74,6 @@ That is now part of [bug 145](bug-145-two-lost-disks-need-an-operator.md). The c
 
 A third check read the enlisting of empty anchors, and found no way to a second cluster without a new order from an operator. With it, the simulation's random faults, its replay in another process, the model checks and the tests of
 real servers passed. That check made no seeded search of its own.
+
+A fourth saw the tests of the old founding and of the cut-off source fail without the enlisting. It ran the searches of faults, recoveries, removals, changes of members and restored pilots with 250 new seeds each.
+They lost nothing, and found only [bug 274](bug-274-restarts-while-a-recovery-waits.md), which does not depend on the enlisting.

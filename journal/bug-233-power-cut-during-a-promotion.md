@@ -25,3 +25,6 @@ A few entries are sent twice at a change of members. If over 4 MB is uncommitted
 ## Independent check
 The first fix sent the message as it was if the promotion did not fit. The check added commands of 0.7 to 1 MB to the stall, and no anchor could be elected in two of its timings. It added the wait for the leader's disk,
 with which 132 combinations of timing and size recovered.
+
+A second check saw the tests fail without the extension, and the second fail without the wait. All power was lost in 400 more runs, with random moments, disks and sizes, and each recovered. In 30 runs a message waited for a leader's disk
+that had hung for good, and the other two committed again within 1.9 s.

@@ -119,7 +119,7 @@ impl Search {
         self.cluster.run(ms(5_000));
         self.cluster.take_restarts();
         self.cluster.run(ms(2_000));
-        assert_eq!(self.cluster.take_restarts(), []);
+        assert_eq!(self.cluster.take_restarts(), [], "the restarts do not end");
     }
 
     /// If the ledger has split, gives up every side but one, as the operator is told to.
@@ -207,6 +207,13 @@ fn with_a_wrong_clock(seed: u64) {
 #[test]
 fn after_a_wrong_clock_and_any_faults_every_commit_is_in_some_log_or_in_a_copy_of_one() {
     for_seeds("0..16", with_a_wrong_clock);
+}
+
+/// See `journal/bug-274-restarts-while-a-recovery-waits.md`.
+#[test]
+#[should_panic(expected = "the restarts do not end")]
+fn voters_do_not_keep_restarting_while_a_failed_recovery_waits_for_the_operator() {
+    [71_018, 71_047, 71_243].into_iter().for_each(with_a_wrong_clock);
 }
 
 #[test]
