@@ -11,7 +11,7 @@ Each merge searched all the grants once for every sealed operator key, and once 
 A merge groups the provisional grants by author once (`protocol/src/keys/provisional.rs`). Its result is the same.
 
 ## Test
-`a_long_chain_of_keys_from_an_old_copy_does_not_stall_the_ledger` revokes 50,000 keys in about a second. It allows a minute, and the old search takes several.
+`a_long_chain_of_keys_from_an_old_copy_does_not_stall_the_ledger` revokes 50,000 keys in about a second. It allows a minute, and the old search had not finished after ten.
 
 ## Cost
 A change of keys copies the provisional grants, as it already copied the whole set.
