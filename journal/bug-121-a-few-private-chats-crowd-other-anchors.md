@@ -36,7 +36,7 @@ The test's two seeds and ten others now give 1.04 to 1.12 at p99. That is a meas
 Where honest peers help much, private streams share their anchor with more streams, and so gain less. This was not measured, but `private_streams_gain_too_since_their_anchor_runs_fewer_streams` still passes.
 An anchor that has most of the good peers gets less of a burst of prompts than it did.
 
-The anchor's own drafts have a smaller reserve against wrong costs, whether or not a stream is out of slack. That made [bug 245](bug-245-own-drafts-that-turn-costly.md) worse. The later changes, with that of bug 220, moved TPOT by under 1% at p50 and p99 in rehearsals of one seed.
+The anchor's own drafts have a smaller reserve against wrong costs while a stream is out of slack. At first they had it in every pass, and the figures in this file were measured then. It makes [bug 245](bug-245-own-drafts-that-turn-costly.md) worse. The later changes, with that of bug 220, moved TPOT by under 1% at p50 and p99 in rehearsals of one seed.
 Those were the peak with no peers, with 600 and with slow ones, and a quiet hour with and without peers.
 
 ## Independent check
@@ -49,7 +49,7 @@ A build from before this fix gave up to 1.19 for the same fifteen seeds, and bot
 A record of every pass showed two such spells. Each held one anchor for about 7 s, and began when many of its streams ran out of slack together.
 
 - **The anchor drafted in vain.** A stream with no slack may count on what the anchor's own drafts will save. But the reserve against wrong costs left only a tenth of that for verifying them.
-  The anchor drafted for 75 streams in 16 ms, and then verified 30 tokens, so the streams fell further behind. Now a pass may always spend on the anchor's own drafts half of what one level of them
+  The anchor drafted for 75 streams in 16 ms, and then verified 30 tokens, so the streams fell further behind. Now, while a stream is out of slack, a pass may spend on the anchor's own drafts half of what one level of them
   should save, less the time that drafting took (`speculation/src/scheduler.rs`). Peers' drafts keep the whole reserve.
 - **The anchor could not begin to draft.** Peers had served all its streams, so its draft model had read none of their texts. One draft pass has time to read only a few, and those few never repaid its fixed cost.
   Now a draft pass that begins a text is judged by what all the streams would gain once they have been read (`scheduler/draft_passes.rs`). The waste cap still bounds what its drafting can lose, and slack bounds its reading.

@@ -20,11 +20,39 @@ The smaller reserve made the bug worse, but is not its only cause. Without it, f
 Replies of 32 tokens with that draft model took 1.27 times as long as with no drafts, with the smaller reserve or without it.
 
 ## Cause
-`Scheduler::budget` lets every pass spend on the anchor's own drafts half of what one level of them should save. That holds whether or not any stream is out of slack. At ten times the cost it is about four passes,
+`Scheduler::budget` let every pass spend on the anchor's own drafts half of what one level of them should save. That held whether or not any stream was out of slack. At ten times the cost it is about four passes,
 and a reply of 8 tokens can spare under two. The older part was not traced. A stream may count on what its own drafts will save even if they are then rejected, which is the likely cause.
 
-## What was tried
-No fix has been tried. The smaller reserve stays, since bug 121 needs no wrong cost and this bug does. A first step would be to grant it only while a stream is out of slack.
+## Fix of one part
+`Scheduler::budget` now grants the smaller reserve only while a decoding stream has no slack left. Granting it while a stream has less slack than one pass takes, or than one level of drafts saves,
+was tried too. The reply of 8 tokens then took 1.37 and 1.50 times as long as with no peers.
+
+Each figure is the worst of six seeds. The last three columns say when the smaller reserve is granted.
+
+| streams | tokens | the draft model is right | peers lie | compared with | in every pass | now | never |
+|---|---|---|---|---|---|---|---|
+| 1 | 8 | 80% | 90% | no peers | 1.37 | 0.93 | 1.00 |
+| 1 | 8 | 80% | 90% | no drafts | 1.66 | 1.12 | 1.21 |
+| 4 | 8 | 50% | 50% | no peers | 1.61 | 1.33 | 1.33 |
+| 4 | 16 | 50% | 10% | no peers | 1.38 | 1.36 | 1.36 |
+| 4 | 16 | 50% | 90% | no peers | 1.25 | 1.25 | 1.12 |
+| 1 | 16 | 50% | 90% | no peers | 1.22 | 1.22 | 1.18 |
+| 1 | 16 | 80% | 90% | no drafts | 1.31 | 1.31 | 1.24 |
+| 1 | 32 | 50% | 90% | no drafts | 1.28 | 1.28 | 1.14 |
+| 1 | 8 | 80% | there are none | no drafts | 1.59 | 1.59 | 1.21 |
+| 4 | 8 | 80% | there are none | no drafts | 1.88 | 1.58 | 1.66 |
+
+## What is still open
+- The older part is unchanged, as the third and fourth rows show. No fix for it has been tried.
+- The smaller reserve still does harm where "now" is above "never". The likely cause is that one costly pass puts a stream out of slack, which grants the smaller reserve to the next.
+  It stays, since bug 121 needs no wrong cost and this bug does.
+
+## Cost
+While every stream has slack, a pass may verify fewer of the anchor's own drafts, as it did before bug 121 was fixed. The effect on TPOT was not measured, and bug 121's 32 seeds were not rehearsed again.
 
 ## Test
-`a_very_short_reply_keeps_promise_4_when_the_anchors_own_drafts_cost_ten_times_more` is expected to fail.
+- `a_very_short_reply_keeps_promise_4_when_the_anchors_own_drafts_cost_ten_times_more` is the first row, and fails without the fix.
+- `four_very_short_replies_keep_promise_4_when_a_poor_draft_models_drafts_cost_ten_times_more` is the third row, and is expected to fail.
+
+## Independent check
+The fix has had none.

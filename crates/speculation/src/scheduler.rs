@@ -185,9 +185,14 @@ impl Scheduler {
         allowances.peers = allowances.peers.min(for_peers);
         // The reserve for errors would leave a stream with no slack only a tenth of what its own drafts
         // save. Few of them could be verified, so it would pay for drafting and fall further behind.
+        // While every stream has slack, the whole reserve is kept.
         let spent = self.draft_passes.spent.total();
-        let for_own = ((self.usual.baseline * one_level - spent) / 2.0)
-            .min(self.time_before_moved_streams_are_late(streams));
+        let mut decoding = streams.values().filter(|stream| stream.is_decoding());
+        let for_own = match decoding.any(|stream| self.slack(stream) <= Seconds::ZERO) {
+            true => ((self.usual.baseline * one_level - spent) / 2.0)
+                .min(self.time_before_moved_streams_are_late(streams)),
+            false => Seconds::ZERO,
+        };
         DraftBudget {
             cost: &self.cost,
             weight: self.weight_of_all(streams, now),
@@ -230,7 +235,11 @@ impl Scheduler {
 
     /// Whether a stream's slack is less than the length of a pass.
     fn is_short_of_slack(&self, stream: &Stream) -> bool {
-        slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance) < self.usual.pass
+        self.slack(stream) < self.usual.pass
+    }
+
+    fn slack(&self, stream: &Stream) -> Seconds {
+        slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance)
     }
 
     /// What a delay costs all the streams together, whether or not they are in the pass.

@@ -139,21 +139,33 @@ fn a_very_short_reply_borrows_no_slack_beyond_its_max_tokens() {
     }
 }
 
-/// Bug 245, which is still open.
-#[test]
-#[should_panic(expected = "the anchor's own drafts kept too small a reserve")]
-fn a_very_short_reply_keeps_promise_4_when_the_anchors_own_drafts_cost_ten_times_more() {
+/// The worst of several waves of very short replies, as a multiple of the time with no peers. The anchor
+/// has a draft model of this `accuracy`, and every draft suddenly costs ten times more.
+fn worst_wave_with_dear_own_drafts(streams: u32, accuracy: f32, lies: f64) -> f64 {
     let time = |seed, peers| {
-        let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(0.8);
+        let anchor = Anchor::new(Policy::default(), 8192, peers).with_draft_model(accuracy);
         let mut rehearsal = Rehearsal { anchor, ..Rehearsal::new(seed) };
         for streams in [1, 1, 1, 4, 1] {
             rehearsal.wave(streams, quiet_seconds, 0.1);
         }
         let surcharge = 9.0 * 0.0115;
-        Rehearsal { reply_tokens: 8, surcharge, ..rehearsal }.wave(1, quiet_seconds, 0.9)
+        Rehearsal { reply_tokens: 8, surcharge, ..rehearsal }.wave(streams, quiet_seconds, lies)
     };
-    let worst = (0..6).map(|seed| time(seed, 4) / time(seed, 0)).fold(0.0, f64::max);
+    (0..6).map(|seed| time(seed, 4) / time(seed, 0)).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_very_short_reply_keeps_promise_4_when_the_anchors_own_drafts_cost_ten_times_more() {
+    let worst = worst_wave_with_dear_own_drafts(1, 0.8, 0.9);
     assert!(worst < 1.2, "at {worst:.2} times, the anchor's own drafts kept too small a reserve");
+}
+
+/// The part of bug 245 that is older than the fix of bug 121, and is still open.
+#[test]
+#[should_panic(expected = "costly drafts broke promise 4")]
+fn four_very_short_replies_keep_promise_4_when_a_poor_draft_models_drafts_cost_ten_times_more() {
+    let worst = worst_wave_with_dear_own_drafts(4, 0.5, 0.5);
+    assert!(worst < 1.2, "at {worst:.2} times, costly drafts broke promise 4");
 }
 
 #[test]
