@@ -25,6 +25,6 @@ With real processes, a thief ordered the removal of both honest anchors and bega
 and drew an honest anchor into a forced recovery. The command refused all five, and the thief got nothing. In the first two, `--recipients` then succeeded. An honest revocation after a removal succeeded, and so did the next.
 The test was read, and was not run.
 
-The check found another way for a thief to be the only recipient, which the previous version had too. The command was run without `--recipients`, from a copy of a pilot's folder that was made before the cluster grew to three.
+The check found another way for a thief to be the only recipient, which is [bug 262](bug-262-pilots-folder-trusts-its-thief.md). The command was run without `--recipients`, from a copy of a pilot's folder that was made before the cluster grew to three.
 The first server had been stolen, and had begun a cluster of its own. That copy knows of no other server, so the thief alone got the certificates and the command reported success.
 The two honest anchors then stopped serving, and the same folder could no longer reach them, even with `--recipients`. When that flag was given from the start, they went on serving and the thief got nothing.

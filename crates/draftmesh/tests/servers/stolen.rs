@@ -154,13 +154,13 @@ async fn begin_alone(stolen: &mut Server, id: u32) {
     until(async || stolen.metric("draftmesh_serving").await == 1.0).await;
 }
 
-/// Starts the stopped server 2 as a cluster of its own, with its own key and nothing else of its data.
-async fn begin_alone_with_its_key(stolen: &mut Server) {
+/// Starts a stopped server as a cluster of its own, with its own key and nothing else of its data.
+async fn begin_alone_with_its_key(stolen: &mut Server, id: u32) {
     let (data, old, key) = (stolen.path("/var/lib/draftmesh"), stolen.path("/old"), "server.pem");
     fs::rename(&data, &old).unwrap();
     fs::create_dir(&data).unwrap();
     fs::rename(old.join(key), data.join(key)).unwrap();
-    begin_alone(stolen, 2).await;
+    begin_alone(stolen, id).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -169,7 +169,7 @@ async fn a_revocation_that_reaches_only_a_thief_who_lists_no_other_anchor_fails(
     join_all(servers.iter_mut().map(Server::stop)).await;
     let [first, _, stolen] = &mut servers;
     let certificate = stolen.read("secrets/anchor.pem");
-    begin_alone_with_its_key(stolen).await;
+    begin_alone_with_its_key(stolen, 2).await;
 
     let refusal = first.refusal(REVOKE).await;
     assert!(refusal.contains(&format!("do not list {}", first.address())), "{refusal}");
@@ -190,11 +190,29 @@ async fn a_thief_who_orders_the_removal_of_every_other_anchor_gets_no_certificat
     .await;
     stolen.stop().await;
     until(async || first.metric("draftmesh_serving").await == 0.0).await;
-    begin_alone_with_its_key(&mut stolen).await;
+    begin_alone_with_its_key(&mut stolen, 2).await;
 
     let output = first.try_run(REVOKE).await;
     assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got one: {output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("only 1 of the 3"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_server() {
+    let [mut stolen, mut others @ ..] = [(); 3].map(|()| Server::bare());
+    stolen.invite(&format!("init {} --stand-in --no-standby", stolen.name), &mut []).await;
+    let (safe, key) = (stolen.copy_of_secrets(), stolen.secrets().authority_path());
+    for other in others.chunks_mut(1) {
+        stolen.invite(&format!("invite {}", other[0].name), other).await;
+    }
+    stolen.stop().await;
+    let certificate = stolen.read("secrets/anchor.pem");
+    begin_alone_with_its_key(&mut stolen, 0).await;
+
+    let (key, address) = (key.display(), stolen.address());
+    let output = safe.try_run(&format!("{REVOKE} --authority-key {key} --anchors {address}")).await;
+    assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got one: {output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may have grown"), "{output:?}");
 }
 
 /// Returns an address at which the command expects one of the operator's servers, and reaches `stolen`.

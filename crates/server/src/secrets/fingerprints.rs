@@ -23,6 +23,9 @@ pub(super) const ADVICE: &str = "run `draftmesh secrets fingerprint` on each ser
 pub(super) const NO_SESSION: &str = "nothing was changed; start that anchor, run `draftmesh anchors \
                                      remove`, or leave it out of --recipients";
 
+/// Where `init` puts a server's data folder, as seen from its secrets folder.
+const DATA_FROM_SECRETS: &str = "../../../var/lib/draftmesh";
+
 /// A server, and where to reach it.
 #[derive(Clone)]
 pub(super) struct Recipient {
@@ -76,6 +79,19 @@ impl Recipient {
         ensure!(given == expected, doubt());
         Ok(session)
     }
+}
+
+/// Fails if the only recipient is not the server that `secrets` is installed on. The folder may then be
+/// a copy from before the cluster grew, and know of no server but the stolen one.
+pub(super) fn ensure_not_a_lone_stranger(secrets: &Path, recipients: &[Recipient]) -> Result<()> {
+    let [Recipient { address, fingerprint }] = recipients else { return Ok(()) };
+    let own = ServerFingerprint::read(&secrets.join(DATA_FROM_SECRETS));
+    ensure!(
+        own.is_ok_and(|own| own == *fingerprint),
+        "nothing was changed, because the only anchor is the one at {address}, and this folder is \
+         not that server's own. The cluster may have grown since the folder was copied; {ADVICE}"
+    );
+    Ok(())
 }
 
 /// Fails if this folder or any recipient has met two servers at a recipient's address. The one that

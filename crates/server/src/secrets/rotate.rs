@@ -12,7 +12,7 @@ use protocol::maintenance::Request;
 use secrets::{Authority, Certificates, Folder};
 use tokio::time::sleep;
 
-use super::fingerprints::{Recipient, open_unchanged};
+use super::fingerprints::{Recipient, ensure_not_a_lone_stranger, open_unchanged};
 use super::recipients;
 use crate::maintenance::{Session, known_anchors, links, retrying};
 
@@ -113,6 +113,7 @@ impl Flags {
             let sessions = open_unchanged(&self.dir, &self.recipients).await?;
             recipients::ensure_undoubted(&listed, &sessions, survivors.as_ref())?;
             recipients::ensure_complete(&listed, &Folder::at(&self.dir))?;
+            ensure_not_a_lone_stranger(&self.dir, &self.recipients)?;
         }
         Ok(())
     }
