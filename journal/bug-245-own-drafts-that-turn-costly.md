@@ -55,4 +55,4 @@ While every stream has slack, a pass may verify fewer of the anchor's own drafts
 - `four_very_short_replies_keep_promise_4_when_a_poor_draft_models_drafts_cost_ten_times_more` is the third row, and is expected to fail.
 
 ## Independent check
-The fix has had none.
+The fix was checked by reading only, and nothing was run. No mistake was found, and the test that now passes has kept its seeds, its workload and its limit of 1.2.
