@@ -197,11 +197,16 @@ async fn a_thief_who_orders_the_removal_of_every_other_anchor_gets_no_certificat
     assert!(String::from_utf8_lossy(&output.stderr).contains("only 1 of the 3"), "{output:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_server() {
+/// A pilot's `files` are copied along with its secrets. It grows, is stolen, and begins a cluster of its
+/// own. The revocation is then run from the copy.
+async fn assert_a_pilots_copy_refuses_its_thief(files: &[&str]) {
     let [mut stolen, mut others @ ..] = [(); 3].map(|()| Server::bare());
     stolen.invite(&format!("init {} --stand-in --no-standby", stolen.name), &mut []).await;
     let (safe, key) = (stolen.copy_of_secrets(), stolen.secrets().authority_path());
+    for file in files {
+        fs::create_dir_all(safe.path(file).parent().unwrap()).unwrap();
+        fs::copy(stolen.path(file), safe.path(file)).unwrap();
+    }
     for other in others.chunks_mut(1) {
         stolen.invite(&format!("invite {}", other[0].name), other).await;
     }
@@ -213,6 +218,18 @@ async fn a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_se
     let output = safe.try_run(&format!("{REVOKE} --authority-key {key} --anchors {address}")).await;
     assert!(stolen.read("secrets/anchor.pem") == certificate, "the thief got one: {output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("may have grown"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_server() {
+    assert_a_pilots_copy_refuses_its_thief(&[]).await;
+}
+
+/// Bug 262, which is open for such a copy.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the thief got one")]
+async fn a_copy_with_the_pilots_own_key_sends_no_certificates_to_its_thief_either() {
+    assert_a_pilots_copy_refuses_its_thief(&["/var/lib/draftmesh/server.pem"]).await;
 }
 
 /// Returns an address at which the command expects one of the operator's servers, and reaches `stolen`.

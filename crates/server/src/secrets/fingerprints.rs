@@ -84,7 +84,11 @@ impl Recipient {
 /// Fails if the only recipient is not the server that `secrets` is installed on. The folder may then be
 /// a copy from before the cluster grew, and know of no server but the stolen one.
 pub(super) fn ensure_not_a_lone_stranger(secrets: &Path, recipients: &[Recipient]) -> Result<()> {
-    let [Recipient { address, fingerprint }] = recipients else { return Ok(()) };
+    let Some(Recipient { address, fingerprint }) = recipients.first() else { return Ok(()) };
+    // A thief can list one server under several numbers.
+    if recipients.iter().any(|it| it.fingerprint != *fingerprint) {
+        return Ok(());
+    }
     let own = ServerFingerprint::read(&secrets.join(DATA_FROM_SECRETS));
     ensure!(
         own.is_ok_and(|own| own == *fingerprint),
@@ -113,4 +117,22 @@ pub(super) async fn open_unchanged(
         );
     }
     Result::from_iter(sessions).context(NO_SESSION)
+}
+
+#[cfg(test)]
+mod tests {
+    use secrets::ServerKey;
+
+    use super::*;
+
+    #[test]
+    fn a_server_that_is_listed_twice_is_still_a_lone_one() {
+        let [stolen, other] = ["mesh0:7400", "mesh1:7400"].map(|address| Recipient {
+            address: address.into(),
+            fingerprint: ServerKey::generate().unwrap().1,
+        });
+        let check = |recipients: &[_]| ensure_not_a_lone_stranger(Path::new("copy"), recipients);
+        assert!(check(&[stolen.clone(), stolen.clone()]).is_err());
+        assert!(check(&[stolen, other]).is_ok());
+    }
 }
