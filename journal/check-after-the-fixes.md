@@ -248,3 +248,41 @@ The recorder read the replies' first bytes only after that kill, so the test had
 Seed 98003 was stopped after 7 s, because its pilot had been set up without a cluster id and so could not have grown. The three new scenarios were also tried once each on 9643a31, to find such mistakes.
 This check did not run `brief`, `bad_peers`, `overload`, `partial_failures` or `jumbo_frames`, and did not restore a pilot from an image of its time alone.
 It does not cover the fixes that came after 22aeb13, among them those of bugs 234, 235, 237, 240 to 242, 247 to 250 and 273.
+
+## A sixth check
+Someone who had written none of the code ran the same checker on release builds of 7912d4a and 7f62e5f, with up to five clusters at a time. Every seed was fresh but 97020, which had shown [bug 220](bug-220-liars-slow-one-anchor.md).
+Apart from the control, which failed as it must, there were 14 runs, with 49,058 streams, 12.1 million tokens and 393 faults. In 13 of them nothing broke.
+No run had a token that was wrong, lost or repeated, and no node's log had a panic. In `pilot`, the first anchor's command was changed to `--join` once the cluster had grown.
+
+| commit | scenario | seed | streams | tokens | faults | load | breaches |
+|---|---|---|---|---|---|---|---|
+| 7912d4a | `long_gateways` | 99001 | 609 | 670,258 | 6 | 54 to 88 | 6 |
+| 7912d4a | `jumbo_frames` | 99002 | 2,098 | 1,043,050 | 8 | 54 to 88 | 0 |
+| 7912d4a | `pilot` | 99003 | 1,457 | 151,080 | 25 | 54 to 88 | 0 |
+| 7912d4a | `storm`, with deputies and a retention of 25 s | 99004 | 2,826 | 270,151 | 125 | 54 to 88 | 0 |
+| 7912d4a | `partial_failures` | 99005 | 833 | 411,533 | 7 | 63 to 87 | 0 |
+| 7912d4a | `overload` | 99006 | 1,814 | 1,357,040 | 3 | 54 to 87 | 0 |
+| 7912d4a | `overlap` | 99007 | 3,415 | 326,263 | 26 | 20 to 67 | 0 |
+| 7912d4a | `control` | 99008 | 866 | 81,802 | 2 | 44 to 67 | 1,385 |
+| 7912d4a | `pilot`, with an anchor's file of addresses in the gateways' folders | 99009 | 1,155 | 116,114 | 17 | 12 to 62 | 0 |
+| 7912d4a | `bad_peers` | 97020 | 11,477 | 2,344,361 | 0 | 6 to 12 | 0 |
+| 7912d4a | `bad_peers` | 99010 | 11,646 | 2,377,561 | 0 | 8 to 23 | 0 |
+| 7f62e5f | `brief` | 99011 | 4,799 | 2,316,295 | 4 | 7 to 85 | 0 |
+| 7f62e5f | `storm`, with deputies and a retention of 25 s | 99012 | 3,332 | 309,190 | 133 | 7 to 85 | 0 |
+| 7f62e5f | `pilot` | 99013 | 1,110 | 114,766 | 20 | 7 to 75 | 0 |
+| 7f62e5f | `overlap` | 99014 | 2,487 | 244,781 | 19 | 7 to 70 | 0 |
+
+The six breaches of seed 99001 were of A15. Unstreamed replies of 5,373 to 6,653 tokens took 95 to 123 s, and all came whole. That is [bug 253](bug-253-long-unstreamed-replies.md), which is open.
+In `brief`, two kills moved 134 and 112 streams, with pauses of at most 0.56 s. In `jumbo_frames` and `partial_failures`, the longest pause was 2.9 s, against 5 s.
+
+The two runs of `bad_peers` on 7912d4a had no other cluster of this check beside them. These are whole replies' times at p99, divided by those with no peers.
+
+| seed | the usual 600 peers (B9) | peers that are cut off (B7) | liars (B7) |
+|---|---|---|---|
+| 97020 | 0.92 | 0.98 | 0.77 |
+| 99010 | 0.90 | 0.99 | 0.78 |
+
+Seed 97020 had given 1.19 with liars before the fix of bug 220. The scheduler changed again between the two commits, and these figures do not cover that change.
+
+No gateway took a new id or set an anchor aside. The pages of bugs [229](bug-229-copy-speaks-for-a-silent-gateway.md) and [284](bug-284-new-anchor-stays-ignored.md) say how little that shows.
+This check did not run `requests`, `second_failure`, `two_return`, `other_model`, a forced recovery, `--trust-disk` or a real model.
