@@ -47,6 +47,6 @@ A copy that started while its original was paused cancelled a reply after 81 of 
 
 With either form, one gateway with two addresses for an anchor kept its id and its reply while its links were reset, left half open, dropped silently or made to trickle, and while it and the anchors were paused.
 
-[A later check](check-after-the-fixes.md#a-sixth-check) looked only for a gateway that the count takes for a copy of itself. In 14 runs of real processes under load, gateways started 106 times and made 1014 links to anchors.
+[A later check](check-after-the-fixes.md#a-sixth-check) looked only for a gateway that the count takes for a copy of itself. In 15 runs of real processes under load, gateways started 109 times and made 1023 links to anchors.
 They were paused, cut off, killed and restored from old disks, and their links lost packets or were reset. None logged that it took a new id.
 No gateway was copied in those runs, so only the count's author has checked that it exposes a copy.

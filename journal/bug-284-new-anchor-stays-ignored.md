@@ -19,5 +19,5 @@ When one of the gateway's own anchors lists that address, the status is judged a
 None.
 
 ## Independent check
-The fix itself has not been checked. In the 14 runs of [a later check](check-after-the-fixes.md#a-sixth-check), no gateway logged that it was ignoring an anchor, so none came to the state that the fix mends.
+The fix itself has not been checked. In the 15 runs of [a later check](check-after-the-fixes.md#a-sixth-check), no gateway logged that it was ignoring an anchor, so none came to the state that the fix mends.
 In one of them, an anchor's file of addresses was copied to the gateways' folders before each of eight power cuts, as a pilot grew to three anchors. No promise was broken in that run.

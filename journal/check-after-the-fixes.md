@@ -251,7 +251,7 @@ It does not cover the fixes that came after 22aeb13, among them those of bugs 23
 
 ## A sixth check
 Someone who had written none of the code ran the same checker on release builds of 7912d4a and 7f62e5f, with up to five clusters at a time. Every seed was fresh but 97020, which had shown [bug 220](bug-220-liars-slow-one-anchor.md).
-Apart from the control, which failed as it must, there were 14 runs, with 49,058 streams, 12.1 million tokens and 393 faults. In 13 of them nothing broke.
+Apart from the control, which failed as it must, there were 15 runs, with 60,437 streams, 14.4 million tokens and 393 faults. In 14 of them nothing broke.
 No run had a token that was wrong, lost or repeated, and no node's log had a panic. In `pilot`, the first anchor's command was changed to `--join` once the cluster had grown.
 
 | commit | scenario | seed | streams | tokens | faults | load | breaches |
@@ -271,6 +271,7 @@ No run had a token that was wrong, lost or repeated, and no node's log had a pan
 | 7f62e5f | `storm`, with deputies and a retention of 25 s | 99012 | 3,332 | 309,190 | 133 | 7 to 85 | 0 |
 | 7f62e5f | `pilot` | 99013 | 1,110 | 114,766 | 20 | 7 to 75 | 0 |
 | 7f62e5f | `overlap` | 99014 | 2,487 | 244,781 | 19 | 7 to 70 | 0 |
+| 7f62e5f | `bad_peers` | 99015 | 11,379 | 2,314,128 | 0 | 21 to 85 | 0 |
 
 The six breaches of seed 99001 were of A15. Unstreamed replies of 5,373 to 6,653 tokens took 95 to 123 s, and all came whole. That is [bug 253](bug-253-long-unstreamed-replies.md), which is open.
 In `brief`, two kills moved 134 and 112 streams, with pauses of at most 0.56 s. In `jumbo_frames` and `partial_failures`, the longest pause was 2.9 s, against 5 s.
@@ -282,7 +283,7 @@ The two runs of `bad_peers` on 7912d4a had no other cluster of this check beside
 | 97020 | 0.92 | 0.98 | 0.77 |
 | 99010 | 0.90 | 0.99 | 0.78 |
 
-Seed 97020 had given 1.19 with liars before the fix of bug 220. The scheduler changed again between the two commits, and these figures do not cover that change.
+Seed 97020 had given 1.19 with liars before the fix of bug 220. The scheduler changed again between the two commits, so seed 99015 ran on the later one, on a busier machine. It gave 0.87, 0.99 and 0.72.
 
 No gateway took a new id or set an anchor aside. The pages of bugs [229](bug-229-copy-speaks-for-a-silent-gateway.md) and [284](bug-284-new-anchor-stays-ignored.md) say how little that shows.
 This check did not run `requests`, `second_failure`, `two_return`, `other_model`, a forced recovery, `--trust-disk` or a real model.
