@@ -19,17 +19,17 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 
 /// Rewrites the list whenever the cluster's anchors change. Never returns.
 pub(crate) async fn record(folder: Folder, ledger: Ledger) {
-    let mut list = Record::of_anchors(folder.clone());
+    let (mut known, mut list) = (folder.anchors(), Record::of_anchors(folder.clone()));
     let mut survivors = Record::new("a removal", folder.clone(), Folder::note_survivors);
     let mut members_in_force = Record::new("the membership", folder, Folder::set_membership);
     loop {
-        // List only anchors that have joined, since only those are known to have a copy of the
-        // ledger.
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
-        let listed = members.iter().filter_map(|member| listings.get(&member.id));
-        let anchors: Vec<_> = listed.map(|listing| listing.address.clone()).collect();
+        let has_joined = |id| members.iter().any(|member| member.id == id);
+        let listed = listings.into_iter().map(|(id, listing)| (listing.address, has_joined(id)));
+        let anchors = next_list(listed, &known);
         survivors.update(ledger.survivors()).await;
         if !anchors.is_empty() && *ledger.serving().borrow() {
+            known.clone_from(&anchors);
             list.update(anchors).await;
         }
         if let Some(membership) = ledger.membership() {
@@ -37,6 +37,13 @@ pub(crate) async fn record(folder: Folder, ledger: Ledger) {
         }
         sleep(CHECK_EVERY).await;
     }
+}
+
+/// Of the `listed` anchors, those that have joined, since only they are known to have a copy of the
+/// ledger. One that is `known` already stays, or the first founder to join would forget the others.
+fn next_list(listed: impl IntoIterator<Item = (Address, bool)>, known: &[Address]) -> Vec<Address> {
+    let kept = listed.into_iter().filter(|(at, has_joined)| *has_joined || known.contains(at));
+    kept.map(|(address, _)| address).collect()
 }
 
 type Write<T> = fn(&Folder, T) -> Result<(), secrets::Error>;
@@ -82,6 +89,14 @@ impl<T: Clone + PartialEq + Send + 'static> Record<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_founder_stays_on_the_list_until_it_joins_and_a_newcomer_stays_off() {
+        let listed = [("joined", true), ("founder", false), ("newcomer", false)];
+        let known = ["joined", "founder", "removed"].map(Address::from);
+        let list = next_list(listed.map(|(at, has_joined)| (at.into(), has_joined)), &known);
+        assert_eq!(list, ["joined", "founder"]);
+    }
 
     #[tokio::test]
     async fn a_list_that_could_not_be_written_is_written_later() {
