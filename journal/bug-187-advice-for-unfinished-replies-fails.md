@@ -13,7 +13,7 @@ The other advice, to start the old model and let the replies finish, took a whol
 `up` takes the flag. Each anchor looks for exits in a task of its own. The error says to start the gateways too, since one on a machine with no anchor is found dead only by its successor, and says how long a reply with no client takes to end.
 
 ## Test
-- `a_cluster_starts_with_the_option_that_its_refusal_suggests`
+- `following_the_advice_in_a_refusal_of_another_model_works`
 - `an_anchor_sees_that_a_gateway_has_exited_though_no_other_is_linked`
 
 ## Cost

@@ -106,7 +106,7 @@ fn the_printed_curl_line_works_and_so_does_its_key_after_a_restart() {
 
 /// Bug 187.
 #[test]
-fn a_cluster_starts_with_the_option_that_its_refusal_suggests() {
+fn following_the_advice_in_a_refusal_of_another_model_works() {
     let folder = tempfile::tempdir().unwrap();
     let mut up = Up::start(folder.path(), &["--fleet", "none"]);
     let Manifest { url, api_key, .. } = &up.manifest;
