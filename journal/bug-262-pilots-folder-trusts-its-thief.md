@@ -20,7 +20,7 @@ Asking every pilot for `--recipients` would close that case, and would break the
 
 ## Test
 - `a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_server`, with real processes. Without the fix the thief gets the certificates.
-- `a_server_that_is_listed_twice_is_still_a_lone_one`
+- `a_server_that_is_listed_twice_is_still_a_lone_one`, which fails if entries are counted.
 - `a_copy_with_the_pilots_own_key_sends_no_certificates_to_its_thief_either` is expected to fail.
 
 ## Cost
@@ -38,4 +38,4 @@ It ran a release build of 7f62e5f as real processes, and **found a way round the
 - **A thief who lists a second anchor at another address** was refused.
 - **A thief who lists a second anchor at the stolen server's own address got the certificates.** It gave its lone cluster a new `cluster-id`, and started another process with
   `anchor --id 7 --join STOLEN:7400 --address STOLEN:7400`, listening elsewhere. The plain command, run from the copy, sent to anchor-0 twice and reported success, and both honest anchors stopped serving.
-  `ensure_not_a_lone_stranger` counted entries, and not servers. It now compares their fingerprints, and refuses that thief. No one else has checked this last change.
+  `ensure_not_a_lone_stranger` counted entries, and not servers. It now compares their fingerprints, and refuses that thief. A second check read that change, and ran the thief's case again with the same result.

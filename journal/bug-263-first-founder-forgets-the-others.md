@@ -12,10 +12,10 @@ A server that stops after such a write knows of no other, and [bug 260's check](
 An address that is on the list stays there for as long as the cluster's membership has it. A newcomer is still added only once it has joined.
 
 ## Test
-`a_founder_stays_on_the_list_until_it_joins_and_a_newcomer_stays_off`. The test that failed is unchanged.
+`a_founder_stays_on_the_list_until_it_joins_and_a_newcomer_stays_off`, which fails without the fix. The test that failed is unchanged.
 
 ## Cost
 None is known, and no format has changed.
 
 ## Independent check
-There has been none.
+It only read the change, and found no fault. A folder that has no list when its anchor starts can still omit the other founders until they join.

@@ -21,3 +21,4 @@ None.
 ## Independent check
 The fix itself has not been checked. In the 15 runs of [a later check](check-after-the-fixes.md#a-sixth-check), no gateway logged that it was ignoring an anchor, so none came to the state that the fix mends.
 In one of them, an anchor's file of addresses was copied to the gateways' folders before each of eight power cuts, as a pilot grew to three anchors. No promise was broken in that run.
+A later check read the fix and found no fault, but ran nothing.
