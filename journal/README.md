@@ -298,7 +298,7 @@ since changed; [a table below](#old-words) translates them.
 - [259](bug-259-revocation-ignores-a-stalled-witness.md): a revocation ignored what a stalled anchor knew of a removal.
 - [260](bug-260-revocation-reaches-only-a-thief.md): a revocation that reached only a thief reported success.
 - [261](bug-261-thief-removes-the-other-anchors.md): a thief's own removals made it the only recipient of a revocation.
-- [262](bug-262-pilots-folder-trusts-its-thief.md) (open): a copy of a pilot's folder sent a revocation to that server's thief.
+- [262](bug-262-pilots-folder-trusts-its-thief.md): a copy of a pilot's folder sent a revocation to that server's thief.
 - [263](bug-263-first-founder-forgets-the-others.md): the first founder to join could drop the others from its folder's list.
 - [268](bug-268-plain-crash-begins-a-grace.md): a plain crash of a gateway that was seen late began a new grace.
 - [269](bug-269-gateway-wakes-and-dies.md): a client lost its reply if its hung gateway woke for a moment and then died.

@@ -1,7 +1,5 @@
 # Bug 262: a copy of a pilot's folder sent a revocation to that server's thief
 
-This is still open for a copy that has the pilot's own key too.
-
 ## How it showed
 An independent check of [bug 261](bug-261-thief-removes-the-other-anchors.md) copied a pilot's secrets folder, and grew the cluster to three. The first server was then stolen, and began a cluster of its own.
 `secrets rotate --revoke-old`, run from the copy without `--recipients`, sent certificates to the thief alone and reported success. The two honest anchors stopped serving, and the copy could no longer reach them.
@@ -11,22 +9,31 @@ The runbook's command, which has `--recipients`, was safe.
 The command doubts a list of anchors that lacks one which its folder knows. This folder knew of no server but the stolen one.
 
 ## Fix
-Without `--recipients`, a list of one server, under however many numbers, must name the one on which the folder is installed. The command compares the pinned fingerprint with that of the key in the data folder that `init` puts beside it.
-A pilot can still run the plain command on its own server.
+Without `--recipients`, the command refuses a list of one server, under however many numbers, and changes nothing. The operator must name the servers, and only the operator knows whether the pilot has grown.
 
-A copy that has the pilot's `server.pem` in its usual place passes for that server, and the bug then shows as before. It needs nothing else from the data folder, which operators are told not to back up.
-A restored image of the pilot is such a copy, and cannot know that it is old: see [bug 137](bug-137-restored-pilot-gives-up-its-commits.md).
-Asking every pilot for `--recipients` would close that case, and would break the plain command that the guides give for one. It has not been tried.
+A first fix let the plain command through if the pinned key was also in the data folder beside the secrets folder. Any image of the pilot passed that test, and its thief still got the certificates.
+
+A stronger proof was considered and not built: the anchor would show that it is the process that runs on this machine's data folder, or would take the certificates from its folder and not from the network.
+That can keep them from the thief. But an image that has been booted, with its anchor running, passes every such proof, since it [cannot know that it is old](bug-137-restored-pilot-gives-up-its-commits.md).
+The command would revoke the certificates on that machine alone and report success, while the real anchors went on accepting the thief's. The image's folder could then no longer reach them to try again.
 
 ## Test
-- `a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_server`, with real processes. Without the fix the thief gets the certificates.
+All but the last use real processes.
+
+- `a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_server`
+- `a_copy_with_the_pilots_own_key_sends_no_certificates_to_its_thief_either`. With only the first fix, the thief gets the certificates.
+- `a_restored_pilot_reports_no_revocation_that_the_other_servers_never_hear_of` boots the image. With only the first fix, the command reports success.
 - `a_server_that_is_listed_twice_is_still_a_lone_one`, which fails if entries are counted.
-- `a_copy_with_the_pilots_own_key_sends_no_certificates_to_its_thief_either` is expected to fail.
+
+`an_authoritys_key_that_cannot_be_written_revokes_but_adds_no_name` ran the plain command on a pilot. It now names the pilot in `--recipients`, and checks the same things.
 
 ## Cost
-A lone anchor's certificates need `--recipients` to be revoked from another machine, or if its folders are not where `init` puts them. No format has changed.
+A pilot can no longer run the plain command, even on its own server. Its operator runs `secrets fingerprint` first, and passes the result in `--recipients`, as the refusal and [the guide](../docs/operating.md) say.
+`secrets rotate` without `--revoke-old` is as it was. No format has changed.
 
 ## Independent check
+The present fix has not been checked yet. What follows is the check of the first fix.
+
 It ran a release build of 7f62e5f as real processes, and **found a way round the fix**. It did not run the test above, with the fix or without it.
 
 - **The first case** is refused now. The thief got nothing, and both honest anchors served on.
@@ -38,4 +45,4 @@ It ran a release build of 7f62e5f as real processes, and **found a way round the
 - **A thief who lists a second anchor at another address** was refused.
 - **A thief who lists a second anchor at the stolen server's own address got the certificates.** It gave its lone cluster a new `cluster-id`, and started another process with
   `anchor --id 7 --join STOLEN:7400 --address STOLEN:7400`, listening elsewhere. The plain command, run from the copy, sent to anchor-0 twice and reported success, and both honest anchors stopped serving.
-  `ensure_not_a_lone_stranger` counted entries, and not servers. It now compares their fingerprints, and refuses that thief. A second check read that change, and ran the thief's case again with the same result.
+  The command counted entries, and not servers. It now compares their fingerprints, and refuses that thief. A second check read that change, and ran the thief's case again with the same result.

@@ -70,7 +70,7 @@ Some costs show only under other loads:
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 7% of the storage for replies, and a quarter more memory is set aside for tombstones. A node that finds other damage with them exits.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).
 - In an outage, `invite`, `model` and `secrets rotate` [take 10 s longer to fail](bug-257-commands-give-up-at-a-stall.md). Beside a single voter, the last dead member [can be removed](bug-258-pilot-yields-to-a-removed-newcomer.md) only once its replacement has caught up.
-- A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal, or [once half of the servers have been removed](bug-261-thief-removes-the-other-anchors.md). So does that of [a lone anchor, from another machine](bug-262-pilots-folder-trusts-its-thief.md).
+- A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal, or [once half of the servers have been removed](bug-261-thief-removes-the-other-anchors.md). So does that of [a lone anchor, even on a pilot's own server](bug-262-pilots-folder-trusts-its-thief.md).
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A prompt that [takes over 20 ms to render](bug-176-first-slow-prompts-delay-others.md) is begun twice, and an account renders one such at a time. While an account's replies with several schemas have overrun, those of each [rebuild one at a time](bug-185-new-costly-replies-delay-a-rebuild.md), and not two.
   `/tokenize` takes a chat of [over about 400 messages](bug-249-empty-messages-fill-the-tokenizers-queue.md) as a long prompt, as a completion does. For both, [each tool call](bug-250-empty-calls-fill-the-tokenizers-queue.md) counts as 72 bytes more.

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
 use crate::rig::{Server, cluster, until};
+use crate::stolen::revoke_for;
 
 #[tokio::test]
 async fn join_says_nothing_to_another_holder_of_the_anchors_certificate() {
@@ -118,6 +119,6 @@ async fn an_authoritys_key_that_cannot_be_written_revokes_but_adds_no_name() {
 
     pilot.refusal("secrets rotate DIR --host chat.example").await;
     assert!(pilot.read("secrets/gateway.pem") == before, "it issued a name that it will forget");
-    pilot.run("secrets rotate DIR --revoke-old").await;
+    pilot.run(&revoke_for(&[&pilot]).await).await;
     until(async || !thief.is_accepted_by(&pilot).await).await;
 }

@@ -8,6 +8,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::rig::{Server, until};
+use crate::stolen::{REVOKE, revoke_for};
 
 /// A server's settings and secrets, and its data.
 const WHOLE: &[&str] = &["etc", "var"];
@@ -101,4 +102,30 @@ async fn a_restored_pilot_keeps_a_revocation_that_never_reached_its_secrets_fold
         has_rejoined || health.to_string().contains("split")
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_restored_pilot_reports_no_revocation_that_the_other_servers_never_hear_of() {
+    let mut pilot = pilot().await;
+    let (image, mut others) = grow(&mut pilot).await;
+    let thief = pilot.copy_of_secrets();
+    for server in others.iter_mut().chain([&mut pilot]) {
+        server.stop().await;
+    }
+    copy(WHOLE, image.path(), pilot.root.path());
+    pilot.start();
+    until(async || serving(&pilot).await == Some(1)).await;
+    let refusal = pilot.refusal(REVOKE).await;
+    assert!(refusal.contains("may have grown"), "{refusal}");
+
+    // The image's folder is unchanged, so it can still reach the servers that the operator names.
+    pilot.stop().await;
+    for other in &mut others {
+        other.start();
+        until(async || thief.is_accepted_by(other).await).await;
+    }
+    pilot.run(&revoke_for(&others.each_ref()).await).await;
+    for other in &others {
+        until(async || !thief.is_accepted_by(other).await).await;
+    }
 }

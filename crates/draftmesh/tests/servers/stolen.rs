@@ -225,9 +225,7 @@ async fn a_copy_of_a_pilots_folder_sends_no_certificates_to_the_thief_of_that_se
     assert_a_pilots_copy_refuses_its_thief(&[]).await;
 }
 
-/// Bug 262, which is open for such a copy.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the thief got one")]
 async fn a_copy_with_the_pilots_own_key_sends_no_certificates_to_its_thief_either() {
     assert_a_pilots_copy_refuses_its_thief(&["/var/lib/draftmesh/server.pem"]).await;
 }

@@ -23,9 +23,6 @@ pub(super) const ADVICE: &str = "run `draftmesh secrets fingerprint` on each ser
 pub(super) const NO_SESSION: &str = "nothing was changed; start that anchor, run `draftmesh anchors \
                                      remove`, or leave it out of --recipients";
 
-/// Where `init` puts a server's data folder, as seen from its secrets folder.
-const DATA_FROM_SECRETS: &str = "../../../var/lib/draftmesh";
-
 /// A server, and where to reach it.
 #[derive(Clone)]
 pub(super) struct Recipient {
@@ -81,19 +78,16 @@ impl Recipient {
     }
 }
 
-/// Fails if the only recipient is not the server that `secrets` is installed on. The folder may then be
-/// a copy from before the cluster grew, and know of no server but the stolen one.
-pub(super) fn ensure_not_a_lone_stranger(secrets: &Path, recipients: &[Recipient]) -> Result<()> {
+/// Fails if the recipients are all one server. The folder may then be from before the cluster grew,
+/// and know of no server but the stolen one. Nothing on this machine can rule that out, since an
+/// image of a pilot, once it is booted, has all that the pilot had.
+pub(super) fn ensure_not_lone(recipients: &[Recipient]) -> Result<()> {
     let Some(Recipient { address, fingerprint }) = recipients.first() else { return Ok(()) };
     // A thief can list one server under several numbers.
-    if recipients.iter().any(|it| it.fingerprint != *fingerprint) {
-        return Ok(());
-    }
-    let own = ServerFingerprint::read(&secrets.join(DATA_FROM_SECRETS));
     ensure!(
-        own.is_ok_and(|own| own == *fingerprint),
-        "nothing was changed, because the only anchor is the one at {address}, and this folder is \
-         not that server's own. The cluster may have grown since the folder was copied; {ADVICE}"
+        recipients.iter().any(|it| it.fingerprint != *fingerprint),
+        "nothing was changed, because the only anchor is the one at {address}. If this folder is a \
+         copy, or was restored from an image, the cluster may have grown since; {ADVICE}"
     );
     Ok(())
 }
@@ -131,8 +125,7 @@ mod tests {
             address: address.into(),
             fingerprint: ServerKey::generate().unwrap().1,
         });
-        let check = |recipients: &[_]| ensure_not_a_lone_stranger(Path::new("copy"), recipients);
-        assert!(check(&[stolen.clone(), stolen.clone()]).is_err());
-        assert!(check(&[stolen, other]).is_ok());
+        assert!(ensure_not_lone(&[stolen.clone(), stolen.clone()]).is_err());
+        assert!(ensure_not_lone(&[stolen, other]).is_ok());
     }
 }

@@ -12,7 +12,7 @@ use protocol::maintenance::Request;
 use secrets::{Authority, Certificates, Folder};
 use tokio::time::sleep;
 
-use super::fingerprints::{Recipient, ensure_not_a_lone_stranger, open_unchanged};
+use super::fingerprints::{Recipient, ensure_not_lone, open_unchanged};
 use super::recipients;
 use crate::maintenance::{Session, known_anchors, links, retrying};
 
@@ -34,7 +34,7 @@ pub(crate) struct Flags {
     revoke_old: bool,
     /// The --listen address of every anchor that is to get the new certificates, with what `secrets
     /// fingerprint` prints on its server. Any other is shut out [default: all of them, as the folder
-    /// has pinned them, unless one has joined since a removal]
+    /// has pinned them, unless there is only one, or one has joined since a removal]
     #[arg(
         long,
         value_delimiter = ',',
@@ -113,7 +113,7 @@ impl Flags {
             let sessions = open_unchanged(&self.dir, &self.recipients).await?;
             recipients::ensure_undoubted(&listed, &sessions, survivors.as_ref())?;
             recipients::ensure_complete(&listed, &Folder::at(&self.dir))?;
-            ensure_not_a_lone_stranger(&self.dir, &self.recipients)?;
+            ensure_not_lone(&self.recipients)?;
         }
         Ok(())
     }
