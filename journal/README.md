@@ -307,6 +307,7 @@ since changed; [a table below](#old-words) translates them.
 - [273](bug-273-revoked-keys-stall-the-ledger.md): many keys from a revoked operator key could stall the ledger.
 - [274](bug-274-restarts-while-a-recovery-waits.md) (open): two voters can keep restarting while a failed recovery waits for the operator.
 - [284](bug-284-new-anchor-stays-ignored.md): a gateway could go on ignoring a new anchor that had been a moment behind.
+- [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -79,6 +79,15 @@ pub enum Awaited {
     Model(Vec<AnchorId>),
 }
 
+impl Awaited {
+    /// What an anchor that has no leader waits for. One that knows of no voters has yet to be sent
+    /// the log, and cannot tell whether they have a quorum.
+    pub fn leader_among(voters: impl IntoIterator<Item = AnchorId>) -> Self {
+        let voters = Vec::from_iter(voters);
+        if voters.is_empty() { Self::CatchUp } else { Self::Quorum(voters) }
+    }
+}
+
 impl fmt::Display for Awaited {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let sentence = match self {

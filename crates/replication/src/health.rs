@@ -75,7 +75,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             }
             None => match lock(&node.other_models).clone() {
                 others if !others.is_empty() => Awaited::Model(others),
-                _ => Awaited::Quorum(metrics.membership_config.voter_ids().collect()),
+                _ => Awaited::leader_among(metrics.membership_config.voter_ids()),
             },
             Some(_) if stalled => Awaited::Commit,
             Some(_) => Awaited::CatchUp,

@@ -341,9 +341,7 @@ impl<'a> Survey<'a> {
                 Some(Awaited::Voters(missing))
             }
             () if self.best.last.is_none() => Some(Awaited::Founding),
-            () if !self.is_voter() => {
-                Some(Awaited::Quorum(self.best.members.voter_ids().collect()))
-            }
+            () if !self.is_voter() => Some(Awaited::leader_among(self.best.members.voter_ids())),
             () if self.is_outdated() => Some(Awaited::LaterLedger),
             () if !some_voter_has_it => Some(Awaited::Recovery),
             () => self.witnesses().awaited(),

@@ -1,6 +1,7 @@
 //! Anchors that join and leave, and voters that are replaced.
 
 use draftmesh_replication::{Error, MemoryDisk};
+use protocol::cluster::Awaited;
 use protocol::{AnchorId, ClusterId};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -8,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Action, Cluster, ms};
 use crate::random_faults::for_seeds;
+use crate::sockets::Firewall;
 
 /// `founders` that serve, and switched-off anchors that know only the founders' addresses.
 pub(crate) fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
@@ -45,6 +47,19 @@ fn a_fourth_anchor_learns_and_with_a_fifth_both_vote() {
     cluster.cut_power(0);
     cluster.cut_power(1);
     cluster.recovers_on(&[2, 3, 4]);
+}
+
+#[test]
+fn a_newcomer_that_has_no_log_yet_waits_for_the_leader_and_advises_no_recovery() {
+    let mut cluster = founded(3, 1, 1);
+    cluster.start(3);
+    cluster.run(ms(1));
+    cluster.set_firewall(3, Firewall::InboundPort);
+    cluster.until(|cluster| cluster.members(0)[1] == [3]);
+    cluster.run(ms(3_000));
+    assert_eq!(cluster.awaited(3), Some(Awaited::CatchUp));
+    cluster.set_firewall(3, Firewall::Open);
+    cluster.recovers();
 }
 
 #[test]

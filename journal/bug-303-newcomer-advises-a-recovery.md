@@ -1,0 +1,23 @@
+# Bug 303: a joining anchor advised a forced recovery that it did not need
+
+## How it showed
+An anchor that had just joined a healthy cluster said that it was "waiting for 1 of the voters ()", and advised `anchors recover` if they were lost. It said so until the leader reached it,
+so if a firewall closed its port, it went on saying so. No token was wrong or lost.
+
+## Cause
+A newcomer starts Raft as soon as the leader has registered it, with an empty log. Until the leader's first message it knows of no leader and no voters, and `health::watch` took any replica without a leader
+to be waiting for a quorum of the voters that it knew.
+
+## Fix
+An anchor that knows of no voters says that it is waiting to catch up with the leader. `Awaited::leader_among` decides that, both for a running replica and for the survey of one that is starting.
+If the voters really have no quorum, they say so themselves.
+
+## Test
+`a_newcomer_that_has_no_log_yet_waits_for_the_leader_and_advises_no_recovery` closes the newcomer's port, in simulated time. Without the fix, the newcomer waits for a quorum of no voters.
+No case is known in which the survey finds a log that lists no voters, so no test shows that half.
+
+## Cost
+None. No format has changed.
+
+## Independent check
+The fix has not been checked yet.
