@@ -305,7 +305,7 @@ since changed; [a table below](#old-words) translates them.
 - [270](bug-270-paused-anchor-disproves-an-exit.md): an anchor that woke from a pause could have a gateway's real exit disbelieved.
 - [271](bug-271-late-reads-fill-a-link.md): late reads of one stream could shut out a gateway's other callers.
 - [273](bug-273-revoked-keys-stall-the-ledger.md): many keys from a revoked operator key could stall the ledger.
-- [274](bug-274-restarts-while-a-recovery-waits.md) (open): two voters can keep restarting while a failed recovery waits for the operator.
+- [274](bug-274-restarts-while-a-recovery-waits.md): voters that had to copy the ledger afresh kept restarting, and no recovery could be ordered.
 - [284](bug-284-new-anchor-stays-ignored.md): a gateway could go on ignoring a new anchor that had been a moment behind.
 - [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
 

@@ -96,15 +96,6 @@ pub(super) async fn follow(node: &Node, best: &LogSummary, can_copy: bool) -> Re
     if can_copy { Err(Error::Forked) } else { Ok(false) }
 }
 
-/// Whether these answers show that the branch of `best` has a leader to copy from, or will have one
-/// once this replica takes part.
-pub(super) fn can_copy(node: &Node, best: &LogSummary, answers: &[&Report]) -> bool {
-    let (own, voters) = (node.settings.id, || best.members.voter_ids());
-    let is_here = |id| id == own || answers.iter().any(|report| report.id == id);
-    answers.iter().any(|report| report.serving && report.summary.branch() == best.branch())
-        || (voters().any(|id| id == own) && voters().all(is_here))
-}
-
 /// Deletes a log that was set aside, once the new one has passed the fork. If there is no leader to
 /// copy from before then, stops the replica, whose next start takes the old log back.
 pub(crate) async fn watch_aside(node: &Node, disk: &Arc<dyn Disk>) -> Result<Infallible, Error> {

@@ -12,7 +12,7 @@ use crate::Error;
 use crate::clock::WallTime;
 use crate::lineage::{Lineage, LogSummary};
 use crate::membership::bootstrap::founders;
-use crate::membership::branches::{best_of, can_copy, follow, may_interrupt};
+use crate::membership::branches::{best_of, follow, may_interrupt};
 use crate::membership::policy::Member;
 use crate::membership::successors::Successors;
 use crate::membership::witnesses::Witnesses;
@@ -130,7 +130,8 @@ impl<'a> Survey<'a> {
         let answers = reports.values().chain(introductions.iter().flatten()).chain(&recovered);
         let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
         self.choose_best(&answers, taken);
-        let can_copy = can_copy(node, &self.best, &answers);
+        let is_served =
+            answers.iter().any(|it| it.serving && it.summary.branch() == self.best.branch());
         let voters = self.voters();
         let (reports, learners) = reports.into_iter().partition(|(id, _)| voters.contains_key(id));
         let boots = |reports: &BTreeMap<_, Report>| {
@@ -139,9 +140,29 @@ impl<'a> Survey<'a> {
         self.unchanged = boots(&reports) == boots(&self.reports);
         (self.reports, self.learners) = (reports, learners);
         self.check_version()?;
+        let can_copy = is_served || self.may_elect_with_empty_log();
         self.is_following = follow(node, &self.best, can_copy).await?;
         self.stuck = self.awaited().is_some();
         Ok(())
+    }
+
+    /// Whether this voter could help to elect a leader of the newest log, if it set its own log aside.
+    ///
+    /// It would then count as empty, and voters that are mostly empty elect no one. So it allows for
+    /// every voter with a lower id that may be about to do the same. The rest copy once those serve.
+    fn may_elect_with_empty_log(&self) -> bool {
+        let (own, mut witnesses) = (self.node.settings.id, self.witnesses());
+        let is_voter = |id| self.best.members.voter_ids().any(|voter| voter == id);
+        for Report { id, summary, is_enlisted, .. } in &mut witnesses.reports {
+            let must_move = summary.branch() != self.best.branch() && summary.yields_to(&self.best);
+            if *id == own || (*id < own && is_voter(*id) && must_move && summary.last.is_some()) {
+                (*summary, *is_enlisted) = (LogSummary::default(), false);
+            }
+        }
+        is_voter(own)
+            && self.is_unopposed()
+            && !self.is_outnumbered()
+            && self.awaited_among(&witnesses).is_none()
     }
 
     /// The reports of learners that have been through a later recovery, of which no voter may know.
@@ -197,15 +218,16 @@ impl<'a> Survey<'a> {
         self.is_alone() && self.node.log.lead().is_some()
     }
 
-    /// Whether this replica is on the branch that it should follow, most of the voters are not on a
-    /// rival one, and no later one serves in its place.
+    /// Whether this replica is on the branch that it should follow, and that branch may serve.
     pub(super) fn is_on_branch(&self) -> bool {
+        self.is_following && !self.has_met_the_others() && self.is_unopposed()
+    }
+
+    /// Whether most of the voters are not on a rival branch, and no later one serves in this one's place.
+    fn is_unopposed(&self) -> bool {
         let voters = self.voters();
         let rivals = voters.keys().filter(|id| self.rivals.contains(id)).count();
-        self.is_following
-            && !self.has_met_the_others()
-            && (rivals == 0 || 2 * rivals < voters.len())
-            && self.successors.ids().next().is_none()
+        (rivals == 0 || 2 * rivals < voters.len()) && self.successors.ids().next().is_none()
     }
 
     fn check_version(&self) -> Result<(), Error> {
@@ -227,24 +249,28 @@ impl<'a> Survey<'a> {
     /// Whether some member has served under a later membership than the newest log has. That log's
     /// voters may all have been retired since, and must not serve beside their successors.
     pub(super) fn is_outdated(&self) -> bool {
+        self.is_outdated_among(&self.witnesses())
+    }
+
+    fn is_outdated_among(&self, witnesses: &Witnesses) -> bool {
         let Some((ledger, entry)) = self.best.ledger().zip(*self.best.members.log_id()) else {
             return false;
         };
-        let own = self.node.report();
         let is_served =
             self.reports.values().any(|it| it.serving && it.summary.branch() == self.best.branch());
-        let reports = self.reports.values().chain(self.learners.values());
-        let reports = reports.filter(|report| !self.rivals.contains(&report.id));
-        reports.chain([&own]).any(|report| match report.last_membership {
-            Some(MembershipId { ledger: its, term, index }) if its == ledger => {
-                (term, index) > (entry.leader_id.term, entry.index)
+        let counts = |id: &AnchorId| *id == self.node.settings.id || !self.rivals.contains(id);
+        witnesses.reports.iter().filter(|report| counts(&report.id)).any(|report| {
+            match report.last_membership {
+                Some(MembershipId { ledger: its, term, index }) if its == ledger => {
+                    (term, index) > (entry.leader_id.term, entry.index)
+                }
+                // If the voter still has its log, `lineage` decides between the two generations. If the
+                // earlier one serves, the ledger had split, and the operator has emptied the later side.
+                Some(last) => {
+                    last.ledger.supersedes(ledger) && report.summary.last.is_none() && !is_served
+                }
+                None => false,
             }
-            // If the voter still has its log, `lineage` decides between the two generations. If the
-            // earlier one serves, the ledger had split, and the operator has emptied the later side.
-            Some(last) => {
-                last.ledger.supersedes(ledger) && report.summary.last.is_none() && !is_served
-            }
-            None => false,
         })
     }
 
@@ -314,7 +340,7 @@ impl<'a> Survey<'a> {
 
     /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.
     pub(super) fn awaited(&self) -> Option<Awaited> {
-        let awaited = self.awaited_on_branch();
+        let awaited = self.awaited_among(&self.witnesses());
         match () {
             () if awaited.is_none() && self.is_on_branch() => None,
             () if !self.rivals.is_empty() && !self.is_on_branch() => {
@@ -324,7 +350,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    fn awaited_on_branch(&self) -> Option<Awaited> {
+    fn awaited_among(&self, witnesses: &Witnesses) -> Option<Awaited> {
         let (missing, own) = (self.missing(), self.node.log.summary());
         let was_founded = self.best.last.is_some() || self.node.settings.cluster.is_some();
         let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
@@ -342,9 +368,9 @@ impl<'a> Survey<'a> {
             }
             () if self.best.last.is_none() => Some(Awaited::Founding),
             () if !self.is_voter() => Some(Awaited::leader_among(self.best.members.voter_ids())),
-            () if self.is_outdated() => Some(Awaited::LaterLedger),
+            () if self.is_outdated_among(witnesses) => Some(Awaited::LaterLedger),
             () if !some_voter_has_it => Some(Awaited::Recovery),
-            () => self.witnesses().awaited(),
+            () => witnesses.awaited(),
         }
     }
 }

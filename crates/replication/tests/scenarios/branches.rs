@@ -236,6 +236,59 @@ fn a_recovery_waits_for_a_survivor_to_take_back_the_log_that_it_has_set_aside() 
     cluster.take_restarts();
 }
 
+/// The source has been recovered alone, and has taken a second order that makes the others its voters.
+/// They are still cut off from it, and their snapshots lie beyond the first fork.
+pub(crate) fn ordered_beside_voters_that_must_copy(size: usize, seed: u64) -> (Cluster, usize) {
+    let mut cluster = Cluster::serving(size, seed);
+    let [leader, source] = cluster.roles();
+    keep(&mut cluster, source, "on every disk");
+    cluster.allow_splits();
+    cluster.isolate(source);
+    keep(&mut cluster, leader, "given up");
+    cluster.run(COMPACT_EVERY);
+    cluster.others(source).for_each(|anchor| cluster.kill(anchor));
+    force_recovery(&mut cluster);
+    keep(&mut cluster, source, "alone");
+    cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    cluster.run(ms(500));
+    order_recovery(&mut cluster);
+    cluster.run(ms(100));
+    cluster.take_restarts();
+    (cluster, source)
+}
+
+#[test]
+fn a_recovery_completes_although_most_of_its_voters_must_copy_the_ledger_afresh() {
+    for (size, source_restarts) in [(3, false), (3, true), (5, false), (5, true)] {
+        let (mut cluster, source) = ordered_beside_voters_that_must_copy(size, 12);
+        if source_restarts {
+            cluster.restart_after(source, |_| {});
+        }
+        cluster.heal();
+        cluster.commits_through(&Vec::from_iter(cluster.anchors()));
+        assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["on every disk", "alone"]));
+        let mut restarts = cluster.take_restarts();
+        restarts.sort_by_key(|(anchor, _)| *anchor);
+        assert_eq!(restarts, Vec::from_iter(cluster.others(source).map(|it| (it, Error::Forked))));
+    }
+}
+
+#[test]
+fn a_voter_keeps_its_log_in_place_while_the_others_wait_for_the_operator() {
+    let (mut cluster, source) = ordered_beside_voters_that_must_copy(5, 13);
+    let others = Vec::from_iter(cluster.others(source));
+    others[1..].iter().for_each(|&anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+    cluster.heal();
+    cluster.run(ms(12_000));
+    assert_eq!(cluster.take_restarts(), []);
+    assert_eq!(cluster.awaited(others[0]), Some(Awaited::Consent));
+    assert_eq!(cluster.stored(others[0]).kept, ["on every disk", "given up"]);
+    force_recovery(&mut cluster);
+    cluster.commits_through(&others);
+    assert_eq!(cluster.state(others[0]).kept, ["on every disk", "alone"]);
+    cluster.take_restarts();
+}
+
 #[test]
 fn an_anchor_that_knows_no_voter_of_a_recovery_does_not_restart_while_it_waits_for_the_log() {
     let mut cluster = Cluster::serving(4, 10);

@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::branches::force_recovery;
+use crate::branches::{force_recovery, ordered_beside_voters_that_must_copy};
 use crate::cluster::{Cluster, ms};
 use crate::given_up::all_on_disks;
 use crate::random_faults::for_seeds;
@@ -141,6 +141,17 @@ impl Search {
             carry_out(cluster, plan);
         }
     }
+
+    /// Does what the anchors ask of the operator, after which all of them must commit.
+    fn resume(&mut self) {
+        if let Ok(plan) = plan(&mut self.cluster) {
+            carry_out(&mut self.cluster, plan);
+        }
+        self.cluster.run(ms(2_000));
+        self.choose_a_side();
+        self.cluster.commits_through(&Vec::from_iter(self.cluster.anchors()));
+        self.cluster.take_restarts();
+    }
 }
 
 /// Two of three good disks always include every commit, so all the usual checks apply.
@@ -171,7 +182,7 @@ fn with_any_anchors(seed: u64) {
 
 /// The search begins with a recovery whose source has a fast clock, while the others go on. Snapshots
 /// are taken by size, so that no copy of a log grows old enough to be deleted.
-fn with_a_wrong_clock(seed: u64) {
+fn after_a_wrong_clock(seed: u64) -> Search {
     let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
     let Search { cluster, random, .. } = &mut search;
     let (bytes, lag) = (*[2_000, 1 << 30].choose(random).unwrap(), ms(5_000));
@@ -202,6 +213,29 @@ fn with_a_wrong_clock(seed: u64) {
     let stored = BTreeSet::from_iter(states.into_iter().flat_map(|state| state.notes));
     let mut acknowledged = search.cluster.acknowledged_since(Duration::ZERO).into_iter();
     assert_eq!(acknowledged.find(|ack| !stored.contains(&ack.note)), None);
+    search
+}
+
+fn with_a_wrong_clock(seed: u64) {
+    after_a_wrong_clock(seed);
+}
+
+/// The search begins with a recovery that only its source can complete without a fresh copy.
+fn with_voters_that_must_copy(seed: u64) {
+    let (cluster, _) = ordered_beside_voters_that_must_copy([3, 3, 4, 5][seed as usize % 4], seed);
+    let random = SmallRng::seed_from_u64(seed);
+    let mut search = Search { cluster, random, down: BTreeSet::new(), given_up: BTreeSet::new() };
+    search.inflict_faults(1);
+    search.mend();
+    let mut logs = search.cluster.anchors().map(|anchor| search.cluster.stored(anchor));
+    assert!(logs.any(|log| log.kept == ["on every disk", "alone"]));
+    search.resume();
+    assert_eq!(search.cluster.state(0).kept[0], "on every disk");
+}
+
+#[test]
+fn the_operator_can_bring_back_voters_that_must_copy_the_ledger_after_any_faults() {
+    for_seeds("0..8", with_voters_that_must_copy);
 }
 
 #[test]
@@ -209,9 +243,13 @@ fn after_a_wrong_clock_and_any_faults_every_commit_is_in_some_log_or_in_a_copy_o
     for_seeds("0..16", with_a_wrong_clock);
 }
 
+#[test]
+fn after_a_wrong_clock_and_any_faults_the_operator_can_bring_every_anchor_back() {
+    for_seeds("16..32", |seed| after_a_wrong_clock(seed).resume());
+}
+
 /// See `journal/bug-274-restarts-while-a-recovery-waits.md`.
 #[test]
-#[should_panic(expected = "the restarts do not end")]
 fn voters_do_not_keep_restarting_while_a_failed_recovery_waits_for_the_operator() {
     [71_018, 71_047, 71_243].into_iter().for_each(with_a_wrong_clock);
 }
