@@ -29,7 +29,7 @@ All three fail without the fix. Two new searches end by doing what the anchors a
 `after_a_wrong_clock_and_any_faults_the_operator_can_bring_every_anchor_back` and `the_operator_can_bring_back_voters_that_must_copy_the_ledger_after_any_faults`.
 
 The first of those and the other two searches in `random_recoveries.rs` each ran 400 new seeds, before the fix and after it. Before it, one seed showed this bug. After it, none lost a command or failed to resume.
-The second new search passed 200 new seeds. This was all in simulated time.
+The second new search failed 19 of 200 new seeds without the fix. With it, those and 200 more passed. This was all in simulated time.
 
 ## Cost
 If most voters must copy the ledger, they do so in two turns. Until the second ends, the cluster serves with no voter to spare.
