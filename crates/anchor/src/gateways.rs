@@ -331,14 +331,22 @@ impl Connection {
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
             FromGateway::Hello { gateway, connection, ticks } => {
+                if let Some(shared) = self.listed.gateway().filter(|&it| it != gateway) {
+                    self.service.ledger.report_copy(shared);
+                }
                 self.gateway = gateway;
                 self.listed.greet(gateway, connection, ticks);
                 self.service.links.watch_for_exit(gateway);
                 if self.service.links.exit_of(gateway).is_some() {
                     self.service.ledger.report_copy(gateway);
                 }
+                self.send_ticks().await?;
             }
-            FromGateway::Ticks(ticks) => self.listed.note(ticks),
+            FromGateway::Ticks(ticks) => {
+                if let Some(connection) = self.listed.note(ticks) {
+                    self.service.ledger.report_ticks(self.gateway, connection, ticks);
+                }
+            }
             FromGateway::Exited(exits) => {
                 exits.into_iter().for_each(|it| self.service.ledger.report_exit(it))
             }
@@ -360,6 +368,8 @@ impl Connection {
             return self.part_from_copy().await;
         }
         let abandoned = self.service.ledger.abandoned_by(self.gateway, MAX_ABANDONED);
+        // The counts are read last and sent first, so that a copy takes its new id before it answers.
+        self.send_ticks().await?;
         if !abandoned.is_empty() {
             self.send(ToGateway::Abandoned(abandoned)).await?;
         }
@@ -370,8 +380,20 @@ impl Connection {
     /// other's streams.
     async fn part_from_copy(&mut self) -> Result<(), CloseReason> {
         self.service.ledger.report_copy(self.gateway);
-        let nonce = self.service.ledger.boot_id().wrapping_add(self.listed.number);
-        self.send(ToGateway::Copied { gateway: self.gateway, nonce }).await
+        self.send(ToGateway::Copied { gateway: self.gateway, nonce: self.nonce() }).await
+    }
+
+    /// Lets the gateway find out whether another process has been heard under its id, by any anchor.
+    async fn send_ticks(&mut self) -> Result<(), CloseReason> {
+        let (gateway, ticks) = (self.gateway, self.service.ledger.ticks_of(self.gateway));
+        if !ticks.is_empty() {
+            self.send(ToGateway::Heard { gateway, ticks, nonce: self.nonce() }).await?;
+        }
+        Ok(())
+    }
+
+    fn nonce(&self) -> u64 {
+        self.service.ledger.boot_id().wrapping_add(self.listed.number)
     }
 
     /// This gateway can see whether another on its machine has exited.

@@ -126,8 +126,9 @@ impl Upstream {
                 upstream.router().sweep_requests();
                 let is_linked = upstream.anchors_serving() > 0;
                 let mut ids = upstream.ids();
-                if let Some(ticks) = ids.note_linked(is_linked) {
-                    upstream.router().send_to_all(|_| FromGateway::Ticks(ticks));
+                ids.note_linked(is_linked);
+                if is_linked {
+                    upstream.router().send_to_all(|connection| ids.say_ticks(connection));
                 }
             }
         });

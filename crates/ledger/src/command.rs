@@ -192,6 +192,8 @@ pub(crate) struct Heartbeat {
     pub released: Vec<(StreamId, Epoch, GatewayId)>,
     /// Gateways that have had a link to this anchor since the last such report.
     pub linked: Vec<GatewayId>,
+    /// The counts that gateways have said to this anchor since then, each with its connection.
+    pub ticks: Vec<((GatewayId, usize), u64)>,
     /// Gateways whose links to this anchor have ended, and how.
     pub unlinked: Vec<(GatewayId, LinkEnd)>,
     /// Gateways whose locks a node on their machine has found free.

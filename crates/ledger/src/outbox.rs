@@ -39,6 +39,7 @@ struct Contents {
     held: BTreeSet<(StreamId, GatewayId)>,
     released: BTreeSet<(StreamId, Epoch, GatewayId)>,
     linked: BTreeSet<GatewayId>,
+    ticks: BTreeMap<(GatewayId, usize), u64>,
     unlinked: BTreeSet<(GatewayId, LinkEnd)>,
     exited: BTreeSet<Exit>,
     copied: BTreeSet<GatewayId>,
@@ -86,6 +87,10 @@ impl Outbox {
 
     pub(crate) fn report_link(&self, gateway: GatewayId) {
         note(&mut self.contents().linked, gateway);
+    }
+
+    pub(crate) fn report_ticks(&self, gateway: GatewayId, connection: usize, ticks: u64) {
+        self.contents().note_ticks((gateway, connection), ticks);
     }
 
     pub(crate) fn report_link_end(&self, gateway: GatewayId, end: LinkEnd) {
@@ -165,6 +170,7 @@ impl Outbox {
             held: take(&mut contents.held).into_iter().collect(),
             released: take(&mut contents.released).into_iter().collect(),
             linked: take(&mut contents.linked).into_iter().collect(),
+            ticks: take(&mut contents.ticks).into_iter().collect(),
             unlinked: take(&mut contents.unlinked).into_iter().collect(),
             exited: take(&mut contents.exited).into_iter().collect(),
             copied: take(&mut contents.copied).into_iter().collect(),
@@ -184,6 +190,7 @@ impl Outbox {
         }
         heartbeat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
         heartbeat.held.into_iter().for_each(|hold| note(&mut contents.held, hold));
+        heartbeat.ticks.into_iter().for_each(|(link, ticks)| contents.note_ticks(link, ticks));
         heartbeat.unlinked.into_iter().for_each(|end| note(&mut contents.unlinked, end));
         heartbeat.copied.into_iter().for_each(|gateway| note(&mut contents.copied, gateway));
         heartbeat
@@ -198,6 +205,13 @@ impl Outbox {
 }
 
 impl Contents {
+    fn note_ticks(&mut self, link: (GatewayId, usize), ticks: u64) {
+        if self.ticks.len() < MOST_NOTES {
+            let highest = self.ticks.entry(link).or_default();
+            *highest = ticks.max(*highest);
+        }
+    }
+
     fn take_appends(&mut self) -> Vec<Append> {
         let (mut taken, mut room) = (Vec::new(), MOST_BYTES_PER_HEARTBEAT);
         while let Some(mut waiting) = self.appends.first_entry() {

@@ -86,7 +86,11 @@ impl Links {
     /// That gateway's exit, if it ran on this machine and its process has ended.
     pub fn exit_of(&self, gateway: GatewayId) -> Option<Exit> {
         let locks = self.network.locks().filter(|it| gateway.machine() == Some(it.machine()))?;
-        locks.is_free(gateway).then(|| Exit { gateway, was_linked: locks.was_linked(gateway) })
+        locks.is_free(gateway).then(|| Exit {
+            gateway,
+            was_linked: locks.was_linked(gateway),
+            ticks: locks.ticks(gateway),
+        })
     }
 
     /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not

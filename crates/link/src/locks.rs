@@ -27,12 +27,18 @@ pub trait Locks: Send + Sync {
 
     /// What a gateway last [noted](Lock::note_linked), or `false` if that cannot be read here.
     fn was_linked(&self, gateway: GatewayId) -> bool;
+
+    /// The count that a gateway last [noted](Lock::note_ticks), if that can be read here.
+    fn ticks(&self, gateway: GatewayId) -> Option<u64>;
 }
 
 /// A lock that is held.
 pub trait Lock: Send + Sync {
     /// Leaves word, which outlasts the process, of whether it has a link to a serving anchor.
     fn note_linked(&self, is_linked: bool);
+
+    /// Leaves word, in the same way, of a count that is above zero.
+    fn note_ticks(&self, ticks: u64);
 }
 
 /// A gateway's id. It must be kept for as long as that gateway can have a client.
@@ -56,6 +62,12 @@ impl GatewayLock {
     pub fn note_linked(&self, is_linked: bool) {
         self.held.iter().for_each(|lock| lock.note_linked(is_linked));
     }
+
+    /// Lets whoever sees this gateway's exit tell whether another process with its id has got further.
+    /// Call it before any anchor is told the count.
+    pub fn note_ticks(&self, ticks: u64) {
+        self.held.iter().for_each(|lock| lock.note_ticks(ticks));
+    }
 }
 
 #[cfg(target_os = "linux")]
@@ -67,8 +79,8 @@ pub(crate) fn of_this_machine() -> Option<&'static dyn Locks> {
 }
 
 /// A lock is the name of an abstract Unix socket, which passes no firewall. A file in shared memory
-/// stays behind to show that it was taken here, and not on a copy of this running virtual machine. It is
-/// one byte long while its gateway is linked, and otherwise empty.
+/// stays behind to show that it was taken here, and not on a copy of this running virtual machine. It holds
+/// its gateway's count of ticks, and one more byte while that is linked.
 #[cfg(target_os = "linux")]
 mod linux {
     use std::fs::{DirEntry, File, read, read_dir, read_link, remove_file};
@@ -76,6 +88,7 @@ mod linux {
     use std::io::{self, ErrorKind};
     use std::num::NonZeroU32;
     use std::os::linux::net::SocketAddrExt;
+    use std::os::unix::fs::FileExt;
     use std::os::unix::net::{SocketAddr, UnixDatagram};
     use std::path::Path;
     use std::sync::OnceLock;
@@ -88,6 +101,7 @@ mod linux {
     const MARKER_SUFFIX: &str = ".draftmesh-gateway";
     /// How many markers of gateways that have exited are kept.
     const MARKERS_KEPT: usize = 1024;
+    const COUNT_BYTES: u64 = size_of::<u64>() as u64;
 
     struct AbstractSockets(NonZeroU32);
 
@@ -98,7 +112,13 @@ mod linux {
 
     impl Lock for BoundSocket {
         fn note_linked(&self, is_linked: bool) {
-            self.marker.iter().for_each(|marker| _ = marker.set_len(is_linked.into()));
+            let length = COUNT_BYTES + u64::from(is_linked);
+            self.marker.iter().for_each(|marker| _ = marker.set_len(length));
+        }
+
+        /// Only the first write needs memory. While there is none, the count reads as zero.
+        fn note_ticks(&self, ticks: u64) {
+            self.marker.iter().for_each(|marker| _ = marker.write_at(&ticks.to_le_bytes(), 0));
         }
     }
 
@@ -185,7 +205,13 @@ mod linux {
         }
 
         fn was_linked(&self, gateway: GatewayId) -> bool {
-            Path::new(MARKERS).join(marker(gateway)).metadata().is_ok_and(|it| it.len() > 0)
+            let marker = Path::new(MARKERS).join(marker(gateway));
+            marker.metadata().is_ok_and(|it| it.len() > COUNT_BYTES)
+        }
+
+        fn ticks(&self, gateway: GatewayId) -> Option<u64> {
+            let bytes = read(Path::new(MARKERS).join(marker(gateway))).ok()?;
+            Some(u64::from_le_bytes(*bytes.first_chunk()?)).filter(|&ticks| ticks > 0)
         }
     }
 
@@ -196,8 +222,11 @@ mod linux {
             let lock = super::GatewayLock::take(&crate::Tcp, run);
             let gateway = lock.gateway;
             lock.note_linked(!is_linked);
+            assert_eq!(of_this_machine().unwrap().ticks(gateway), None);
+            lock.note_ticks(300);
             lock.note_linked(is_linked);
             drop(lock);
+            assert_eq!(of_this_machine().unwrap().ticks(gateway), Some(300));
             assert_eq!(of_this_machine().unwrap().was_linked(gateway), is_linked);
             remove_file(Path::new(MARKERS).join(marker(gateway))).unwrap();
         }

@@ -18,6 +18,8 @@ thread_local! {
     static LOCKED: RefCell<BTreeMap<GatewayId, bool>> = RefCell::default();
     /// The gateways that last noted that they were linked.
     static LINKED: RefCell<BTreeSet<GatewayId>> = RefCell::default();
+    /// The count that each gateway last noted.
+    static TICKS: RefCell<BTreeMap<GatewayId, u64>> = RefCell::default();
 }
 
 /// The network of the turmoil simulation that the caller runs in.
@@ -59,6 +61,10 @@ impl Locks for Simulated {
     fn was_linked(&self, gateway: GatewayId) -> bool {
         LINKED.with_borrow(|it| it.contains(&gateway))
     }
+
+    fn ticks(&self, gateway: GatewayId) -> Option<u64> {
+        TICKS.with_borrow(|it| it.get(&gateway).copied())
+    }
 }
 
 struct SimulatedLock(GatewayId);
@@ -66,6 +72,10 @@ struct SimulatedLock(GatewayId);
 impl Lock for SimulatedLock {
     fn note_linked(&self, is_linked: bool) {
         LINKED.with_borrow_mut(|it| if is_linked { it.insert(self.0) } else { it.remove(&self.0) });
+    }
+
+    fn note_ticks(&self, ticks: u64) {
+        TICKS.with_borrow_mut(|it| it.insert(self.0, ticks));
     }
 }
 

@@ -150,6 +150,8 @@ pub struct Exit {
     pub gateway: GatewayId,
     /// Whether it is known to have had a link to a serving anchor when it last ran.
     pub was_linked: bool,
+    /// The last count that it reached, as in [`FromGateway::Ticks`], if that is known.
+    pub ticks: Option<u64>,
 }
 
 /// Work for an anchor's tokenizer.
@@ -324,6 +326,16 @@ pub enum ToGateway {
         /// The id that both have.
         gateway: GatewayId,
         /// A number that the other process is not told.
+        nonce: u64,
+    },
+    /// What the ledger has heard under this gateway's id. If that is more than the gateway has said,
+    /// another process has said it, and this is to be taken as [`Copied`](Self::Copied).
+    Heard {
+        /// The id.
+        gateway: GatewayId,
+        /// The highest count of [`FromGateway::Ticks`] on each connection.
+        ticks: BTreeMap<usize, u64>,
+        /// A number that no other process is told.
         nonce: u64,
     },
 }

@@ -4,6 +4,10 @@
 //! connection before it makes the next. So if an earlier link of that connection has said a higher count
 //! than a later one began with, the two come from different processes. That holds whether they are heard
 //! together or in turn, and however late a link ends.
+//!
+//! An anchor that has not heard both relies on the ledger, which keeps each connection's highest count.
+//! It cannot compare that with a `Hello`, which may be older. So it passes the counts on, and the gateway
+//! compares them with what it has said by the time they arrive.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -56,10 +60,15 @@ impl ListedLink {
         self.note(ticks);
     }
 
-    pub(super) fn note(&self, ticks: u64) {
-        if let Some((gateway, connection, _)) = self.hello {
-            self.table.table().ticks.insert((gateway, connection, self.number), ticks);
-        }
+    pub(super) fn gateway(&self) -> Option<GatewayId> {
+        self.hello.map(|(gateway, ..)| gateway)
+    }
+
+    /// Returns the connection that the count is for.
+    pub(super) fn note(&self, ticks: u64) -> Option<usize> {
+        let (gateway, connection, _) = self.hello?;
+        self.table.table().ticks.insert((gateway, connection, self.number), ticks);
+        Some(connection)
     }
 
     /// Whether an earlier link with this one's id must have come from another process.

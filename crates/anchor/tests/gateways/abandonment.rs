@@ -32,7 +32,7 @@ pub(crate) async fn holding_a_stream(id: GatewayId) -> Gateway {
 }
 
 pub(crate) fn exited(gateway: GatewayId, was_linked: bool) -> FromGateway {
-    FromGateway::Exited(vec![Exit { gateway, was_linked }])
+    FromGateway::Exited(vec![Exit { gateway, was_linked, ticks: None }])
 }
 
 pub(crate) async fn is_read_as_ended() -> bool {

@@ -358,7 +358,10 @@ impl Gateway {
             ToGateway::Abandoned(streams) => self.abandoned = streams,
             ToGateway::Neighbours(gateways) => self.neighbours = gateways,
             ToGateway::Copied { nonce, .. } => self.nonce = Some(nonce),
-            ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
+            ToGateway::Anchors(_)
+            | ToGateway::Heard { .. }
+            | ToGateway::Working(_)
+            | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {
                     sleep(self.reading_time).await;

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use link::{Identity, Io, Listener, Network, Simulated};
@@ -29,6 +30,11 @@ impl Network for WithoutLocks {
 }
 
 fn start_gateway(cluster: &mut Cluster, name: &'static str) {
+    add_gateway(cluster, name);
+    cluster.run(async { sleep(GRACE / 2).await });
+}
+
+fn add_gateway(cluster: &mut Cluster, name: &'static str) {
     cluster.sim.host(name, move || async move {
         let keys = Keyring::default().with(Kind::ApiKey, "key");
         let (listen, anchors) = (format!("{name}:80"), (0..3).map(address).collect());
@@ -37,7 +43,14 @@ fn start_gateway(cluster: &mut Cluster, name: &'static str) {
         let never = std::future::pending();
         Ok(gateway::run(settings, network, Identity::unchecked(), &mut registry, never).await?)
     });
-    cluster.run(async { sleep(GRACE / 2).await });
+}
+
+/// Lets time pass, without waiting for a client that has been started.
+fn run_for(cluster: &mut Cluster, time: Duration) {
+    let end = cluster.sim.elapsed() + time;
+    while cluster.sim.elapsed() < end {
+        cluster.sim.step().unwrap();
+    }
 }
 
 /// Begins a reply that takes longer than the grace.
@@ -85,9 +98,32 @@ fn a_gateway_keeps_its_reply_if_its_copy_starts_while_it_is_cut_off() {
         assert_reply_outlasts_a_cut("original").await;
         Ok(())
     });
-    let starts = cluster.sim.elapsed() + GRACE;
-    while cluster.sim.elapsed() < starts {
-        cluster.sim.step().unwrap();
-    }
+    run_for(&mut cluster, GRACE);
     start_gateway(&mut cluster, "copy");
+}
+
+/// Bug 229.
+#[test]
+fn a_gateway_keeps_its_reply_if_every_anchor_has_restarted_before_its_copy_starts() {
+    let mut cluster = Cluster::start();
+    start_gateway(&mut cluster, "original");
+    cluster.sim.client("client", async {
+        assert_reply_outlasts_a_cut("original").await;
+        Ok(())
+    });
+    run_for(&mut cluster, GRACE / 4);
+    (0..3).for_each(|anchor| cluster.cut_power(anchor));
+    (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+    start_gateway(&mut cluster, "copy");
+}
+
+/// Bug 229. They start together, so neither's count is behind the other's.
+#[test]
+fn a_gateway_keeps_its_reply_if_no_anchor_hears_both_it_and_its_copy() {
+    let mut cluster = Cluster::start();
+    ["original", "copy"].into_iter().for_each(|name| add_gateway(&mut cluster, name));
+    cluster.sim.partition("original", host(2));
+    (0..2).for_each(|anchor| cluster.sim.partition("copy", host(anchor)));
+    run_for(&mut cluster, GRACE / 2);
+    cluster.run(assert_reply_outlasts_a_cut("original"));
 }

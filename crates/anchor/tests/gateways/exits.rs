@@ -217,7 +217,39 @@ fn a_gateway_keeps_its_id_with_two_connections_to_one_anchor_and_a_link_that_end
     });
 }
 
-/// Bug 229. The copy is never heard.
+/// Bug 229. The copy is never heard, but its lock shows that it had fallen behind.
+#[test]
+fn a_gateway_that_was_heard_after_it_was_copied_is_not_taken_for_dead_when_the_copy_exits() {
+    Cluster::start().run(async {
+        let copy = GatewayLock::take(&Simulated, 7);
+        copy.note_ticks(5);
+        let mut original = holding_a_stream(copy.gateway).await;
+        original.send(FromGateway::Ticks(6)).await;
+        sleep(GRACE / 4).await;
+        drop(original);
+        sleep(GRACE + GRACE / 2).await;
+        drop(copy);
+        sleep(2 * GRACE).await;
+        assert!(!is_read_as_ended().await);
+    });
+}
+
+/// Bug 229. No anchor has heard both. The copy has found that it is behind the ledger.
+#[test]
+fn a_gateway_is_not_taken_for_dead_when_a_copy_that_has_taken_a_new_id_exits() {
+    Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        hang(lock.gateway).await;
+        let mut copy = linked(lock.gateway).await;
+        copy.send(FromGateway::Hello { gateway: elsewhere(8), connection: 0, ticks: 0 }).await;
+        sleep(GRACE / 4).await;
+        drop((copy, lock));
+        sleep(2 * GRACE).await;
+        assert!(!is_read_as_ended().await);
+    });
+}
+
+/// Bug 229. Neither is heard after the copy is made.
 #[test]
 #[should_panic(expected = "the exit of its copy was taken for its own")]
 fn a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent() {

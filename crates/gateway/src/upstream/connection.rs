@@ -183,6 +183,11 @@ async fn pump(
                 Ok(ToGateway::Copied { gateway, nonce }) => {
                     part_from_copy(upstream, links, gateway, nonce);
                 }
+                Ok(ToGateway::Heard { gateway, ticks, nonce }) => {
+                    if !upstream.ids().has_said(&ticks) {
+                        part_from_copy(upstream, links, gateway, nonce);
+                    }
+                }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,
             }

@@ -1,7 +1,9 @@
 //! This gateway's own id, and the ids that it makes for streams.
 //!
-//! Both come from one random seed. A copy of a running virtual machine has the same seed, so an anchor
-//! that has heard both processes gives one of them a nonce, from which it derives another.
+//! Both come from one random seed. A copy of a running virtual machine has the same seed, so once both
+//! processes have been heard, one of them derives another from an anchor's nonce.
+
+use std::collections::BTreeMap;
 
 use link::{GatewayLock, Links, Network};
 use protocol::serving::FromGateway;
@@ -15,6 +17,8 @@ pub(super) struct Ids {
     made: u64,
     /// How many times it has noted that it is linked.
     ticks: u64,
+    /// The last of those counts that it has said on each connection.
+    said: BTreeMap<usize, u64>,
     lock: GatewayLock,
     /// The locks of its earlier ids. Freeing one would look like the exit of the process that kept that id.
     earlier_locks: Vec<GatewayLock>,
@@ -23,7 +27,7 @@ pub(super) struct Ids {
 impl Ids {
     pub(super) fn new(seed: u64, network: &dyn Network) -> Self {
         let lock = GatewayLock::take(network, run(seed));
-        Self { seed, made: 0, ticks: 0, lock, earlier_locks: Vec::new() }
+        Self { seed, made: 0, ticks: 0, said: BTreeMap::new(), lock, earlier_locks: Vec::new() }
     }
 
     pub(super) fn gateway(&self) -> GatewayId {
@@ -34,12 +38,25 @@ impl Ids {
         FromGateway::Hello { gateway: self.gateway(), connection: connection.0, ticks: self.ticks }
     }
 
-    /// Returns the count that the anchors are to hear. It stands still while the gateway is cut off,
+    /// Counts a tick, which the anchors are to hear. The count stands still while the gateway is cut off,
     /// or a copy that began with no network would catch up with its original.
-    pub(super) fn note_linked(&mut self, is_linked: bool) -> Option<u64> {
+    pub(super) fn note_linked(&mut self, is_linked: bool) {
         self.lock.note_linked(is_linked);
-        self.ticks += u64::from(is_linked);
-        is_linked.then_some(self.ticks)
+        if is_linked {
+            self.ticks += 1;
+            self.lock.note_ticks(self.ticks);
+        }
+    }
+
+    pub(super) fn say_ticks(&mut self, connection: ConnectionId) -> FromGateway {
+        self.said.insert(connection.0, self.ticks);
+        FromGateway::Ticks(self.ticks)
+    }
+
+    /// Whether these counts can all have come from this process. Each connection has its own, since a
+    /// copy that reaches other anchors than its original may count just as fast.
+    pub(super) fn has_said(&self, heard: &BTreeMap<usize, u64>) -> bool {
+        heard.iter().all(|(connection, ticks)| self.said.get(connection) >= Some(ticks))
     }
 
     pub(super) fn fresh_stream(&mut self) -> StreamId {

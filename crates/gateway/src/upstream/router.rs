@@ -254,7 +254,9 @@ impl AnchorRouter {
             }
             ToGateway::Abandoned(streams) => self.release_unwanted(connection, streams),
             ToGateway::Neighbours(_) => unreachable!("a connection looks at their locks"),
-            ToGateway::Copied { .. } => unreachable!("a connection takes the new id"),
+            ToGateway::Copied { .. } | ToGateway::Heard { .. } => {
+                unreachable!("a connection takes the new id")
+            }
             ToGateway::Grants(_) => unreachable!("a connection gives these to the keyring"),
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
@@ -306,7 +308,7 @@ impl AnchorRouter {
         self.send_to_all(|_| FromGateway::Publish(report.clone()));
     }
 
-    pub(super) fn send_to_all(&mut self, message: impl Fn(ConnectionId) -> FromGateway) {
+    pub(super) fn send_to_all(&mut self, mut message: impl FnMut(ConnectionId) -> FromGateway) {
         for (index, connection) in self.connections.iter_mut().enumerate() {
             if connection.outbox.is_some() {
                 connection.send(message(ConnectionId(index)));

@@ -39,7 +39,7 @@ async fn a_gateway_reports_an_exit_only_of_a_neighbour_whose_lock_is_free() {
     let exited = GatewayLock::take(&Tcp, !std::process::id()).gateway;
     let unknown = GatewayId::new(None, 1);
     rig.say(OWNER, ToGateway::Neighbours(vec![running.gateway, exited, unknown]));
-    let exit = Exit { gateway: exited, was_linked: false };
+    let exit = Exit { gateway: exited, was_linked: false, ticks: None };
     assert_eq!(rig.hear().await, (OWNER, FromGateway::Exited(vec![exit])));
 }
 
@@ -164,6 +164,20 @@ async fn a_gateway_that_has_been_copied_takes_one_new_id_and_makes_other_ids_for
     assert_ne!(streams[0], streams[1]);
 }
 
+/// Bug 229. The first count is above that of its `Hello`, as it is if it has overtaken that.
+#[tokio::test(start_paused = true)]
+async fn a_gateway_takes_a_new_id_only_if_the_ledger_has_heard_more_than_it_has_said() {
+    for (connection, count, is_copy) in [(0, 5, false), (0, 1 << 20, true), (3, 1, true)] {
+        let mut rig = Rig::start().await;
+        let (response, ..) = abandoned_response(&mut rig).await;
+        let gateway = holder(&mut rig, &response).await;
+        tokio::time::sleep(GRACE).await;
+        rig.say(OWNER, ToGateway::Heard { gateway, ticks: [(connection, count)].into(), nonce: 1 });
+        rig.all_heard().await;
+        assert_eq!(holder(&mut rig, &response).await != gateway, is_copy);
+    }
+}
+
 /// Bug 268. This gateway has a seed of its own, so that no other rig has taken its lock.
 #[cfg(target_os = "linux")]
 #[tokio::test(start_paused = true)]
@@ -173,7 +187,7 @@ async fn a_gateways_lock_says_whether_it_is_cut_off() {
     let (response, ..) = abandoned_response(&mut rig).await;
     let (gateway, locks) = (holder(&mut rig, &response).await, Tcp.locks().unwrap());
     tokio::time::sleep(GRACE).await;
-    assert!(locks.was_linked(gateway));
+    assert!(locks.was_linked(gateway) && locks.ticks(gateway).is_some());
     (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
     tokio::time::sleep(GRACE).await;
     assert!(!locks.was_linked(gateway));

@@ -62,6 +62,16 @@ impl Ledger {
         self.local.outbox.report_link(gateway);
     }
 
+    /// Notes a count that `gateway` has said on one of its connections.
+    pub fn report_ticks(&self, gateway: GatewayId, connection: usize, ticks: u64) {
+        self.local.outbox.report_ticks(gateway, connection, ticks);
+    }
+
+    /// The highest count that any anchor has reported for each connection of `gateway`.
+    pub fn ticks_of(&self, gateway: GatewayId) -> BTreeMap<usize, u64> {
+        self.local.state().ticks_of(gateway)
+    }
+
     /// Notes how a link of `gateway` to this anchor has ended.
     pub fn report_link_end(&self, gateway: GatewayId, end: LinkEnd) {
         self.local.outbox.report_link_end(gateway, end);

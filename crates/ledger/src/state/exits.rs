@@ -13,8 +13,10 @@
 //! without them, as it would behind a firewall.
 //!
 //! A copy of a running virtual machine has the same gateway id, and its exit looks like the original's.
-//! So an exit is disbelieved, for good, if that gateway is heard for a while afterwards.
+//! So an exit is disbelieved, for good, if that gateway is heard for a while afterwards, or has already
+//! been heard with a higher count of ticks than the process that exited had reached.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::serving::Exit;
@@ -33,7 +35,7 @@ const STEADY_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 /// What is known of a gateway that is linked to an anchor or holds a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Liveness {
     /// When an anchor last had a link to it.
     heard: Duration,
@@ -43,12 +45,21 @@ pub(super) struct Liveness {
     closed: Option<Duration>,
     /// When one of its links last timed out.
     timed_out: Option<Duration>,
+    /// The highest count that has been heard on each of its connections.
+    ticks: BTreeMap<usize, u64>,
     fate: Fate,
 }
 
 impl Liveness {
     fn new(heard: Duration) -> Self {
-        Self { heard, returned: None, closed: None, timed_out: None, fate: Fate::Unseen }
+        Self {
+            heard,
+            returned: None,
+            closed: None,
+            timed_out: None,
+            ticks: BTreeMap::new(),
+            fate: Fate::Unseen,
+        }
     }
 
     fn hear(&mut self, now: Duration) {
@@ -82,7 +93,7 @@ enum Fate {
     InGrace(Duration),
     /// Its exit was seen at this time, and its abandoned streams are released for it.
     Final(Duration),
-    /// It has been heard since its exit, so its lock shows nothing.
+    /// It has been copied, so its lock shows nothing.
     Disproved,
 }
 
@@ -111,6 +122,10 @@ impl State {
         self.watched_gateways().any(|gateway| self.is_awaited_holder(stream, gateway))
     }
 
+    pub(crate) fn ticks_of(&self, gateway: GatewayId) -> BTreeMap<usize, u64> {
+        self.gateways.get(&gateway).map(|it| it.ticks.clone()).unwrap_or_default()
+    }
+
     pub(super) fn watch(&mut self, gateway: GatewayId) -> &mut Liveness {
         self.gateways.entry(gateway).or_insert(Liveness::new(self.now))
     }
@@ -118,6 +133,12 @@ impl State {
     pub(super) fn update_gateways(&mut self, heartbeat: &Heartbeat) {
         let now = self.now;
         heartbeat.linked.iter().for_each(|&gateway| self.watch(gateway).hear(now));
+        for &((gateway, connection), ticks) in &heartbeat.ticks {
+            if let Some(liveness) = self.gateways.get_mut(&gateway) {
+                let highest = liveness.ticks.entry(connection).or_default();
+                *highest = ticks.max(*highest);
+            }
+        }
         for (gateway, end) in &heartbeat.unlinked {
             match (self.gateways.get_mut(gateway), end) {
                 (Some(liveness), LinkEnd::Closed) => liveness.closed = Some(now),
@@ -135,6 +156,10 @@ impl State {
         else {
             return;
         };
+        if exit.ticks.is_some_and(|reached| liveness.ticks.values().any(|&heard| heard > reached)) {
+            liveness.fate = Fate::Disproved;
+            return;
+        }
         liveness.fate = Fate::InGrace(now);
         if !liveness.was_heard_to_the_end(exit, now) {
             return;

@@ -12,8 +12,9 @@ use crate::LinkEnd::{Closed, TimedOut};
 const ALL: &[u32] = &[0, 1, 2];
 
 fn report_exit(cluster: &mut Cluster) {
-    cluster
-        .send(1, |heartbeat| heartbeat.exited = vec![Exit { gateway: OPENER, was_linked: true }]);
+    cluster.send(1, |heartbeat| {
+        heartbeat.exited = vec![Exit { gateway: OPENER, was_linked: true, ticks: None }]
+    });
 }
 
 /// Lets time pass while the stream's gateway has a link to an anchor.
@@ -99,7 +100,7 @@ fn an_exit_that_is_seen_late_begins_a_grace_unless_it_was_a_plain_crash() {
         let mut cluster = with_a_stream_followed_until_now();
         cluster.send(2, |it| it.unlinked = ends.iter().map(|&end| (OPENER, end)).collect());
         cluster.run(2 * GRACE, ALL);
-        cluster.send(1, |it| it.exited = vec![Exit { gateway: OPENER, was_linked }]);
+        cluster.send(1, |it| it.exited = vec![Exit { gateway: OPENER, was_linked, ticks: None }]);
         assert_eq!(resume(&mut cluster, OTHER).ended, is_plain, "{ends:?}, {was_linked}");
     }
 }
@@ -161,6 +162,20 @@ fn an_exit_is_disbelieved_for_good_once_its_gateway_has_been_heard_again() {
     }
     ask_for_revival(&mut cluster);
     assert_eq!(end(&cluster), None);
+}
+
+/// Bug 229. The lower count is reported last, as by an anchor that was paused.
+#[test]
+fn an_exit_is_disbelieved_if_its_gateway_was_heard_with_a_higher_count() {
+    for (reached, expected) in [(8, End::Abandoned), (9, End::Cancelled), (10, End::Cancelled)] {
+        let mut cluster = with_a_stream_followed_until_now();
+        cluster.send(2, |it| it.ticks = vec![((OPENER, 0), 3), ((OPENER, 2), 9)]);
+        cluster.send(0, |it| it.ticks = vec![((OPENER, 2), 7)]);
+        let exit = Exit { gateway: OPENER, was_linked: true, ticks: Some(reached) };
+        cluster.send(1, |it| it.exited = vec![exit]);
+        cluster.run(GRACE + SECOND, ALL);
+        assert_eq!(end(&cluster), Some(expected));
+    }
 }
 
 #[test]

@@ -90,8 +90,10 @@ fn history() -> Vec<Command> {
     cluster.send(1, |it| (it.linked, it.copied) = (vec![hung, copied], vec![copied]));
     cluster.run(SECOND + TICK, &[0, 1, 2]);
     cluster.send(1, |heartbeat| {
+        heartbeat.ticks = vec![((hung, 0), 5), ((copied, 1), 6)];
         heartbeat.unlinked = vec![(hung, LinkEnd::TimedOut), (copied, LinkEnd::Closed)];
-        heartbeat.exited = [hung, copied].map(|gateway| Exit { gateway, was_linked: true }).into();
+        heartbeat.exited =
+            [hung, copied].map(|gateway| Exit { gateway, was_linked: true, ticks: Some(5) }).into();
     });
     cluster.run(2 * SECOND + TICK, &[0, 1, 2]);
 
