@@ -5,6 +5,7 @@ mod abandonment;
 mod backup;
 mod catch_up;
 mod connection;
+mod departures;
 mod discovery;
 mod ids;
 mod page;
@@ -124,6 +125,7 @@ impl Upstream {
                 sleep(SWEEP_EVERY).await;
                 upstream.router().repair_gaps();
                 upstream.router().sweep_requests();
+                upstream.router().send_waiting_cancellations();
                 let is_linked = upstream.anchors_serving() > 0;
                 let mut ids = upstream.ids();
                 ids.note_linked(is_linked);
@@ -189,7 +191,7 @@ impl Upstream {
         // is then dropped, and that cancels the stream.
         let task = tokio::spawn(async move {
             let _opening = Opening::new(upstream.clone(), opening.stream);
-            let opened = upstream.start_or_find(&opening, reading).await?;
+            let opened = upstream.start_or_find(&opening, reading, asked).await?;
             let paid = pay(opened.committed).await;
             Ok(paid.map(|()| upstream.follow(&opening, opened, reading, asked)))
         });
@@ -200,11 +202,12 @@ impl Upstream {
         &self,
         opening: &OpenStream,
         Reading { repeatable, seen, .. }: Reading,
+        asked: Instant,
     ) -> Result<Opened, Refusal> {
         let opened = self.ask_to_open(opening).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {
             // The ledger may have opened the stream although no answer came, so cancel it.
-            self.router().cancel(opening.stream);
+            self.router().cancel(opening.stream, asked);
         }
         let opened = opened?;
         if opening.model.as_ref().is_some_and(|wanted| *wanted != opened.model) {
@@ -251,14 +254,15 @@ impl Upstream {
         asked: Instant,
     ) -> Reply {
         let OpenStream { stream, caller, resuming, background, .. } = *opening;
-        let (resumable, if_abandoned) =
-            (repeatable || background, IfAbandoned::for_request(&opened));
-        let transcript = self.router().follow(stream, opened.owner, resumable, if_abandoned);
-        let asked = (!resuming).then_some(asked);
+        let unresumable_since = (!repeatable && !background).then_some(asked);
+        let if_abandoned = IfAbandoned::for_request(&opened);
+        let transcript =
+            self.router().follow(stream, opened.owner, unresumable_since, if_abandoned);
+        let began = (!resuming).then_some(asked);
         let mut reply =
-            Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, asked);
+            Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, began);
         if unstored {
-            reply.erase_afterwards(repeatable);
+            reply.erase_afterwards(repeatable, asked);
         }
         reply.charged_to = Some(caller.account());
         reply.caller = caller;
@@ -275,7 +279,7 @@ impl Upstream {
         caller: CallerId,
     ) -> Reply {
         let if_abandoned = IfAbandoned::for_read(&opened);
-        let transcript = self.router().follow(stream, opened.owner, true, if_abandoned);
+        let transcript = self.router().follow(stream, opened.owner, None, if_abandoned);
         let mut reply =
             Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None);
         reply.caller = caller;

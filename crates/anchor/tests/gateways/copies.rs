@@ -70,10 +70,14 @@ async fn begin_reply(gateway: &str) -> Box<dyn Io> {
 
 /// Cuts a gateway off from the anchors for several graces, while its client waits.
 async fn assert_reply_outlasts_a_cut(gateway: &str) {
-    let mut client = begin_reply(gateway).await;
+    let client = begin_reply(gateway).await;
     (0..3).for_each(|anchor| turmoil::hold(gateway, host(anchor)));
     sleep(3 * GRACE).await;
     (0..3).for_each(|anchor| turmoil::release(gateway, host(anchor)));
+    assert_reply_is_whole(client).await;
+}
+
+async fn assert_reply_is_whole(mut client: Box<dyn Io>) {
     let mut reply = String::new();
     client.read_to_string(&mut reply).await.unwrap();
     assert!(reply.contains(r#""finish_reason":"length""#), "{reply}");
@@ -126,4 +130,26 @@ fn a_gateway_keeps_its_reply_if_no_anchor_hears_both_it_and_its_copy() {
     (0..2).for_each(|anchor| cluster.sim.partition("copy", host(anchor)));
     run_for(&mut cluster, GRACE / 2);
     cluster.run(assert_reply_outlasts_a_cut("original"));
+}
+
+/// Bug 295. The copy gets the same request before it has a link, and gives its stream the same id. It then
+/// finds that client gone, as it would if it had been made after the request.
+#[test]
+fn a_copy_that_has_lost_its_originals_client_does_not_cancel_the_reply() {
+    let mut cluster = Cluster::start();
+    start_gateway(&mut cluster, "original");
+    cluster.sim.client("client", async {
+        assert_reply_is_whole(begin_reply("original").await).await;
+        Ok(())
+    });
+    add_gateway(&mut cluster, "copy");
+    (0..3).for_each(|anchor| cluster.sim.hold("copy", host(anchor)));
+    cluster.sim.client("copied client", async {
+        sleep(GRACE / 20).await;
+        drop(begin_reply("copy").await);
+        Ok(())
+    });
+    run_for(&mut cluster, GRACE / 10);
+    (0..3).for_each(|anchor| cluster.sim.release("copy", host(anchor)));
+    cluster.sim.run().unwrap();
 }

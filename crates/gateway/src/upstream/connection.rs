@@ -28,6 +28,8 @@ pub(super) struct ConnectionId(pub(super) usize);
 pub(super) struct AnchorConnection {
     pub(super) outbox: Option<mpsc::Sender<FromGateway>>,
     pub(super) status: Option<Status>,
+    /// When its anchor first said on this link that it serves.
+    pub(super) first_served: Option<Instant>,
     /// The last status instead, if that was of a ledger which the gateway does not follow.
     pub(super) disowned: Option<Status>,
     /// The chat page's settings, as its anchor has them.
@@ -146,6 +148,7 @@ fn part_from_copy(upstream: &Upstream, links: &Links, shared: GatewayId, nonce: 
     if ids.gateway() == shared {
         tracing::warn!("another process has this gateway's id, so it takes a new one");
         ids.renew(nonce, links);
+        upstream.router().note_new_id();
         upstream.router().send_to_all(|connection| ids.hello(connection));
     }
 }

@@ -131,8 +131,8 @@ impl Reply {
 
     /// Has the stream erased once its receipt is dropped. If the stream is `repeatable` and the receipt
     /// was not confirmed, its client has the grace period to come back first.
-    pub(crate) fn erase_afterwards(&mut self, repeatable: bool) {
-        self.receipt = Some(Receipt::new(self.upstream.clone(), self.stream, repeatable));
+    pub(crate) fn erase_afterwards(&mut self, repeatable: bool, arrived: Instant) {
+        self.receipt = Some(Receipt::new(self.upstream.clone(), self.stream, repeatable, arrived));
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.

@@ -15,6 +15,8 @@ use protocol::serving::{FromGateway, Opened, Refusal, Tokenized};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::connection::ConnectionId;
+use super::router::AnchorRouter;
 use super::{QUORUM_TIMEOUT, Upstream};
 
 /// An anchor that takes this long may be paused, so another is asked as well.
@@ -93,7 +95,18 @@ pub(super) async fn ask<T: Expected>(
     request: impl Fn(u64) -> FromGateway,
     first: usize,
 ) -> Result<T, Refusal> {
-    let outcome = timeout(QUORUM_TIMEOUT, retry(upstream, request, first, T::IS_RISKY)).await;
+    ask_through(upstream, request, first, |_, _| true).await
+}
+
+/// The same, through only those connections that are fit at each attempt.
+pub(super) async fn ask_through<T: Expected>(
+    upstream: &Upstream,
+    request: impl Fn(u64) -> FromGateway,
+    first: usize,
+    is_fit: impl Fn(&AnchorRouter, ConnectionId) -> bool,
+) -> Result<T, Refusal> {
+    let outcome =
+        timeout(QUORUM_TIMEOUT, retry(upstream, request, first, is_fit, T::IS_RISKY)).await;
     T::of(outcome.unwrap_or(Err(Refusal::Unavailable))?).ok_or(Refusal::Unavailable)
 }
 
@@ -101,6 +114,7 @@ async fn retry(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     mut next: usize,
+    is_fit: impl Fn(&AnchorRouter, ConnectionId) -> bool,
     is_risky: bool,
 ) -> Result<Outcome, Refusal> {
     let (sender, mut news) = mpsc::unbounded_channel();
@@ -108,9 +122,10 @@ async fn retry(
     loop {
         let mut next_attempt = Instant::now() + RETRY_AFTER;
         lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
+        let is_free = |router: &_, it| !unanswered.contains(&it) && is_fit(router, it);
         if unanswered.len() < MAX_UNANSWERED
             && lost.len() < MAX_LOST
-            && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &sender)
+            && let Some(connection) = upstream.router().ask(&request, next, is_free, &sender)
         {
             unanswered.push(connection);
             next = connection.0 + 1;

@@ -12,11 +12,13 @@ use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use super::KnownPage;
 use super::abandonment::IfAbandoned;
 use super::backup::Backup;
 use super::connection::{AnchorConnection, ConnectionId};
+use super::departures::Departures;
 use super::retry::{News, Outcome};
 use super::transcript::{Merge, StreamError, Transcript};
 use crate::Settings;
@@ -26,7 +28,7 @@ use crate::metrics::Metrics;
 type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 
 pub(super) struct AnchorRouter {
-    connections: Vec<AnchorConnection>,
+    pub(super) connections: Vec<AnchorConnection>,
     /// The ledger that this gateway serves. Anchors of any other cluster, or from before a forced
     /// recovery, are ignored.
     ledger: Option<LedgerId>,
@@ -54,6 +56,7 @@ pub(super) struct AnchorRouter {
     follows: BTreeMap<StreamId, Follow>,
     /// How many clients wait for each stream to be opened.
     pub(super) openings: BTreeMap<StreamId, usize>,
+    pub(super) departures: Departures,
     /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its
     /// connection goes down.
     unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
@@ -70,8 +73,8 @@ pub(super) struct AnchorRouter {
 struct Follow {
     transcript: watch::Sender<Transcript>,
     readers: usize,
-    /// Whether a client who has left could come back.
-    resumable: bool,
+    /// When its client arrived, if that could not come back after leaving.
+    unresumable_since: Option<Instant>,
     if_abandoned: IfAbandoned,
     owner: AnchorId,
     /// The latest epoch that any anchor has reported. It is kept because an anchor that lags may
@@ -102,6 +105,7 @@ impl AnchorRouter {
             discovered: watch::Sender::default(),
             follows: BTreeMap::new(),
             openings: BTreeMap::new(),
+            departures: Departures::default(),
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
@@ -207,7 +211,12 @@ impl AnchorRouter {
 
     pub(super) fn handle(&mut self, connection: ConnectionId, message: ToGateway) {
         match message {
-            ToGateway::Status(status) => self.handle_status(connection, status),
+            ToGateway::Status(status) => {
+                if status.serving {
+                    self.connections[connection.0].first_served.get_or_insert_with(Instant::now);
+                }
+                self.handle_status(connection, status);
+            }
             ToGateway::Answer { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Opened))
             }
@@ -272,16 +281,16 @@ impl AnchorRouter {
         }
     }
 
-    /// Sends `request` on the first serving connection from `first` onward that is not `busy`.
+    /// Sends `request` on the first serving connection from `first` onward that `is_fit`.
     pub(super) fn ask(
         &mut self,
         request: impl Fn(u64) -> FromGateway,
         first: usize,
-        busy: &[ConnectionId],
+        is_fit: impl Fn(&Self, ConnectionId) -> bool,
         answers: &Asker,
     ) -> Option<ConnectionId> {
         let connection =
-            serving(&self.connections, first).find(|connection| !busy.contains(connection))?;
+            serving(&self.connections, first).find(|&connection| is_fit(self, connection))?;
         let request_id = self.next_request_id;
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
@@ -336,13 +345,13 @@ impl AnchorRouter {
         &mut self,
         stream: StreamId,
         owner: AnchorId,
-        resumable: bool,
+        unresumable_since: Option<Instant>,
         if_abandoned: IfAbandoned,
     ) -> watch::Receiver<Transcript> {
         let follow = self.follows.entry(stream).or_insert_with(|| Follow {
             transcript: watch::Sender::default(),
             readers: 0,
-            resumable,
+            unresumable_since,
             if_abandoned,
             owner,
             epoch: Epoch::default(),
@@ -368,20 +377,11 @@ impl AnchorRouter {
         let follow = self.follows.get_mut(&stream).expect("a follow lasts until it ends");
         follow.readers -= 1;
         if follow.readers == 0 {
-            let resumable = follow.resumable;
+            let unresumable_since = follow.unresumable_since;
             self.unfollow(stream);
-            if !resumable {
-                self.cancel(stream);
+            if let Some(arrived) = unresumable_since {
+                self.cancel(stream, arrived);
             }
-        }
-    }
-
-    /// Asks an anchor to cancel a stream. If the message is lost, the ledger still ends the stream
-    /// when its grace period is over.
-    pub(super) fn cancel(&mut self, stream: StreamId) {
-        let connection = serving(&self.connections, stream.0 as usize).next();
-        if let Some(connection) = connection {
-            self.connections[connection.0].send(FromGateway::Cancel(stream));
         }
     }
 

@@ -3,11 +3,13 @@
 
 use std::sync::Arc;
 
-use protocol::serving::{Refusal, StreamAction};
+use protocol::serving::{FromGateway, Opened, Refusal, StreamAction};
 use protocol::{ReaderId, StreamId};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
-use super::Upstream;
+use super::router::AnchorRouter;
+use super::{Upstream, retry};
 
 /// How often the ledger is told that a reader is done, while there is no quorum. The attempts last
 /// about as long as the default retention.
@@ -19,9 +21,14 @@ const MOST_ATTEMPTS: usize = 200;
 pub(crate) struct Receipt(watch::Sender<bool>);
 
 impl Receipt {
-    pub(super) fn new(upstream: Arc<Upstream>, stream: StreamId, repeatable: bool) -> Self {
+    pub(super) fn new(
+        upstream: Arc<Upstream>,
+        stream: StreamId,
+        repeatable: bool,
+        arrived: Instant,
+    ) -> Self {
         let (sender, was_sent) = watch::channel(false);
-        tokio::spawn(erase_after_reading(upstream, stream, repeatable, was_sent));
+        tokio::spawn(erase_after_reading(upstream, stream, repeatable, arrived, was_sent));
         Self(sender)
     }
 
@@ -35,6 +42,7 @@ async fn erase_after_reading(
     upstream: Arc<Upstream>,
     stream: StreamId,
     repeatable: bool,
+    arrived: Instant,
     mut was_sent: watch::Receiver<bool>,
 ) {
     let is_unheard =
@@ -49,8 +57,12 @@ async fn erase_after_reading(
         true => StreamAction::Detach { reader, was_sent: *was_sent.borrow() },
         false => StreamAction::Erase,
     };
+    let request = |request_id| FromGateway::Act { request_id, stream, action, caller: None };
+    let is_fit = |router: &AnchorRouter, it| router.may_report_departure(it, arrived);
     for _ in 0..MOST_ATTEMPTS {
-        if !is_unheard(action).await {
+        let outcome =
+            retry::ask_through::<Opened>(&upstream, request, upstream.round_robin(), is_fit).await;
+        if outcome != Err(Refusal::Unavailable) || upstream.router().may_share_client(arrived) {
             break;
         }
     }

@@ -48,7 +48,7 @@ fn request() -> Value {
 }
 
 /// The id and the stream of a response, and how it is described if it was abandoned after one token.
-async fn abandoned_response(rig: &mut Rig) -> (String, StreamId, Opened) {
+pub(crate) async fn abandoned_response(rig: &mut Rig) -> (String, StreamId, Opened) {
     let mut ledger = Ledger::new(&["a"], FINISHED);
     let created = ledger.call(rig, CREATE, &KEY, &request()).await.json().await;
     let (stream, (label, _)) = ledger.streams.pop_first().unwrap();
@@ -126,7 +126,7 @@ async fn a_response_is_not_released_while_a_client_waits_to_begin_reading_it() {
 }
 
 /// The id in whose name the gateway holds a response that a client reads.
-async fn holder(rig: &mut Rig, response: &str) -> GatewayId {
+pub(crate) async fn holder(rig: &mut Rig, response: &str) -> GatewayId {
     let _response =
         rig.send(&format!("GET /v1/responses/{response}?stream=true"), &KEY, Vec::new());
     match rig.hear().await {

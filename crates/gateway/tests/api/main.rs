@@ -6,6 +6,7 @@ mod abandonment;
 mod backups;
 mod choices;
 mod clients;
+mod departures;
 mod failover;
 mod hostile;
 mod keys;

@@ -9,6 +9,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{CallerId, StreamId};
+use tokio::time::Instant;
 
 use super::events::{ResponseEvents, whole_copies};
 use super::id::ResponseId;
@@ -82,14 +83,14 @@ impl StoredResponse {
         model: Option<String>,
         streamed: bool,
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
-        let _opening = self.opening();
+        let (_opening, arrived) = (self.opening(), Instant::now());
         let Some(head) = self.head(self.gateway.upstream.hold()).await? else { return Ok(None) };
         if head.label.digest != request.digest || model.is_some_and(|it| it != head.opened.model) {
             return Err(Refusal::Conflict.into());
         }
         let mut reply = self.reread(&head, whole_copies(streamed)).await?;
         if !head.label.store {
-            reply.erase_afterwards(true);
+            reply.erase_afterwards(true, arrived);
         }
         Ok(Some((reply, head)))
     }

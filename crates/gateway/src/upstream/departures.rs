@@ -1,0 +1,62 @@
+//! Which links may be used to cancel or erase a stream because its client has left.
+//!
+//! A copy of a running virtual machine finds every client gone, although they still read from the original.
+//! It also loses every link. So a link that is older than a client shows that this process is no copy
+//! of one which has that client. On a newer link, the gateway first waits to hear whether it is.
+
+use std::time::Duration;
+
+use protocol::StreamId;
+use protocol::serving::FromGateway;
+use tokio::time::Instant;
+
+use super::connection::ConnectionId;
+use super::router::{AnchorRouter, serving};
+
+/// An anchor that has served on a link for this long has exposed a copy, if it can.
+const EXPOSED_WITHIN: Duration = Duration::from_secs(1);
+/// The most cancellations that wait for that. Further streams run until their grace period ends.
+const MOST_WAITING: usize = 65_536;
+
+#[derive(Default)]
+pub(super) struct Departures {
+    /// When the gateway last took a new id.
+    parted: Option<Instant>,
+    /// The streams to cancel, and when their clients arrived.
+    waiting: Vec<(StreamId, Instant)>,
+}
+
+impl AnchorRouter {
+    pub(super) fn note_new_id(&mut self) {
+        self.departures.parted = Some(Instant::now());
+    }
+
+    /// Whether a client that arrived at this time may be another process's, or its stream's id may be.
+    pub(super) fn may_share_client(&self, arrived: Instant) -> bool {
+        self.departures.parted.is_some_and(|parted| arrived <= parted)
+    }
+
+    pub(super) fn may_report_departure(&self, connection: ConnectionId, arrived: Instant) -> bool {
+        let is_proven = |since: Instant| since <= arrived || since.elapsed() >= EXPOSED_WITHIN;
+        !self.may_share_client(arrived)
+            && self.connections[connection.0].first_served.is_some_and(is_proven)
+    }
+
+    /// Asks an anchor to cancel the stream of a client that `arrived` then. If the message is lost, the
+    /// ledger still ends the stream when its grace period is over.
+    pub(super) fn cancel(&mut self, stream: StreamId, arrived: Instant) {
+        let connection = serving(&self.connections, stream.0 as usize)
+            .find(|&connection| self.may_report_departure(connection, arrived));
+        if let Some(connection) = connection {
+            self.send(connection, FromGateway::Cancel(stream));
+        } else if !self.may_share_client(arrived) && self.departures.waiting.len() < MOST_WAITING {
+            self.departures.waiting.push((stream, arrived));
+        }
+    }
+
+    pub(super) fn send_waiting_cancellations(&mut self) {
+        for (stream, arrived) in std::mem::take(&mut self.departures.waiting) {
+            self.cancel(stream, arrived);
+        }
+    }
+}
