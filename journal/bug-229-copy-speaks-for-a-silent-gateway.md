@@ -22,23 +22,37 @@ The ledger stops believing any exit of the old id, whose lock is now on two mach
 
 The first form of this fix looked for two links that lasted together for 2 s. It missed a copy that started while its original was silent, and could take a link that ended late for a second process.
 
-## What is left
-The original's streams can still be lost in three cases. Restarting both gateways after the copy prevents them all.
+That left two ways to lose a reply although the original had been heard long after the copy was made. Both are closed by keeping the highest count of each connection in the ledger, where the heartbeats that an anchor sends anyway carry it.
 
-- The original falls silent as the copy is made, or within the half second for which a copy goes on counting before it finds its links dead. The anchors see exactly what they would if the machine had been moved and not copied.
-  The one process that they hear is then the gateway, and its releases and its exit must be believed. Only the hypervisor knows the difference.
-- The copy exits without ever linking, and a node beside it reports that while the original is silent. The anchors see exactly what they would if the original had hung and been killed.
-- An anchor has restarted, or has not been linked to the original, since the copy was made, and asks the copy about a stream before another anchor has exposed it. Each anchor keeps the counts in its memory.
-  Keeping them in the ledger would narrow this case. But a count that one anchor commits can overtake a `Hello` on its way to another, so one process would be taken for two.
+- The anchor that asked the copy had restarted, or had never been linked to the original. Now an anchor sends the ledger's counts after each `Hello`, four times a second, and before every question about abandoned streams.
+  The gateway compares them with what it has said on each connection, and takes a new id if one is higher. An anchor could not do that for it, since a committed count can overtake a `Hello`. But no process has said less than has been heard from it, however late the news comes.
+  One count for all connections would not do, since a copy that reaches other anchors than its original can count just as fast.
+- The copy exited without ever linking, and a node beside it reported that. Now a gateway writes each count to its file in `/dev/shm` before it says it, and the report of an exit has that count. The ledger disbelieves an exit whose count is below one that it has heard.
+
+A copy could also cancel its original's streams while that was not silent at all, which was [bug 295](bug-295-copy-cancels-its-originals-replies.md).
+
+## What is left
+The original falls silent as the copy is made, or before the ledger has a count that the copy will not reach. That takes about half a second, for which a copy goes on counting before it finds its links dead. The copy then releases or cancels the original's streams, or exits.
+
+No node can tell this from a machine that was moved and not copied. Take two runs in which a machine's memory is saved and then started elsewhere. In the first the old machine is destroyed, and in the second it runs on, cut off, with its clients connected.
+The anchors, the new process and its neighbours get exactly the same messages in both, so they act alike. In the first run the streams whose clients have left are promised to end after `--grace`, and in the second those streams are promised to go on.
+Nor can the new process tell by itself. Its clocks, its lost links and its random numbers are the same in both runs. A gateway that took a new id whenever it had lost its links would keep the second promise by breaking the first after every pause.
+
+Only the hypervisor knows the difference. Some say so through a VM generation ID, which draftmesh does not read. Stopping the gateway before its machine is copied prevents the bug.
+
+Two smaller gaps remain. A neighbour that cannot read the copy's file, as between containers, reports an exit with no count, and that is believed. And a count that no anchor had committed is lost if those that heard it restart.
 
 ## Test
 - With real gateways and whole anchors, `a_gateway_and_its_copy_each_keep_their_replies_while_only_the_other_is_heard` and `a_gateway_keeps_its_reply_if_its_copy_starts_while_it_is_cut_off`.
 - With whole anchors, `a_copy_that_has_been_heard_beside_its_original_cannot_end_the_originals_streams` and the test after it. The next shows that one process is not taken for two.
-- In the gateway, `a_gateway_that_has_been_copied_takes_one_new_id_and_makes_other_ids_for_its_streams`.
+- For the ledger's counts, `a_gateway_keeps_its_reply_if_every_anchor_has_restarted_before_its_copy_starts`, `a_gateway_keeps_its_reply_if_no_anchor_hears_both_it_and_its_copy`,
+  `a_gateway_that_was_heard_after_it_was_copied_is_not_taken_for_dead_when_the_copy_exits` and the test after it.
+- In the gateway, `a_gateway_that_has_been_copied_takes_one_new_id_and_makes_other_ids_for_its_streams` and the test after it.
 - For what is left, `a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent` and `a_silent_gateway_keeps_its_streams_while_its_copy_runs` are expected to fail.
 
 ## Cost
-The link has two more messages, one of which is sent ten times a second, and `Hello` two more fields. The real exit of the process that keeps the old id goes unseen, as in [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md).
+The link has three more messages, of which one is sent ten times a second and one four times, and `Hello` has two more fields. A heartbeat has about 15 more bytes for each gateway, and the ledger gets no more commands.
+The real exit of the process that keeps the old id goes unseen, as in [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md).
 If both take new ids, or the other is gone for good, as when a machine is put back to a snapshot of its memory, no one answers for the old id. Those of its streams that are then abandoned stay `in_progress` in the same way.
 
 ## Independent check
@@ -49,4 +63,17 @@ With either form, one gateway with two addresses for an anchor kept its id and i
 
 [A later check](check-after-the-fixes.md#a-sixth-check) looked only for a gateway that the count takes for a copy of itself. In 15 runs of real processes under load, gateways started 109 times and made 1023 links to anchors.
 They were paused, cut off, killed and restored from old disks, and their links lost packets or were reset. None logged that it took a new id.
-No gateway was copied in those runs, so only the count's author has checked that it exposes a copy.
+No gateway was copied in those runs.
+
+Another check then copied one. Two real gateways had one seed, and each had the lock and a `/dev/shm` of its own, as on two machines. The grace was 3 s, and the original was paused for at least 12 s during a reply of 600 tokens.
+The count did expose a copy to an anchor that had heard both. The check's author then added the ledger's counts, so no one else has checked the last column.
+
+| the copy | tokens, with counts only in the anchors | tokens, with counts in the ledger |
+|---|---|---|
+| was linked beside the original | 600 | 600 |
+| started while the original was paused | 600 | 600 |
+| started after every anchor had restarted too | 142 | 600 |
+| reached only the anchor that the original did not | 157 | 600 |
+| never linked, and was killed and replaced | 164 | 600 |
+
+With no copy, a gateway kept its id and its reply through the pause and a restart of every anchor.
