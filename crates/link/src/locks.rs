@@ -37,7 +37,7 @@ pub trait Lock: Send + Sync {
     /// Leaves word, which outlasts the process, of whether it has a link to a serving anchor.
     fn note_linked(&self, is_linked: bool);
 
-    /// Leaves word, in the same way, of a count that is above zero.
+    /// Leaves word, in the same way, of its count of ticks.
     fn note_ticks(&self, ticks: u64);
 }
 
@@ -116,9 +116,12 @@ mod linux {
             self.marker.iter().for_each(|marker| _ = marker.set_len(length));
         }
 
-        /// Only the first write needs memory. While there is none, the count reads as zero.
+        /// Stores one more than the count, since zeros are read while there has been no memory for the
+        /// first write. Later writes need none.
         fn note_ticks(&self, ticks: u64) {
-            self.marker.iter().for_each(|marker| _ = marker.write_at(&ticks.to_le_bytes(), 0));
+            self.marker
+                .iter()
+                .for_each(|marker| _ = marker.write_at(&(ticks + 1).to_le_bytes(), 0));
         }
     }
 
@@ -211,7 +214,7 @@ mod linux {
 
         fn ticks(&self, gateway: GatewayId) -> Option<u64> {
             let bytes = read(Path::new(MARKERS).join(marker(gateway))).ok()?;
-            Some(u64::from_le_bytes(*bytes.first_chunk()?)).filter(|&ticks| ticks > 0)
+            u64::from_le_bytes(*bytes.first_chunk()?).checked_sub(1)
         }
     }
 
@@ -223,10 +226,10 @@ mod linux {
             let gateway = lock.gateway;
             lock.note_linked(!is_linked);
             assert_eq!(of_this_machine().unwrap().ticks(gateway), None);
-            lock.note_ticks(300);
+            lock.note_ticks(0);
             lock.note_linked(is_linked);
             drop(lock);
-            assert_eq!(of_this_machine().unwrap().ticks(gateway), Some(300));
+            assert_eq!(of_this_machine().unwrap().ticks(gateway), Some(0));
             assert_eq!(of_this_machine().unwrap().was_linked(gateway), is_linked);
             remove_file(Path::new(MARKERS).join(marker(gateway))).unwrap();
         }

@@ -27,6 +27,7 @@ pub(super) struct Ids {
 impl Ids {
     pub(super) fn new(seed: u64, network: &dyn Network) -> Self {
         let lock = GatewayLock::take(network, run(seed));
+        lock.note_ticks(0);
         Self { seed, made: 0, ticks: 0, said: BTreeMap::new(), lock, earlier_locks: Vec::new() }
     }
 

@@ -187,7 +187,7 @@ async fn a_gateways_lock_says_whether_it_is_cut_off() {
     let (response, ..) = abandoned_response(&mut rig).await;
     let (gateway, locks) = (holder(&mut rig, &response).await, Tcp.locks().unwrap());
     tokio::time::sleep(GRACE).await;
-    assert!(locks.was_linked(gateway) && locks.ticks(gateway).is_some());
+    assert!(locks.was_linked(gateway) && locks.ticks(gateway) > Some(0));
     (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
     tokio::time::sleep(GRACE).await;
     assert!(!locks.was_linked(gateway));
