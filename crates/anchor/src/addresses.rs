@@ -18,8 +18,12 @@ use tokio::time::sleep;
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 
 /// Rewrites the list whenever the cluster's anchors change. Never returns.
-pub(crate) async fn record(folder: Folder, ledger: Ledger) {
-    let (mut known, mut list) = (folder.anchors(), Record::of_anchors(folder.clone()));
+///
+/// `configured` are the anchors in the settings. A folder may have no list yet, or that of an earlier
+/// cluster, and then only they show who the founders are.
+pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Ledger) {
+    let mut known = [folder.anchors(), configured].concat();
+    let mut list = Record::of_anchors(folder.clone());
     let mut survivors = Record::new("a removal", folder.clone(), Folder::note_survivors);
     let mut members_in_force = Record::new("the membership", folder, Folder::set_membership);
     loop {

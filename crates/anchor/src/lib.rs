@@ -211,6 +211,7 @@ impl Anchor {
             .with_host_memory(kv_cache.host_tokens);
         settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
+        let configured = settings.ledger.anchors.values().cloned().collect();
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
             vocabulary: model.tokenizer().fingerprint(),
@@ -279,7 +280,8 @@ impl Anchor {
         if let Some(folder) = settings.secrets {
             let watching = pins::watch(folder.clone(), ledger.clone(), network);
             parts.spawn(watching.map(|()| Error::Broken));
-            parts.spawn(addresses::record(folder, ledger.clone()).map(|()| Error::Broken));
+            let recording = addresses::record(folder, configured, ledger.clone());
+            parts.spawn(recording.map(|()| Error::Broken));
         }
         if let Some(folder) = model_folder {
             parts.spawn(finish_change(folder, ledger.clone()).then(|()| std::future::pending()));

@@ -6,6 +6,7 @@ mod cluster;
 mod copies;
 mod evictions;
 mod exits;
+mod founders;
 mod long_replies;
 mod mirroring;
 mod other_model;
