@@ -1,5 +1,7 @@
 //! Clients of a gateway that hangs and then dies, and gateways on a copy of a virtual machine.
 
+use std::iter::repeat_n;
+
 use link::{GatewayLock, Simulated};
 use protocol::serving::{End, FromGateway, Opened, StreamAction};
 use protocol::{GatewayId, Position, StreamId};
@@ -14,6 +16,14 @@ use crate::cluster::{Cluster, GRACE, Gateway, host, opening};
 async fn hang(gateway: GatewayId) {
     drop(holding_a_stream(gateway).await);
     sleep(GRACE + GRACE / 2).await;
+}
+
+/// Asks for each of `streams` as a reader would, and waits for no answer.
+async fn read_late(gateway: &mut Gateway, streams: impl Iterator<Item = u64>) {
+    for (request_id, stream) in (1..).zip(streams) {
+        let (stream, action) = (StreamId(stream.into()), StreamAction::Hold(elsewhere(8)));
+        gateway.send(FromGateway::Act { request_id, stream, action, caller: None }).await;
+    }
 }
 
 fn is_stopped(opened: &Opened) -> bool {
@@ -88,15 +98,53 @@ fn a_repeat_revives_nothing_while_the_gateway_is_only_silent_or_a_grace_after_it
 fn late_reads_of_one_stream_do_not_shut_out_a_gateways_other_callers() {
     Cluster::start().run(async {
         hang(elsewhere(7)).await;
-        let (mut gateway, stream) = (linked(elsewhere(8)).await, StreamId(1));
-        for request_id in 1..=2048 {
-            let action = StreamAction::Hold(elsewhere(8));
-            gateway.send(FromGateway::Act { request_id, stream, action, caller: None }).await;
-        }
+        let mut gateway = linked(elsewhere(8)).await;
+        read_late(&mut gateway, repeat_n(1, 2048)).await;
         timeout(GRACE / 4, gateway.until(|_| false)).await.ok();
         gateway.forget_answer();
         assert!(!is_stopped(&gateway.open(opening(2)).await.unwrap()));
     });
+}
+
+/// Bug 315. Each stream is read only four times.
+#[test]
+fn nor_do_late_reads_of_many_streams() {
+    const STREAMS: u64 = 520;
+    Cluster::start().run(async {
+        let mut hung = linked(elsewhere(7)).await;
+        for stream in 0..STREAMS {
+            hung.open(opening(stream.into())).await.unwrap();
+        }
+        drop(hung);
+        sleep(GRACE + GRACE / 2).await;
+        let mut gateway = linked(elsewhere(8)).await;
+        read_late(&mut gateway, (0..4 * STREAMS).map(|it| it % STREAMS)).await;
+        timeout(GRACE / 4, gateway.until(|_| false)).await.ok();
+        gateway.forget_answer();
+        gateway.open(opening(STREAMS.into())).await.expect("another caller was shut out");
+    });
+}
+
+/// Bug 316. The gateway has died, and the reads arrive just before the report of that.
+#[test]
+fn no_reader_is_told_that_its_stream_is_stopped_because_others_wait_for_the_same_exit() {
+    for readers in [5, 2000] {
+        Cluster::start().run(async move {
+            hang(elsewhere(7)).await;
+            let mut gateway = linked(elsewhere(8)).await;
+            read_late(&mut gateway, repeat_n(1, readers)).await;
+            sleep(GRACE / 8).await;
+            gateway.send(exited(elsewhere(7), false)).await;
+            for _ in 0..readers {
+                // A gateway asks again after a refusal.
+                let answer = gateway.answer().await;
+                assert!(
+                    !answer.is_ok_and(|it| is_stopped(&it)),
+                    "one of {readers} was turned away"
+                );
+            }
+        });
+    }
 }
 
 /// Bug 227. The client hangs up as its gateway falls silent, which nothing in the cluster observes.

@@ -1,10 +1,8 @@
 //! Which gateways hold each stream, and which have exited.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use protocol::serving::Exit;
+use protocol::serving::{Exit, Refusal};
 use protocol::{Epoch, GatewayId, StreamId};
 use tokio::time::timeout;
 
@@ -13,24 +11,9 @@ use crate::LinkEnd;
 
 /// How long it may take for a gateway's exit to be seen, reported and committed.
 const EXIT_REPORTED_WITHIN: Duration = Duration::from_secs(1);
-/// How many requests for one stream may wait for that at once. Each takes one of the places that all of
-/// a gateway's callers share, and keeps it although its client hangs up.
-const MOST_WAITING: usize = 4;
-
-/// The requests that wait for the report of an exit. Each has a clone of its stream's entry.
-#[derive(Default)]
-pub(crate) struct ExitWaits(Mutex<BTreeMap<StreamId, Arc<()>>>);
-
-impl ExitWaits {
-    /// A place to wait, until the result is dropped.
-    fn enter(&self, stream: StreamId) -> Option<Arc<()>> {
-        let waiting = |entry: &Arc<()>| Arc::strong_count(entry) - 1;
-        let mut streams = self.0.lock().expect("nothing panics while it holds the waits");
-        streams.retain(|_, entry| waiting(entry) > 0);
-        let entry = streams.entry(stream).or_default();
-        (waiting(entry) < MOST_WAITING).then(|| entry.clone())
-    }
-}
+/// How many requests may wait for that at once. Each takes one of the 2,048 places that all of a
+/// gateway's callers share, and keeps it although its client hangs up.
+pub(crate) const MOST_EXIT_WAITS: usize = 1024;
 
 impl Ledger {
     /// Notes that `gateway` has clients for these streams, so that none of them is given up before
@@ -88,24 +71,29 @@ impl Ledger {
     }
 
     /// Whether a client may have this abandoned stream revived. Waits for a moment to find out, since
-    /// a client can notice that its gateway has died before any node does.
-    pub(super) async fn is_reopened_by_an_exit(&self, stream: StreamId) -> bool {
+    /// a client can notice that its gateway has died before any node does. If too many wait already, the
+    /// request is refused, and its gateway asks again.
+    pub(super) async fn is_reopened_by_an_exit(&self, stream: StreamId) -> Result<bool, Refusal> {
         let is_open = || {
             let state = self.local.state();
             state.awaits_its_client(stream)
                 || state.awaits_revival(stream)
                 || state.running().contains_key(&stream)
         };
-        let may_open = || self.local.state().has_a_watched_holder(stream);
+        let is_in_doubt = || {
+            let may_open = self.local.state().has_a_watched_holder(stream);
+            may_open && !is_open()
+        };
         let mut changes = self.local.changes();
         let settled = async {
-            while may_open() && !is_open() {
+            while is_in_doubt() {
                 changes.changed().await.expect("the sender is in `local`");
             }
         };
-        if let Some(_place) = self.local.exit_waits.enter(stream) {
+        if is_in_doubt() {
+            let _place = self.local.exit_waits.try_acquire().or(Err(Refusal::Unavailable))?;
             timeout(EXIT_REPORTED_WITHIN, settled).await.ok();
         }
-        is_open()
+        Ok(is_open())
     }
 }

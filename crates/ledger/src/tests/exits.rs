@@ -140,6 +140,23 @@ fn late_reports_of_its_links_do_not_disprove_a_gateways_exit() {
     assert_eq!(end(&cluster), Some(End::Cancelled));
 }
 
+/// Bug 317. As above, but the anchors wake a second apart, and each also had a report on its way.
+#[test]
+#[should_panic(expected = "the exit was disbelieved")]
+fn nor_do_late_reports_that_come_within_a_second_of_each_other() {
+    let mut cluster = with_a_stream_followed_until_now();
+    report_exit(&mut cluster);
+    for anchor in [0, 2] {
+        for pause in [SECOND, SECOND / 4] {
+            cluster.run(pause, ALL);
+            cluster.send(anchor, |it| it.linked = vec![OPENER]);
+        }
+        cluster.send(anchor, |it| it.unlinked = vec![(OPENER, Closed)]);
+    }
+    cluster.run(2 * GRACE, ALL);
+    assert_eq!(end(&cluster), Some(End::Cancelled), "the exit was disbelieved");
+}
+
 #[test]
 fn an_exit_reopens_no_stream_that_its_gateway_had_released() {
     let mut cluster = with_a_stream_followed_until_now();
