@@ -24,4 +24,4 @@ A schema's trial and a chat template's call keep to 10 s, so on such a machine a
 ## Independent check
 A second check stopped the workers of a real anchor with `SIGSTOP`, in the middle of a reply with a large schema. When every new worker was held for 15 s, the reply went on after 25 s, and when each was held for 25 s, after 57 s.
 It also went on after five workers had been killed and the sixth held for a minute, and after the template had been held too. Each time the text was that of an undisturbed run.
-The start of a new template still has 10 s, but a template never runs at the lowest priority. The check did not run the tests with the fix switched off.
+The start of a new template still has 10 s, but a template never runs at the lowest priority. A third check switched the fix off, and both tests failed.

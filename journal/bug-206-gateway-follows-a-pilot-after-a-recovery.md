@@ -19,4 +19,5 @@ With the new rule switched off, that test failed, since the gateway counted the 
 That of bug 177, which now also applies after a forced recovery.
 
 ## Independent check
-The fix was only read, and no fault was found. A lone anchor that serves after a later recovery, or in another cluster, is not ignored by the new rule. Nothing was run.
+The test fails with the fix switched off. A second check ran the case with real processes, asking for the page's settings in place of a stored response. With the fix switched off, the gateway answered from the restored pilot.
+With it, the gateway gave 503, and served again once the other two anchors were back. By reading, a lone anchor that serves after a later recovery, or in another cluster, is not ignored by the new rule.

@@ -20,4 +20,4 @@ Beside an anchor that keeps restarting, a stream that takes minutes to crash its
 ## Independent check
 A second check ran seeded histories of four hours in simulated time. One or two anchors restarted every 100 to 900 s and the rest every 3 to 40 s, at regular, jittered or random intervals.
 A harmless stream whose first token took 30 to 1,000 s was ended in none of 202. It got its token in 145, and was still waiting in the rest.
-In 113 more, a stream crashed each owner after 1 to 200 s, beside one or two anchors that kept restarting. It was always ended, within 15 crashes and 71 minutes. The check did not run the test with the fix switched off.
+In 113 more, a stream crashed each owner after 1 to 200 s, beside one or two anchors that kept restarting. It was always ended, within 15 crashes and 71 minutes. A third check switched the fix off, and the test failed.

@@ -17,7 +17,10 @@ Only a state that a replay has confirmed is kept.
 After a replay that could not be made, the next one decodes the stored snapshot, and so holds a second state once. The copy is still made unchecked, which is part of [bug 236](bug-236-damage-that-a-replay-repeats.md).
 
 ## Independent check
-The check read the source and the test, and ran neither. It found no fault in the fix. A replay that cannot be made has already taken the kept state, and puts none back, so the next one begins at the stored snapshot.
+The test fails with the fix switched off. The case was also run with 30 seeds, and the damage at different moments. Without the fix it reached the leader's disk every time, and with the fix never.
+In 30 more, the snapshot was unreadable and the state was sound. No replica was taken for damaged, also when the leader was restarted afterwards.
+
+A replay that cannot be made has already taken the kept state, and puts none back, so the next one begins at the stored snapshot.
 
 That snapshot need not have been checked itself. A compaction whose replay cannot be made still stores its state, and a copy from a leader is taken as it comes. Later replays begin at either, and so repeat any damage in it,
 as in bug 236.

@@ -19,4 +19,8 @@ At all other times it takes only a later model.
 A peer that stays refused checks its file's digest once a minute. The peer relies on how that refusal's reason begins, which [the protocol](../docs/peer-protocol.md) now states.
 
 ## Independent check
-The fix was read against a refusal by one anchor of several, a welcome during the check, and an offer that comes late. In each the peer has the right model by its next check at the latest. No new case was run.
+With the fix switched off, the test's peer had not rejoined after two minutes. With it, the whole test took 24 s.
+
+A real peer with the default settings then stayed beside an anchor that was restarted nine times, with the stand-in, a real model alone, and that model with either of two draft models. It never exited, and joined whenever it could.
+That took at most 12 s, with one exception. An anchor that had been refusing the peer and offering nothing was given a draft model, and the peer noticed at its next `--check-every`, after 42 s.
+A refusal by one anchor of several was only read.

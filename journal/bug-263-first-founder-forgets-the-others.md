@@ -5,17 +5,25 @@
 although one was, at a founder's address. It changed nothing.
 
 ## Cause
-This was found by reading, since the folder was gone. An anchor rewrites the list every 200 ms, and kept only the anchors that had joined. In that run the others joined about 20 ms after the first began to serve.
+An anchor rewrites the list every 200 ms, and kept only the anchors that had joined. In that run the others joined about 20 ms after the first began to serve.
 A server that stops after such a write knows of no other, and [bug 260's check](bug-260-revocation-reaches-only-a-thief.md) relies on that list.
 
 ## Fix
-An address that is on the list stays there for as long as the cluster's membership has it. A newcomer is still added only once it has joined.
+An address that is on the list, or in the anchor's `--anchors`, is listed for as long as the cluster's membership has it. A newcomer is still added only once it has joined.
 
 ## Test
-`a_founder_stays_on_the_list_until_it_joins_and_a_newcomer_stays_off`, which fails without the fix. The test that failed is unchanged.
+- `a_founder_stays_on_the_list_until_it_joins_and_a_newcomer_stays_off`
+- `a_founder_that_has_not_joined_stays_on_a_folders_list`, with whole anchors.
+- `a_founder_that_has_not_joined_is_listed_in_a_folder_that_had_no_list`, with whole anchors.
+
+The test that failed is unchanged.
 
 ## Cost
-None is known, and no format has changed.
+A founder that has never started is on the list until it is removed, so starting afresh waits for it, and says which line to delete. No format has changed.
 
 ## Independent check
-It only read the change, and found no fault. A folder that has no list when its anchor starts can still omit the other founders until they join.
+The cause had been found by reading. The check confirmed it with real processes on a busy machine, by reading the three folders every 10 ms during a founding. With the fix switched off, a list lacked a founder in 10 foundings of 32,
+and the test above failed in one run of 32, with the same message. With the fix, neither happened in 32 runs. The two tests with whole anchors fail without it.
+
+The first fix kept only the addresses that were on the list already, so a folder that `init` had not made could still omit a founder. The check showed that with the last test, and added the rule for `--anchors`.
+That rule has had no check by anyone else.

@@ -18,4 +18,5 @@ An exit is disbelieved only when its gateway has been heard for over 2 s since, 
 A gateway whose copy has exited must be heard for that long, and not just once.
 
 ## Independent check
-It was read together with the fix of [bug 229](bug-229-copy-speaks-for-a-silent-gateway.md), which disbelieves an exit as soon as a copy is exposed, and nothing was found. No new case was run.
+The test fails with the fix switched off. With real processes, each of three anchors in turn was paused for 0.5 to 6 s as a gateway was killed. The response was cancelled in all nine runs, within 6.1 s of the kill at a grace of 3 s.
+In the ledger, two anchors sent late reports with 960 different timings. Three of those still had the exit disbelieved, which is [bug 317](bug-317-anchors-that-wake-in-turn.md).

@@ -19,6 +19,7 @@ When one of the gateway's own anchors lists that address, the status is judged a
 None.
 
 ## Independent check
-The fix itself has not been checked. In the 15 runs of [a later check](check-after-the-fixes.md#a-sixth-check), no gateway logged that it was ignoring an anchor, so none came to the state that the fix mends.
-In one of them, an anchor's file of addresses was copied to the gateways' folders before each of eight power cuts, as a pilot grew to three anchors. No promise was broken in that run.
-A later check read the fix and found no fault, but ran nothing.
+The test fails with the fix switched off. With scripted anchors, a check ran every sequence of four steps, in which either anchor began or ceased to serve, or time passed. It ran each for a new anchor and for a retired one.
+In all 1,250, the gateway ended up using the new anchor if that served, and never the retired one.
+
+The case has not been run with real processes. No gateway came to it in the 15 runs of [the sixth check](check-after-the-fixes.md#a-sixth-check), since none logged that it was ignoring an anchor.
