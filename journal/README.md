@@ -309,6 +309,9 @@ since changed; [a table below](#old-words) translates them.
 - [284](bug-284-new-anchor-stays-ignored.md): a gateway could go on ignoring a new anchor that had been a moment behind.
 - [295](bug-295-copy-cancels-its-originals-replies.md): the copy of a running gateway cancelled the replies that its original was sending.
 - [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
+- [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
+- [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.
+- [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.
