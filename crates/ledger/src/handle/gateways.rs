@@ -1,5 +1,6 @@
 //! Which gateways hold each stream, and which have exited.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::serving::{Exit, Refusal};
