@@ -77,3 +77,7 @@ The count did expose a copy to an anchor that had heard both. The check's author
 | never linked, and was killed and replaced | 164 | 600 |
 
 With no copy, a gateway kept its id and its reply through the pause and a restart of every anchor.
+
+## A wrong check in the simulation
+The new messages changed the timing of every seed, and seed 23 then failed `NoOverbooking`. An anchor had joined and been removed within 150 ms, between two of the checker's reads, so the streams that were admitted meanwhile seemed to have had no room.
+The checker now also counts the listed anchors every 10 ms between its reads. Its rule is the same, seed 23 passes, and four other seeds were replayed and kept their digests. This change has had no independent check.

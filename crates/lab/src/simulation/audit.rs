@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledger::{Inspection, Ledger};
 use protocol::AnchorId;
 use replication::{DiskCopy, MemoryDisk, Replayed};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::monitor::{Delivered, Monitor, now};
 use crate::check::Rule;
@@ -17,6 +17,7 @@ use crate::faults::Host;
 use crate::history::Millis;
 
 const BETWEEN_READS: Duration = Duration::from_millis(200);
+const BETWEEN_COUNTS: Duration = Duration::from_millis(10);
 
 impl Delivered {
     fn is_held_by(&self, state: &Inspection) -> bool {
@@ -36,7 +37,12 @@ pub(super) async fn keep_reading(
 ) -> Infallible {
     let (mut serving, mut previous) = (ledger.serving(), None);
     loop {
-        _ = timeout(BETWEEN_READS, serving.changed()).await;
+        let mut passing = 0;
+        tokio::select! {
+            biased;
+            _ = timeout(BETWEEN_READS, serving.changed()) => {}
+            never = count_anchors(&ledger, &mut passing) => match never {},
+        }
         let delivered = monitor.delivered();
         let Ok(state) = ledger.inspect().await else { continue };
         monitor.count("replicas read", 1);
@@ -48,10 +54,18 @@ pub(super) async fn keep_reading(
         let booking = Booking { at: now(), anchors: state.anchors(), reserved: state.reserved() };
         let most_anchors = monitor.seen().most_anchors;
         let anchors = previous.replace(booking).and_then(|before| booking.anchors_since(before));
-        let anchors = anchors.unwrap_or(most_anchors).min(most_anchors);
+        let anchors = anchors.map_or(most_anchors, |it| it.max(passing)).min(most_anchors);
         if booking.reserved > (anchors.saturating_sub(1) * cache_tokens) as u64 {
             monitor.fail(Rule::NoOverbooking, format!("{booking:?}, with room on {anchors}"));
         }
+    }
+}
+
+/// Notes the `most` anchors that the replica lists, since one may join and be removed between two reads.
+async fn count_anchors(ledger: &Ledger, most: &mut usize) -> Infallible {
+    loop {
+        *most = ledger.members().len().max(*most);
+        sleep(BETWEEN_COUNTS).await;
     }
 }
 
