@@ -79,8 +79,13 @@ impl<T: Serialize> Checked<T> {
     /// The value. Stops this node if it has gone bad.
     #[track_caller]
     pub fn verified(&self) -> &T {
-        verify(checksum(&self.value) == self.checksum);
+        verify(self.is_intact());
         &self.value
+    }
+
+    /// Whether the value still has its checksum.
+    pub fn is_intact(&self) -> bool {
+        checksum(&self.value) == self.checksum
     }
 
     /// Lets a test change the value and not its checksum, as faulty memory would.

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use crate::error::FatalError;
 use crate::machine::{Encoder, ErasedMachine};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
-use crate::storage::{Check, Snapshots, Source, Taken};
+use crate::storage::{Check, Provenance, Snapshots, Source, Taken};
 use crate::{Error, IoMode, lock};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
@@ -111,7 +111,7 @@ impl Applier {
     }
 
     /// Fails if the machine's state is not the one that this replica's disk leads to.
-    pub(crate) async fn check_against_disk(&self) -> Result<(), Error> {
+    pub(crate) async fn check_against_disk(&self) -> Result<Provenance, Error> {
         self.snapshots.check(|| self.take()).await
     }
 
@@ -154,8 +154,8 @@ impl Applier {
             EntryPayload::Normal(command) => {
                 applied.changed_since_checkpoint = true;
                 self.logged_bytes.send_modify(|logged| *logged += command.0.len());
-                outcome =
-                    applied.machine.apply(&command.0).map_err(|error| self.fatal.raise(error))?;
+                let bytes = command.verified(entry.log_id).map_err(|it| self.fatal.raise(it))?;
+                outcome = applied.machine.apply(bytes).map_err(|error| self.fatal.raise(error))?;
             }
             EntryPayload::Membership(members) => {
                 applied.meta.last_membership = Members::new(Some(entry.log_id), members);

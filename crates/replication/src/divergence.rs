@@ -20,7 +20,8 @@
 //!
 //! A leader that has no voter to compare with replays its own disk instead, and so does every
 //! replica before a snapshot replaces its log. One that differs from its disk stops with
-//! [`Error::Damaged`], so a fault in its memory reaches neither that disk nor the copy.
+//! [`Error::Damaged`], so a fault in its memory reaches neither that disk nor the copy. If no
+//! replay is possible either, the copy waits until a voter has compared its state with the leader's.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -42,6 +43,7 @@ use crate::node::{Checkpoint, Node};
 use crate::raft::is_following;
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Digest, Reply, Request};
+use crate::storage::Provenance;
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// The time between checkpoints, as a multiple of the time that a digest takes. Digests then cost
@@ -49,8 +51,8 @@ const MIN_INTERVAL: Duration = Duration::from_secs(2);
 const INTERVAL_PER_DIGEST: u32 = 50;
 /// How long to wait for a replica that has yet to reach a checkpoint.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a copy waits for a replay of the leader's disk, which may hang. A large state gets more
-/// time, as a multiple of the time that a digest takes.
+/// How long a copy waits for a replay of the leader's disk, which may hang, before the voters are asked
+/// again. A large state gets more time, as a multiple of the time that a digest takes.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
 const REPLAY_PER_DIGEST: u32 = 20;
 
@@ -74,7 +76,8 @@ pub(crate) struct PendingCopy {
 }
 
 /// Holds each copy back for a comparison with another voter, or failing that with the disk, until
-/// this replica is found to be damaged. Neither may take long, since a quorum may depend on the copy.
+/// this replica is found to be damaged. A comparison may not take long, since a quorum may depend on the
+/// copy. But a state that neither has checked is never installed.
 pub(crate) async fn check_copies(
     node: &Node,
     raft: &Raft,
@@ -94,14 +97,37 @@ pub(crate) async fn check_copies(
             resume_at = Instant::now() + 2 * limit;
         }
         if !is_compared {
-            let limit = REPLAY_TIMEOUT + took * REPLAY_PER_DIGEST;
-            if let Ok(Err(damaged)) = timeout(limit, node.applier.check_against_disk()).await {
-                return damaged;
+            let later = async {
+                loop {
+                    sleep(REPLAY_TIMEOUT + took * REPLAY_PER_DIGEST).await;
+                    let comparison = timeout(limit, compare_without(node, raft, to));
+                    if go_on.is_closed() || matches!(comparison.await, Ok(Some(()))) {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                replayed = until_replayed(node) => if let Err(damaged) = replayed {
+                    return damaged;
+                },
+                () = later => {}
             }
         }
         _ = go_on.send(());
     }
     std::future::pending().await
+}
+
+/// Returns once a replay has confirmed this replica's state.
+async fn until_replayed(node: &Node) -> Result<(), Error> {
+    while node.applier.check_against_disk().await? != Provenance::Replayed {
+        tracing::warn!(
+            "no anchor may copy this one's ledger until a voter or the disk confirms it"
+        );
+        sleep(MIN_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Logs a checkpoint, if that can commit without `absent`, and begins a dispute if the voters that
@@ -171,6 +197,7 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             && !is_copy
             && ask(node, &[leader], index).await.iter().any(is_witness)
         {
+            node.log.confirm(index);
             note_agreement(node);
             continue;
         }

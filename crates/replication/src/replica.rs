@@ -73,7 +73,7 @@ impl<M: Machine> Replica<M> {
             tracing::error!(bytes = command.len(), "a command is too long to replicate");
             return Err(Unavailable);
         }
-        let outcome = through_leader(&self.node, Request::Propose(Command(command.into()))).await?;
+        let outcome = through_leader(&self.node, Request::Propose(Command::new(command))).await?;
         protocol::decode(&outcome).map_err(|_| Unavailable)
     }
 
@@ -196,6 +196,13 @@ impl<M: Machine> Replica<M> {
     /// Resolves if the replica stops. See [`Error::needs_restart`].
     pub async fn failed(&self) -> Error {
         self.node.failure.raised().await
+    }
+
+    /// Flips the last bit of the logged command that ends in `text`, as faulty memory would. Returns
+    /// whether there is one.
+    #[cfg(feature = "simulation")]
+    pub fn damage_command(&self, text: &[u8]) -> bool {
+        self.node.log.damage_command(text)
     }
 
     /// Adds this replica's metrics.

@@ -18,9 +18,11 @@ mod snapshot_file;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use self::disk::{Disk, on_disk};
 pub(crate) use self::log::{Log, Writer};
@@ -36,6 +38,10 @@ use crate::raft::{LogId, SnapshotMeta};
 /// An empty file that stands in for a log which this replica has deleted, until it makes a new one.
 /// Without it, the disk would look like one that an operator has emptied.
 const DISCARDED: &str = "discarded";
+
+/// How long a check waits for a snapshot that is being stored, since the disk may hang. Two replays at
+/// once take more memory.
+const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a file could not be read.
 #[derive(Debug)]
@@ -186,6 +192,17 @@ pub(crate) enum Source {
     Leader,
 }
 
+/// What speaks for a state being sound.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Provenance {
+    /// A replay gave the same state.
+    Replayed,
+    /// No replay was possible, or it began at a state for which none was.
+    Unchecked,
+    /// It is a copy of a leader's.
+    Copied,
+}
+
 /// The machine's state between two commands, and what is needed to check it.
 pub(crate) struct Taken {
     pub(crate) meta: SnapshotMeta,
@@ -208,14 +225,18 @@ impl Snapshots {
         meta.last_log_id <= self.log.snapshot_end()
     }
 
-    /// Fails if the state that `take` gives is not the one that the disk leads to.
-    pub(crate) async fn check(&self, take: impl FnOnce() -> Taken) -> Result<(), Error> {
-        let _turn = self.turn.lock().await;
+    /// Fails if the state that `take` gives is not the one that the disk leads to. The disk is not
+    /// used, and may hang, as long as the [`Baseline`] is sound.
+    pub(crate) async fn check(&self, take: impl FnOnce() -> Taken) -> Result<Provenance, Error> {
+        let _turn = timeout(TURN_TIMEOUT, self.turn.lock()).await;
         let Taken { meta, data, check } = take();
         let Some(replay) = Replay::new(&self.log, &self.baseline, &meta, check) else {
-            return Ok(());
+            return Ok(Provenance::Unchecked);
         };
-        on_disk(&self.disk, |disk| replay.check(disk, digest_of(data)?)).await
+        let (disk, io_mode) = (self.disk.clone(), self.disk.io_mode().without_delay());
+        let was_unchecked = self.log.is_unchecked();
+        let found = io_mode.run(move || replay.check(&*disk, digest_of(data)?)).await?;
+        Ok(if was_unchecked { Provenance::Unchecked } else { found })
     }
 
     /// Returns once the snapshot is durable, and nothing older than it is left on the disk.
@@ -229,17 +250,19 @@ impl Snapshots {
         if self.covers(&meta) {
             return Ok(());
         }
-        let (replay, is_copy) = match source {
-            Source::Own(check) => (Replay::new(&self.log, &self.baseline, &meta, check), false),
-            Source::Leader => (None, true),
+        let (replay, without_replay) = match source {
+            Source::Own(check) => {
+                (Replay::new(&self.log, &self.baseline, &meta, check), Provenance::Unchecked)
+            }
+            Source::Leader => (None, Provenance::Copied),
         };
-        let (snapshot, fresh) = on_disk(&self.disk, |disk| {
+        let (snapshot, provenance, fresh) = on_disk(&self.disk, move |disk| {
             let snapshot = SnapshotFile::write(disk, meta, data)?;
-            replay.map_or(Ok(()), |replay| replay.check(disk, snapshot.digest))?;
-            Ok::<_, Error>((snapshot, LogFile::create(disk)?))
+            let found = replay.map_or(Ok(without_replay), |it| it.check(disk, snapshot.digest))?;
+            Ok::<_, Error>((snapshot, found, LogFile::create(disk)?))
         })
         .await?;
-        let old = self.log.move_to(fresh, snapshot.clone(), is_copy).await?;
+        let old = self.log.move_to(fresh, snapshot.clone(), provenance).await?;
         // Freeing a large file's blocks is slow, so it is done here and not by the log's writer.
         on_disk(&self.disk, move |disk| {
             drop(old);
@@ -251,8 +274,6 @@ impl Snapshots {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use prometheus_client::metrics::histogram::Histogram;
     use tokio::task::JoinHandle;
     use tokio::time::{advance, sleep};

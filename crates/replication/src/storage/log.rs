@@ -4,6 +4,8 @@
 //! commit, so a slow disk makes larger batches and no queue.
 
 mod branch;
+#[cfg(feature = "simulation")]
+mod damage;
 mod promotion;
 mod writer;
 
@@ -12,26 +14,26 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
 
-use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::AnchorId;
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::writer::Writer;
+use super::Provenance;
 use super::disk::Disk;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
 use crate::clock::Clock;
 use crate::lineage::{Lineage, LogSummary};
-use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
+use crate::raft::{Ballot, Command, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
 
 /// The size of one message of entries. The last entry may take it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 
 /// Commands in their order, each with the id of its entry.
-pub(super) type Commands = Vec<(LogId, Bytes)>;
+pub(super) type Commands = Vec<(LogId, Command)>;
 
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Shared>);
@@ -180,7 +182,7 @@ impl Log {
         }
         for entry in memory.between(reached.next_index(), last.index + 1) {
             if let EntryPayload::Normal(command) = &entry.payload {
-                commands.push((entry.log_id, command.0.clone()));
+                commands.push((entry.log_id, command.clone()));
             }
             reached = Some(entry.log_id);
         }
@@ -226,11 +228,17 @@ impl Log {
         lock(&self.0.memory).header.copied_at.is_some()
     }
 
+    /// Whether the stored snapshot comes from a state that nothing has checked.
+    pub(super) fn is_unchecked(&self) -> bool {
+        lock(&self.0.memory).header.unchecked_at.is_some()
+    }
+
     /// Notes that the state was sound at the checkpoint with this index.
     pub(crate) fn confirm(&self, index: u64) {
         self.change(|memory| {
-            let confirmed = memory.header.copied_at.take_if(|count| *count <= index);
-            memory.unwritten.header |= confirmed.is_some();
+            for doubt in [&mut memory.header.copied_at, &mut memory.header.unchecked_at] {
+                memory.unwritten.header |= doubt.take_if(|count| *count <= index).is_some();
+            }
         });
     }
 
@@ -334,7 +342,7 @@ impl Log {
         &self,
         fresh: LogFile,
         snapshot: SnapshotFile,
-        is_copy: bool,
+        provenance: Provenance,
     ) -> io::Result<LogFile> {
         let (moved, old) = oneshot::channel();
         self.change(|memory| {
@@ -342,8 +350,11 @@ impl Log {
                 memory.finish_truncation();
             }
             snapshot.meta.last_log_id.inspect(|last| memory.complete_forks_before(*last));
-            if is_copy {
-                memory.header.copied_at = Some(snapshot.meta.last_log_id.next_index());
+            let (header, count) = (&mut memory.header, snapshot.meta.last_log_id.next_index());
+            match provenance {
+                Provenance::Replayed => {}
+                Provenance::Unchecked => header.unchecked_at = Some(count),
+                Provenance::Copied => (header.copied_at, header.unchecked_at) = (Some(count), None),
             }
             memory.header.snapshot = Some(snapshot);
             memory.unwritten.header = true;

@@ -49,6 +49,9 @@ pub(super) struct Header {
     pub(super) snapshot: Option<SnapshotFile>,
     /// How many entries a leader's state had when it was copied, until it is found to be sound.
     pub(super) copied_at: Option<u64>,
+    /// How many entries a state had that was stored although no replay could check it, until it is
+    /// found to be sound.
+    pub(super) unchecked_at: Option<u64>,
     /// The voters whose states differ from this replica's, with no majority to say which is right.
     pub(super) dissenters: BTreeSet<AnchorId>,
 }

@@ -10,6 +10,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use super::Provenance;
 use super::disk::Disk;
 use super::log::{Commands, Log};
 use super::snapshot_file::SnapshotFile;
@@ -82,24 +83,26 @@ impl Replay {
 
     /// Fails if the replay gives a state with another digest. A stored snapshot that cannot be read
     /// says nothing against the state in memory, which is then the only one that this replica has.
-    pub(super) fn check(mut self, disk: &dyn Disk, in_memory: Digest) -> Result<(), Error> {
+    pub(super) fn check(mut self, disk: &dyn Disk, in_memory: Digest) -> Result<Provenance, Error> {
         let index = self.last.index;
+        // This also finds a command that went bad just after it was verified for its first use.
+        self.commands.iter().try_for_each(|(id, command)| command.verified(*id).map(drop))?;
         let Some(replayed) = self.digest(disk) else {
             tracing::warn!(index, "the ledger could not be checked against the disk");
-            return Ok(());
+            return Ok(Provenance::Unchecked);
         };
         if replayed != in_memory {
             return Err(Error::Damaged { index });
         }
         let (end, digest) = (Some(self.last), Some(in_memory));
         self.baseline.advance(Kept { end, digest, state: self.check.state });
-        Ok(())
+        Ok(Provenance::Replayed)
     }
 
     fn digest(&mut self, disk: &dyn Disk) -> Option<Digest> {
         let start = self.begin_at_baseline().or_else(|| self.begin_at_snapshot(disk))?;
         for (_, command) in self.commands.iter().filter(|(id, _)| Some(*id) > start) {
-            self.check.twin.apply(command).ok()?;
+            self.check.twin.apply(&command.0).ok()?;
         }
         digest_of(self.check.twin.snapshot()).ok()
     }

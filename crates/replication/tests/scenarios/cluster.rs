@@ -287,6 +287,12 @@ impl Cluster {
         notes.state.lock().unwrap().kept.push(LASTING_DAMAGE.into());
     }
 
+    /// Changes the command that ends in `text`, in one replica's log in memory.
+    pub(crate) fn corrupt_command(&self, anchor: usize, text: &str) {
+        let replica = self.world.borrow().hosts[anchor].replica.clone().unwrap();
+        assert!(replica.damage_command(text.as_bytes()), "no such command is logged");
+    }
+
     /// Loses whatever `from` sends to `to`.
     pub(crate) fn cut(&self, from: usize, to: usize) {
         self.sim.partition_oneway(name(from), name(to));

@@ -2,8 +2,10 @@
 
 use draftmesh_replication::{Disk, Error};
 
-use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::branches::force_recovery;
+use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::divergence::recovers_from;
+use crate::notes::Command;
 use crate::random_faults::for_seeds;
 
 #[test]
@@ -97,9 +99,101 @@ fn a_state_that_could_not_be_checked_is_not_where_the_next_replay_begins() {
     cluster.state(leader).old_record.damage();
     let sound_bytes = overwrite_snapshot(&cluster, leader, *b"rot");
     cluster.heal();
-    cluster.until(|cluster| cluster.state(behind).old_record.is_damaged());
+    cluster.always(COMPACT_EVERY, |cluster| !cluster.state(behind).old_record.is_damaged());
     overwrite_snapshot(&cluster, leader, sound_bytes);
     cluster.run(2 * COMPACT_EVERY);
     assert!(!cluster.stored(leader).old_record.is_damaged(), "the damage has reached its disk");
     assert!(matches!(cluster.take_restarts()[..], [(it, Error::Damaged { .. })] if it == leader));
+}
+
+#[test]
+fn a_command_that_goes_bad_in_the_leaders_log_after_it_was_sent_reaches_no_state() {
+    for_seeds("0..4", |seed| {
+        let mut cluster = Cluster::serving(3, seed);
+        let [leader, copy, sound] = cluster.roles();
+        cluster.hold(copy);
+        cluster.run(COMPACT_EVERY);
+        // The command is sent at once, and is applied only when this disk has it.
+        cluster.disk(sound).set_delay(ms(100));
+        cluster.tell(leader, Action::Propose(Command::Keep("text".into())));
+        cluster.run(ms(50));
+        assert!(cluster.state(leader).kept.is_empty());
+        cluster.corrupt_command(leader, "text");
+        cluster.run(ms(250));
+        cluster.disk(sound).set_delay(ms(2));
+        cluster.kill(sound);
+        cluster.heal();
+        cluster.run(2 * COMPACT_EVERY);
+        cluster.start(sound);
+        cluster.recovers();
+        let restarts = cluster.take_restarts();
+        assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["text"]), "it has spread");
+        assert!(matches!(restarts[..], [(it, Error::Damaged { .. })] if it == leader));
+    });
+}
+
+#[test]
+fn a_damaged_leader_whose_disk_hangs_is_not_copied() {
+    let (mut cluster, [leader, behind]) = needing_a_copy();
+    cluster.disk(leader).set_delay(ms(30_000));
+    cluster.corrupt_state(leader);
+    cluster.heal();
+    cluster.always(ms(25_000), |cluster| cluster.state(behind).kept.is_empty());
+    assert!(matches!(cluster.take_restarts()[..], [(it, Error::Damaged { .. })] if it == leader));
+}
+
+#[test]
+fn a_sound_leader_whose_disk_hangs_is_still_copied_so_that_the_others_can_go_on() {
+    for hung_for in [ms(0), COMPACT_EVERY] {
+        let mut cluster = Cluster::serving(3, 0);
+        let [leader, behind, other] = cluster.roles();
+        cluster.isolate(behind);
+        cluster.run(COMPACT_EVERY);
+        cluster.disk(leader).set_delay(ms(50_000));
+        cluster.run(hung_for);
+        cluster.heal();
+        cluster.recovers_on(&[behind, other]);
+    }
+}
+
+/// The leader's memory and its stored snapshot have both gone bad, and it has stored a new snapshot
+/// since. Returns the leader, a follower that needs a copy, and a sound voter that is away.
+fn with_an_unchecked_snapshot(trust_disk: bool) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.anchors().for_each(|anchor| cluster.configure(anchor, |it| it.trust_disk = trust_disk));
+    cluster.recovers();
+    let roles @ [leader, behind, sound] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.run(COMPACT_EVERY + ms(500));
+    cluster.kill(sound);
+    cluster.state(leader).old_record.damage();
+    overwrite_snapshot(&cluster, leader, *b"rot");
+    cluster.run(COMPACT_EVERY);
+    assert!(cluster.stored(leader).old_record.is_damaged());
+    cluster.heal();
+    (cluster, roles)
+}
+
+#[test]
+fn a_snapshot_that_was_stored_unchecked_vouches_for_no_copy_even_after_a_restart() {
+    let (mut cluster, [leader, behind, sound]) = with_an_unchecked_snapshot(true);
+    for _ in 0..2 {
+        cluster.always(ms(15_000), |cluster| !cluster.state(behind).old_record.is_damaged());
+        cluster.restart_after(leader, |_| {});
+    }
+    cluster.start(sound);
+    cluster.always(ms(15_000), |cluster| !cluster.state(sound).old_record.is_damaged());
+    let restarts = cluster.take_restarts();
+    assert!(restarts.iter().all(|(it, why)| *it != sound || matches!(why, Error::Disputed { .. })));
+}
+
+#[test]
+fn an_unchecked_state_is_copied_once_a_recovery_has_made_its_replica_the_only_voter() {
+    let (mut cluster, [leader, behind, _]) = with_an_unchecked_snapshot(false);
+    cluster.kill(behind);
+    force_recovery(&mut cluster);
+    cluster.recovers_on(&[leader]);
+    cluster.start(behind);
+    cluster.recovers_on(&[leader, behind]);
+    cluster.take_restarts();
 }
