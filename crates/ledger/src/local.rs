@@ -86,6 +86,12 @@ impl Local {
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
+        let state = self.unverified_state();
+        state.verify_seal();
+        state
+    }
+
+    fn unverified_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a command was left half applied")
     }
 
@@ -110,7 +116,7 @@ impl Local {
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.state();
+        let mut state = self.unverified_state();
         let result = change(&mut state);
         let (anchors, anchor) = (state.anchors(), self.anchor);
         announce(&self.draining, anchors.is_draining(anchor));

@@ -205,6 +205,7 @@ impl Planner {
             decisions.extend(self.retention_backstop.expiry(state));
             decisions.extend(self.model_change.due(state, round.can_all_restart));
         }
+        state.verify_grounds(&decisions);
         Decisions { leader, term: round.term, elapsed, overrun, decisions }
     }
 

@@ -7,6 +7,7 @@
 mod anchors;
 mod changes;
 mod charges;
+mod checked_map;
 mod checksums;
 mod crashes;
 #[cfg(test)]
@@ -19,6 +20,7 @@ mod holders;
 mod revival;
 mod roster;
 mod running;
+mod seals;
 mod stranded;
 mod stream;
 mod target;
@@ -29,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::{OrdMap, Vector};
+use imbl::Vector;
 use model::{Logprobs, Token};
 use protocol::integrity::Checked;
 use protocol::keys::Grants;
@@ -43,6 +45,7 @@ pub use self::anchors::Member;
 pub(crate) use self::anchors::{Anchor, AnchorTable};
 use self::changes::ChangeHistory;
 pub(crate) use self::charges::Charges;
+use self::checked_map::CheckedMap;
 pub(crate) use self::checksums::SPAN_TOKENS;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
 use self::entries::Entry;
@@ -69,7 +72,11 @@ const TENTH: Duration = Duration::from_millis(100);
 
 /// All that the anchors agree on. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct State {
+    /// The checksum of the small fields, as the last command left them. See [`seals`].
+    #[serde(skip)]
+    seal: Option<u64>,
     /// The ledger's clock. Only the leader's decisions move it, so it stops without a quorum.
     now: Duration,
     /// The retention clock, which slow rounds put ahead of the ledger's. It has a checksum, since a
@@ -102,11 +109,11 @@ pub(crate) struct State {
     /// The abandoned streams that gateways have asked for, until the leader finds room for them.
     revivals: BTreeSet<StreamId>,
     /// The gateways that may have a client for each running or abandoned stream.
-    holders: OrdMap<StreamId, BTreeSet<GatewayId>>,
+    holders: CheckedMap<StreamId, BTreeSet<GatewayId>>,
     /// When each gateway was last heard, and whether it has exited.
     gateways: BTreeMap<GatewayId, Liveness>,
     /// The streams, running or ended, that are to be erased once their client is done with them.
-    unstored: OrdMap<StreamId, LatestReader>,
+    unstored: CheckedMap<StreamId, LatestReader>,
     /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
     /// What each account would be charged if its running and ended streams all left tombstones.
@@ -331,6 +338,13 @@ impl State {
     }
 
     pub(crate) fn apply(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
+        self.verify_seal();
+        let outcome = self.carry_out(command, events);
+        self.seal();
+        outcome
+    }
+
+    fn carry_out(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
         match command {
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
@@ -546,9 +560,7 @@ impl State {
     }
 
     fn mark_followed(&mut self, stream: StreamId) {
-        if let Some(reader) = self.unstored.get_mut(&stream) {
-            reader.last_wanted = reader.last_wanted.and(Some(self.now));
-        }
+        self.mark_wanted(stream);
         if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
         }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use imbl::Vector;
 use model::{Logprobs, Token};
-use protocol::{ChatId, Privacy, StreamId};
+use protocol::{AnchorId, ChatId, Privacy, StreamId};
 
-use super::State;
+use super::{Running, State};
 use crate::StreamRequest;
 
 impl State {
@@ -59,6 +59,25 @@ impl State {
 
     pub(crate) fn damage_privacy(&mut self, chat: ChatId) {
         *self.private_chats.entries.damage()[&chat].value.damage() = Privacy::Open;
+    }
+
+    pub(crate) fn damage_running(&mut self, stream: StreamId) -> &mut Running {
+        self.running.damage().get_mut(&stream).expect("it is running")
+    }
+
+    /// Makes an anchor look dead.
+    pub(crate) fn damage_anchor(&mut self, anchor: AnchorId) {
+        self.anchors.end_session(anchor);
+    }
+
+    /// Drops one of a stream's holders.
+    pub(crate) fn damage_holders(&mut self, stream: StreamId) {
+        self.holders.damage()[&stream].pop_last();
+    }
+
+    /// Makes the storage look full.
+    pub(crate) fn damage_charges(&mut self) {
+        *self.running_charges.damage() ^= 1 << 40;
     }
 
     /// The ledger's clock and the retention clock.

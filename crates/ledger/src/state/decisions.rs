@@ -57,7 +57,7 @@ impl State {
                 events.push(Event::Evicted(anchor));
             }
             Decision::Abandon { stream, followed } => {
-                self.running.get(&stream).filter(|stream| stream.followed == followed)?;
+                self.running.get_mut(stream).filter(|stream| stream.followed == followed)?;
                 self.end(stream, End::Abandoned);
                 events.push(Event::Abandoned(stream));
                 self.release_for_exited(stream);

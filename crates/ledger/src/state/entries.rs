@@ -3,21 +3,12 @@
 
 use std::time::Duration;
 
-use imbl::OrdMap;
 use protocol::AccountId;
-use protocol::integrity::{checksum, verify};
-use serde::{Deserialize, Serialize, Serializer};
+use protocol::integrity::checksum;
+use serde::{Deserialize, Serialize};
 
 use super::ENTRY_BYTES;
-
-/// The checksums are in a second map, with its own copy of each key. Damage that hides an entry,
-/// such as a tombstone, is therefore noticed as surely as damage that changes one.
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(from = "OrdMap<K, Entry<V>>")]
-pub(super) struct Entries<K: Ord + Clone, V: Clone> {
-    entries: OrdMap<K, Entry<V>>,
-    checksums: OrdMap<K, u64>,
-}
+use super::checked_map::Checksummed;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry<V> {
@@ -35,59 +26,11 @@ impl<V> Entry<V> {
     pub(crate) fn small(value: V, account: AccountId, written: Duration) -> Self {
         Self { value, account, bytes: ENTRY_BYTES, written, is_spared: false }
     }
+}
 
+impl<V: Clone> Checksummed for Entry<V> {
     /// This leaves out the value, which may be large and has checksums of its own if it needs them.
     fn checksum(&self) -> u64 {
         checksum(&(self.account, self.bytes, self.written, self.is_spared))
-    }
-}
-
-impl<K: Ord + Clone, V: Clone> Entries<K, V> {
-    pub(super) fn len(&self) -> usize {
-        self.entries.len()
-    }
-
-    pub(super) fn get(&self, key: &K) -> Option<&Entry<V>> {
-        let entry = self.entries.get(key);
-        verify(entry.map(Entry::checksum).as_ref() == self.checksums.get(key));
-        entry
-    }
-
-    pub(super) fn insert(&mut self, key: K, entry: Entry<V>) {
-        self.checksums.insert(key.clone(), entry.checksum());
-        self.entries.insert(key, entry);
-    }
-
-    pub(super) fn remove(&mut self, key: &K) -> Option<Entry<V>> {
-        let entry = self.entries.remove(key);
-        verify(entry.as_ref().map(Entry::checksum) == self.checksums.remove(key));
-        entry
-    }
-
-    /// Lets a test change the entries and not their checksums, as faulty memory would.
-    #[cfg(test)]
-    pub(super) fn damage(&mut self) -> &mut OrdMap<K, Entry<V>> {
-        &mut self.entries
-    }
-}
-
-impl<K: Ord + Clone, V: Clone> Default for Entries<K, V> {
-    fn default() -> Self {
-        OrdMap::new().into()
-    }
-}
-
-impl<K: Ord + Clone, V: Clone> From<OrdMap<K, Entry<V>>> for Entries<K, V> {
-    fn from(entries: OrdMap<K, Entry<V>>) -> Self {
-        let checksums = entries.iter().map(|(key, it)| (key.clone(), it.checksum())).collect();
-        Self { entries, checksums }
-    }
-}
-
-impl<K: Ord + Clone + Serialize, V: Clone + Serialize> Serialize for Entries<K, V> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let found = self.entries.iter().map(|(key, entry)| (key, entry.checksum()));
-        verify(found.eq(self.checksums.iter().map(|(key, &checksum)| (key, checksum))));
-        self.entries.serialize(serializer)
     }
 }

@@ -198,7 +198,7 @@ impl State {
     pub(super) fn forget_idle_gateways(&mut self) {
         self.gateways.retain(|gateway, it| {
             self.now - it.heard <= FORGET_AFTER
-                || self.holders.values().any(|holders| holders.contains(gateway))
+                || self.holders.iter().any(|(_, holders)| holders.contains(gateway))
         });
     }
 }

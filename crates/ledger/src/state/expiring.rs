@@ -7,7 +7,8 @@ use protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::charges::Charges;
-use super::entries::{Entries, Entry};
+use super::checked_map::CheckedMap;
+use super::entries::Entry;
 use crate::decision::Expired;
 
 /// The memory that an entry takes in the map and its two indexes, without what its value points to.
@@ -19,7 +20,7 @@ pub(crate) const ENTRY_BYTES: u64 = 256;
 /// finished streams it holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Expiring<K: Ord + Clone, V: Clone> {
-    pub(super) entries: Entries<K, V>,
+    pub(super) entries: CheckedMap<K, Entry<V>>,
     by_age: OrdSet<(Duration, K)>,
     by_account: OrdSet<(AccountId, Duration, K)>,
     charges: Charges,

@@ -7,16 +7,25 @@
 //!
 //! A dead gateway's streams are released for it, once a node has seen it [exit](super::exits).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use protocol::integrity::checksum;
 use protocol::serving::{Opened, Refusal};
 use protocol::{Epoch, GatewayId, StreamId};
 
+use super::checked_map::Checksummed;
 use super::{Running, State};
 use crate::command::Heartbeat;
 
 /// A gateway that runs has said by then whether it has a client for an abandoned stream.
 const ANSWER_TIME: Duration = Duration::from_secs(5);
+
+impl Checksummed for BTreeSet<GatewayId> {
+    fn checksum(&self) -> u64 {
+        checksum(self)
+    }
+}
 
 impl State {
     /// Whether a gateway that reads this stream has yet to be recorded as its holder.
@@ -67,7 +76,7 @@ impl State {
     }
 
     pub(super) fn revivable(&self) -> impl Iterator<Item = StreamId> {
-        self.holders.keys().copied().filter(|&it| self.abandoned(it).is_some())
+        self.holders.iter().map(|(&stream, _)| stream).filter(|&it| self.abandoned(it).is_some())
     }
 
     pub(super) fn update_holders(&mut self, heartbeat: &Heartbeat) {
@@ -80,7 +89,10 @@ impl State {
     /// A stream that awaits revival is described as running, so it can gain clients too.
     pub(super) fn hold(&mut self, stream: StreamId, gateway: GatewayId) {
         if self.running.contains_key(&stream) || self.awaits_revival(stream) {
-            self.holders.entry(stream).or_default().insert(gateway);
+            let mut holders = self.holders.get(&stream).cloned().unwrap_or_default();
+            if holders.insert(gateway) {
+                self.holders.insert(stream, holders);
+            }
             self.watch(gateway);
         }
     }
@@ -115,10 +127,11 @@ impl State {
         if self.unclaimed_epoch(stream) != Some(epoch) {
             return;
         }
-        let holders = self.holders.entry(stream).or_default();
+        let mut holders = self.holders.remove(&stream).unwrap_or_default();
         holders.remove(&gateway);
-        if holders.is_empty() {
-            self.cancel(stream);
+        match holders.is_empty() {
+            true => self.cancel(stream),
+            false => self.holders.insert(stream, holders),
         }
     }
 

@@ -104,7 +104,8 @@ impl RunningStreams {
         self.get(id).is_some()
     }
 
-    pub(super) fn insert(&mut self, stream: Running) {
+    pub(super) fn insert(&mut self, mut stream: Running) {
+        stream.seal();
         self.remove(stream.request.stream);
         self.ids.insert(stream.request.stream);
         self.totals.count(&stream, Summary::of(&stream), 1);
@@ -114,6 +115,7 @@ impl RunningStreams {
     pub(super) fn remove(&mut self, id: StreamId) -> Option<Running> {
         let stream = self.streams.remove(&id);
         verify(stream.is_some() == self.ids.remove(&id));
+        stream.iter().for_each(Running::verify_seal);
         stream.inspect(|it| self.totals.count(it, Summary::of(it), -1))
     }
 
@@ -221,12 +223,14 @@ impl Summary {
 
 impl<'a> StreamMut<'a> {
     fn new(stream: &'a mut Running, totals: &'a mut Totals) -> Self {
+        stream.verify_seal();
         Self { before: Summary::of(stream), stream, totals }
     }
 }
 
 impl Drop for StreamMut<'_> {
     fn drop(&mut self) {
+        self.stream.seal();
         let (before, after) = (self.before, Summary::of(self.stream));
         if after != (Summary { context: after.context, ..before }) {
             self.totals.count(self.stream, before, -1);
@@ -261,7 +265,8 @@ impl Deref for RunningStreams {
 }
 
 impl From<Streams> for RunningStreams {
-    fn from(streams: Streams) -> Self {
+    fn from(mut streams: Streams) -> Self {
+        streams.values_mut().for_each(Running::seal);
         let ids = streams.keys().copied().collect();
         let mut running = Self { streams, ids, totals: Totals::default() };
         running.recount(0);
@@ -272,6 +277,7 @@ impl From<Streams> for RunningStreams {
 impl Serialize for RunningStreams {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         verify(self.streams.keys().eq(&self.ids));
+        self.streams.values().for_each(Running::verify_seal);
         self.streams.serialize(serializer)
     }
 }

@@ -8,10 +8,12 @@
 
 use std::time::Duration;
 
+use protocol::integrity::checksum;
 use protocol::{AccountId, ReaderId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::checked_map::Checksummed;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct LatestReader {
@@ -20,10 +22,22 @@ pub(super) struct LatestReader {
     pub last_wanted: Option<Duration>,
 }
 
+impl Checksummed for LatestReader {
+    fn checksum(&self) -> u64 {
+        checksum(self)
+    }
+}
+
 impl State {
     /// The unstored streams whose latest reader has left, and when each was last wanted.
     pub(crate) fn unwanted(&self) -> impl Iterator<Item = (StreamId, Duration)> {
         self.unstored.iter().filter_map(|(&stream, reader)| Some((stream, reader.last_wanted?)))
+    }
+
+    pub(super) fn mark_wanted(&mut self, stream: StreamId) {
+        if let Some(&reader) = self.unstored.get(&stream).filter(|it| it.last_wanted.is_some()) {
+            self.unstored.insert(stream, LatestReader { last_wanted: Some(self.now), ..reader });
+        }
     }
 
     pub(super) fn attach(&mut self, stream: StreamId, id: ReaderId) {

@@ -7,6 +7,7 @@ use protocol::integrity::is_damage;
 use protocol::page::Page;
 
 use super::checksums::is_taken;
+use super::holders::{OPENER, OTHER, release};
 use super::*;
 
 const STREAM: StreamId = StreamId(1);
@@ -116,13 +117,70 @@ fn a_leader_whose_retention_clock_has_gone_bad_makes_no_replica_drop_a_reply() {
     assert_eq!(cluster.progress(1), Some((1, finished(Finish::Stop))));
 }
 
-/// Bug 164.
 #[test]
-#[should_panic(expected = "it was abandoned within its grace")]
 fn a_leader_whose_clock_has_gone_bad_abandons_no_stream_early() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
     let cluster =
         led_by_a_damaged_replica(cluster, |state| *state.damage_clocks().0 += 128 * SECOND);
     assert_eq!(cluster.progress(1), Some((0, None)), "it was abandoned within its grace");
+}
+
+#[test]
+fn a_leader_whose_placement_has_gone_bad_makes_no_replica_move_the_stream() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.send(cluster.owner(1), |heartbeat| heartbeat.intent = Intent::Leave);
+    cluster.state.damage_running(STREAM).placement.standby = None;
+    assert!(stops(|| cluster.plan(TICK)), "it has planned a round");
+}
+
+#[test]
+fn a_leader_that_misreads_a_background_stream_does_not_abandon_it() {
+    let mut cluster = Cluster::new();
+    cluster.submit(StreamRequest { background: true, ..request(&opening(1)) }).unwrap();
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    let cluster = led_by_a_damaged_replica(cluster, |state| {
+        state.damage_running(STREAM).request.damage().background = false;
+    });
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}
+
+#[test]
+fn a_replica_whose_clock_anchors_or_placement_have_gone_bad_applies_no_token_and_stores_nothing() {
+    let harms: [fn(&mut State); 5] = [
+        |state| *state.damage_clocks().0 += SECOND,
+        |state| state.damage_anchor(AnchorId(2)),
+        |state| state.damage_running(STREAM).placement.owner.0 ^= 1,
+        |state| state.damage_running(STREAM).epoch.0 ^= 1,
+        |state| state.damage_running(STREAM).orphaned = true,
+    ];
+    for (harm, is_restored) in harms.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::new();
+        cluster.open(&opening(1)).unwrap();
+        if is_restored {
+            cluster.state = protocol::decode(&protocol::encode(&cluster.state)).unwrap();
+        }
+        harm(&mut cluster.state);
+        assert_makes_no_snapshot(&cluster);
+        assert!(stops(|| cluster.append(append(1, 0, 0..1))));
+    }
+}
+
+#[test]
+fn a_replica_that_has_lost_a_holder_cancels_no_stream_whose_client_may_wait() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    _ = cluster.act(1, StreamAction::Hold(OTHER));
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    cluster.state.damage_holders(STREAM);
+    assert!(stops(|| release(&mut cluster, 1, OPENER.min(OTHER))));
+}
+
+#[test]
+fn a_leader_whose_charges_have_gone_bad_neither_refuses_a_request_nor_makes_room_for_it() {
+    let mut cluster = Cluster::new();
+    cluster.apply(submit(request(&opening(1))));
+    cluster.state.damage_charges();
+    assert!(stops(|| cluster.plan(TICK)));
 }

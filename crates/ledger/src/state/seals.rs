@@ -1,0 +1,149 @@
+//! Checksums on the parts of the state that change in place: the clock, the anchors' table, the
+//! placements and the like.
+//!
+//! Such a checksum, or *seal*, is [verified](protocol::integrity) before each change and made again
+//! after it. The state has one for its small fields, which every reader verifies too, and each running
+//! stream has its own. A leader verifies what a round was based on after it has planned that round,
+//! so damage that strikes during the planning is found as well.
+
+use protocol::integrity::{checksum, verify};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Anchor, Running, State};
+use crate::decision::Decision;
+
+impl State {
+    pub(super) fn seal(&mut self) {
+        self.seal = Some(self.checksum());
+    }
+
+    /// Stops this node if one of the small fields has gone bad.
+    pub(crate) fn verify_seal(&self) {
+        verify(self.seal.is_none_or(|seal| seal == self.checksum()));
+    }
+
+    /// Stops this node if it may have made these decisions from something that has gone bad. Damage to
+    /// a stream that none of them names can only have misjudged the load.
+    pub(crate) fn verify_grounds(&self, decisions: &[Decision]) {
+        self.verify_seal();
+        for decision in decisions {
+            if let Decision::Migrate { stream, .. }
+            | Decision::SetStandby { stream, .. }
+            | Decision::Abandon { stream, .. }
+            | Decision::Abort { stream, .. }
+            | Decision::Park { stream, .. } = decision
+            {
+                self.running.get(stream).into_iter().for_each(Running::verify_seal);
+            }
+        }
+    }
+
+    /// The fields that are left out can be large, and have checksums of their own. They are named so
+    /// that a new field cannot be forgotten.
+    fn checksum(&self) -> u64 {
+        let Self {
+            now,
+            overruns,
+            leader,
+            anchors,
+            last_crash,
+            last_outage,
+            last_end,
+            submissions,
+            revivals,
+            gateways,
+            roster,
+            terminals,
+            target,
+            seal: _,
+            retention_now: _,
+            pending: _,
+            refusals: _,
+            running: _,
+            running_charges: _,
+            ended: _,
+            holders: _,
+            unstored: _,
+            tombstones: _,
+            tombstones_to_come: _,
+            private_chats: _,
+            grants: _,
+            page: _,
+            changes: _,
+        } = self;
+        let times = (now, overruns, last_crash, last_outage, last_end);
+        let anchors = anchors.iter().fold(0, |sum, anchor| checksum(&(sum, anchor.checksum())));
+        let nodes = (leader, anchors, gateways, roster, terminals, target);
+        checksum(&(times, nodes, submissions, revivals))
+    }
+}
+
+impl Anchor {
+    /// This only counts its streams, since each of them has its owner under its own seal.
+    fn checksum(&self) -> u64 {
+        let Self {
+            member,
+            session,
+            after_eviction,
+            returned,
+            cache_tokens,
+            heartbeats,
+            heard,
+            load,
+            peers,
+            streams,
+            revision,
+        } = self;
+        let life = (member, session, after_eviction, returned, heartbeats, heard);
+        checksum(&(life, cache_tokens, load, peers, streams.len(), revision))
+    }
+}
+
+impl Running {
+    pub(super) fn seal(&mut self) {
+        self.seal = self.checksum();
+    }
+
+    pub(super) fn verify_seal(&self) {
+        verify(self.seal == self.checksum());
+    }
+
+    /// Of the request, this takes only what is read after an owner has verified all of it.
+    fn checksum(&self) -> u64 {
+        let Self {
+            request,
+            placement,
+            cached_at,
+            mirrored,
+            earlier_copies,
+            orphaned,
+            epoch,
+            reply,
+            wait,
+            followed,
+            crashes,
+            logprobs: _,
+            origins: _,
+            checksums: _,
+            seal: _,
+        } = self;
+        let asked = (request.account, request.background, request.generation.max_tokens);
+        let place = (placement, cached_at, mirrored, earlier_copies, orphaned, epoch);
+        checksum(&(asked, place, reply.len(), wait, followed, crashes))
+    }
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.verify_seal();
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut state = Self::deserialize(deserializer)?;
+        state.seal();
+        Ok(state)
+    }
+}
