@@ -79,13 +79,8 @@ impl<T: Serialize> Checked<T> {
     /// The value. Stops this node if it has gone bad.
     #[track_caller]
     pub fn verified(&self) -> &T {
-        verify(self.is_intact());
+        verify(checksum(&self.value) == self.checksum);
         &self.value
-    }
-
-    /// Whether the value still has its checksum.
-    pub fn is_intact(&self) -> bool {
-        checksum(&self.value) == self.checksum
     }
 
     /// Lets a test change the value and not its checksum, as faulty memory would.

@@ -153,7 +153,7 @@ impl Applier {
             }
             EntryPayload::Normal(command) => {
                 applied.changed_since_checkpoint = true;
-                self.logged_bytes.send_modify(|logged| *logged += command.0.len());
+                self.logged_bytes.send_modify(|logged| *logged += command.bytes.len());
                 let bytes = command.verified(entry.log_id).map_err(|it| self.fatal.raise(it))?;
                 outcome = applied.machine.apply(bytes).map_err(|error| self.fatal.raise(error))?;
             }

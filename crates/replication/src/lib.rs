@@ -17,6 +17,7 @@
 
 mod applier;
 mod clock;
+mod command;
 mod compaction;
 mod divergence;
 mod elections;

@@ -1,6 +1,5 @@
 //! openraft's types and timing, as this crate uses them.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,10 +8,8 @@ use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias;
 use openraft::{Config, Instant as _, LogIdOptionExt, RaftMetrics, SnapshotPolicy, TokioRuntime};
 use protocol::AnchorId;
-use protocol::integrity::Checked;
-use serde::{Deserialize, Serialize};
 
-use crate::Error;
+pub(crate) use crate::command::Command;
 use crate::membership::policy::Member;
 
 /// How long a follower waits for a silent leader, and how long a leader goes on without hearing
@@ -40,36 +37,6 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 /// A Raft term and the candidate voted for in it. Ballots are totally ordered, and a replica's
 /// ballot never goes down.
 pub(crate) type Ballot = alias::LeaderIdOf<Types>;
-
-/// An encoded command. It prints as its length, since logs must hold no text.
-///
-/// In memory it has a checksum, which is verified whenever it is applied, sent or stored. Otherwise a
-/// command that had gone bad would give the same wrong state in a replay as it did the first time.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Command(pub(crate) Checked<Bytes>);
-
-impl Command {
-    pub(crate) fn new(bytes: impl Into<Bytes>) -> Self {
-        Self(Checked::new(bytes.into()))
-    }
-
-    /// Its bytes, unless they have gone bad. `entry` is where it was logged.
-    pub(crate) fn verified(&self, entry: LogId) -> Result<&[u8], Error> {
-        if self.0.is_intact() { Ok(&self.0) } else { Err(Error::Damaged { index: entry.index }) }
-    }
-}
-
-impl fmt::Display for Command {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} bytes", self.0.len())
-    }
-}
-
-impl fmt::Debug for Command {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
 
 /// The data of a snapshot, as it passes through Raft.
 pub(crate) enum SnapshotData {
@@ -112,23 +79,4 @@ pub(crate) fn config() -> Arc<Config> {
         ..Config::default()
     };
     Arc::new(config.validate().expect("these constants are valid"))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::panic::{AssertUnwindSafe, catch_unwind};
-
-    use protocol::encode;
-    use protocol::integrity::is_damage;
-
-    use super::*;
-
-    #[test]
-    fn a_command_that_has_gone_bad_is_encoded_for_no_link_and_no_disk() {
-        let mut command = Command::new("sound");
-        assert_eq!(encode(&command), encode(&Bytes::from("sound")));
-        *command.0.damage() = "round".into();
-        let encoded = catch_unwind(AssertUnwindSafe(|| encode(&command)));
-        assert!(encoded.is_err_and(|payload| is_damage(&*payload)));
-    }
 }

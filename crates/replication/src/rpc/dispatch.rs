@@ -127,7 +127,7 @@ pub(crate) async fn ask_raft(
             timeout(WAIT_FOR_LEADER, complete_founding(node)).await.ok()?;
             // A pending recovery may still be cancelled, so it must hold no command.
             timeout(WAIT_FOR_LEADER, complete_recovery(node)).await.ok()?;
-            node.log.note_use(|| (node.is_from_client)(&command.0));
+            node.log.note_use(|| (node.is_from_client)(&command.bytes));
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }
         }

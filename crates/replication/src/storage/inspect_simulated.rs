@@ -41,7 +41,7 @@ impl DiskCopy {
             .extend(contents.header.snapshot.iter().map(|it| it.meta.last_membership.membership()));
         for entry in &contents.entries {
             match &entry.payload {
-                EntryPayload::Normal(command) => _ = ErasedMachine::apply(machine, &command.0)?,
+                EntryPayload::Normal(command) => _ = ErasedMachine::apply(machine, &command.bytes)?,
                 EntryPayload::Membership(members) => memberships.push(members),
                 EntryPayload::Blank => {}
             }

@@ -390,7 +390,7 @@ impl RaftLogReader<Types> for Log {
         let fits = |entry: &&Entry| {
             let room = bytes < MESSAGE_BYTES;
             if let EntryPayload::Normal(command) = &entry.payload {
-                bytes += command.0.len();
+                bytes += command.bytes.len();
             }
             room
         };

@@ -102,7 +102,7 @@ impl Replay {
     fn digest(&mut self, disk: &dyn Disk) -> Option<Digest> {
         let start = self.begin_at_baseline().or_else(|| self.begin_at_snapshot(disk))?;
         for (_, command) in self.commands.iter().filter(|(id, _)| Some(*id) > start) {
-            self.check.twin.apply(&command.0).ok()?;
+            self.check.twin.apply(&command.bytes).ok()?;
         }
         digest_of(self.check.twin.snapshot()).ok()
     }

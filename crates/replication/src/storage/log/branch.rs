@@ -132,7 +132,7 @@ impl Log {
     pub(crate) fn commands(&self) -> Vec<Bytes> {
         let commands =
             self.contents().entries.into_iter().filter_map(|entry| match entry.payload {
-                EntryPayload::Normal(command) => Some(Bytes::clone(&command.0)),
+                EntryPayload::Normal(command) => Some(command.bytes),
                 _ => None,
             });
         commands.collect()

@@ -10,11 +10,11 @@ impl Log {
     pub(crate) fn damage_command(&self, text: &[u8]) -> bool {
         for entry in &mut lock(&self.0.memory).entries {
             if let EntryPayload::Normal(command) = &mut entry.payload
-                && command.0.ends_with(text)
+                && command.bytes.ends_with(text)
             {
-                let mut bytes = command.0.to_vec();
+                let mut bytes = command.bytes.to_vec();
                 bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
-                *command.0.damage() = bytes.into();
+                command.bytes = bytes.into();
                 return true;
             }
         }

@@ -31,7 +31,7 @@ impl Log {
         };
         let entries = || memory.between(start, promotion.log_id.index + 1);
         let bytes = entries().map(|entry| match &entry.payload {
-            EntryPayload::Normal(command) => size_of::<Entry>() + command.0.len(),
+            EntryPayload::Normal(command) => size_of::<Entry>() + command.bytes.len(),
             _ => size_of::<Entry>(),
         });
         (bytes.sum::<usize>() <= MOST_BYTES).then(|| entries().cloned().collect())
