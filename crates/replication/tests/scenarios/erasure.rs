@@ -1,9 +1,10 @@
 //! What the machine drops leaves every disk.
 
-use draftmesh_replication::MemoryDisk;
+use draftmesh_replication::{Disk, MemoryDisk};
 
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
+use crate::random_faults::for_seeds;
 
 const SECRET: &str = "what a patron asked";
 
@@ -62,6 +63,31 @@ fn a_replica_that_was_away_or_corrupt_erases_when_it_returns() {
         cluster.run(2 * COMPACT_EVERY);
         assert!(!holds_secret(&cluster, away));
     }
+}
+
+/// The text waits for the leader's compaction and then for the follower's, so neither can be put off.
+#[test]
+fn erased_text_that_a_returning_follower_gets_from_the_log_leaves_its_disk_in_time() {
+    for_seeds("0..12", |seed| {
+        let mut cluster = Cluster::new(3, seed);
+        cluster.anchors().for_each(|it| cluster.configure(it, |it| it.replace_after = ms(500)));
+        cluster.recovers();
+        let [leader, away] = cluster.roles();
+        let has_snapshot = |disk: MemoryDisk| disk.list().unwrap().concat().contains("snapshot");
+        cluster.until(|cluster| has_snapshot(cluster.disk(leader)));
+        cluster.isolate(away);
+        cluster.tell(leader, Action::Propose(Command::Keep(SECRET.into())));
+        cluster.run(ms(100));
+        erase(&mut cluster, leader);
+        let absence = COMPACT_EVERY * [1, 3][seed as usize % 2] / 2;
+        cluster.run(absence);
+        cluster.heal();
+        cluster.run(2 * COMPACT_EVERY - absence);
+        assert!(
+            !cluster.anchors().any(|anchor| holds_secret(&cluster, anchor)),
+            "it is still there"
+        );
+    });
 }
 
 #[test]
