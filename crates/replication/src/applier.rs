@@ -216,13 +216,14 @@ impl RaftStateMachine<Types> for Applier {
         meta: &SnapshotMeta,
         snapshot: SnapshotData,
     ) -> io::Result<()> {
-        let SnapshotData::Received(snapshot) = snapshot else {
+        let SnapshotData::Received(snapshot, digest) = snapshot else {
             unreachable!("a replica's own snapshot is never ahead of its machine");
         };
         self.restore(meta.clone(), snapshot.clone())
             .await
             .map_err(|error| self.fatal.raise(error))?;
-        self.store(meta, Box::new(move |sink| sink.write_all(&snapshot)), Source::Leader).await
+        self.store(meta, Box::new(move |sink| sink.write_all(&snapshot)), Source::Leader(digest))
+            .await
     }
 
     /// Offers the live state machine as the snapshot to send to a follower. It is newer than the

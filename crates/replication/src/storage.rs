@@ -34,6 +34,7 @@ use crate::Error;
 use crate::clock::Clock;
 use crate::machine::{Encoder, digest_of};
 use crate::raft::{LogId, SnapshotMeta};
+use crate::rpc::messages::Digest;
 
 /// An empty file that stands in for a log which this replica has deleted, until it makes a new one.
 /// Without it, the disk would look like one that an operator has emptied.
@@ -189,7 +190,8 @@ fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Resul
 pub(crate) enum Source {
     /// This replica's, which is checked by a replay before it replaces the log.
     Own(Check),
-    Leader,
+    /// A leader's, which had this digest when it was encoded.
+    Leader(Digest),
 }
 
 /// What speaks for a state being sound.
@@ -250,15 +252,19 @@ impl Snapshots {
         if self.covers(&meta) {
             return Ok(());
         }
-        let (replay, without_replay) = match source {
-            Source::Own(check) => {
-                (Replay::new(&self.log, &self.baseline, &meta, check), Provenance::Unchecked)
-            }
-            Source::Leader => (None, Provenance::Copied),
+        let (replay, sent) = match source {
+            Source::Own(check) => (Replay::new(&self.log, &self.baseline, &meta, check), None),
+            Source::Leader(digest) => (None, Some(digest)),
         };
+        let index = meta.last_log_id.map_or(0, |last| last.index);
         let (snapshot, provenance, fresh) = on_disk(&self.disk, move |disk| {
             let snapshot = SnapshotFile::write(disk, meta, data)?;
-            let found = replay.map_or(Ok(without_replay), |it| it.check(disk, snapshot.digest))?;
+            let found = match (replay, sent) {
+                (Some(replay), _) => replay.check(disk, snapshot.digest)?,
+                (None, None) => Provenance::Unchecked,
+                (None, Some(digest)) if digest == snapshot.digest => Provenance::Copied,
+                (None, Some(_)) => return Err(Error::Damaged { index }),
+            };
             Ok::<_, Error>((snapshot, found, LogFile::create(disk)?))
         })
         .await?;
@@ -275,11 +281,13 @@ impl Snapshots {
 #[cfg(test)]
 mod tests {
     use prometheus_client::metrics::histogram::Histogram;
+    use protocol::AnchorId;
     use tokio::task::JoinHandle;
     use tokio::time::{advance, sleep};
 
     use super::*;
     use crate::MemoryDisk;
+    use crate::raft::Ballot;
 
     /// Starts a writer, and returns when it is one second into a commit in which each use of the
     /// disk takes `delay`.
@@ -292,6 +300,22 @@ mod tests {
         log.set_caught_up();
         sleep(Duration::from_secs(1)).await;
         writing
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leaders_snapshot_that_has_gone_bad_on_its_way_does_not_replace_the_log() {
+        for (received, is_stored) in [(b"sound", true), (b"round", false)] {
+            let clock = Clock::new(std::time::UNIX_EPOCH, None);
+            let Recovered { writer, snapshots, .. } =
+                recover(Arc::new(MemoryDisk::new()), clock).await.unwrap();
+            tokio::spawn(writer.run(false, Histogram::new([1.0])));
+            let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
+            let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
+            let source = Source::Leader(blake3::hash(b"sound").into());
+            let data: Encoder = Box::new(|sink| sink.write_all(received));
+            let stored = snapshots.store(meta.clone(), data, source).await;
+            assert_eq!((stored.is_ok(), snapshots.covers(&meta)), (is_stored, is_stored));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -183,19 +183,19 @@ impl Client {
         let room =
             if self.connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
         let (sink, mut chunks) = mpsc::channel(room);
-        let encoding = self
-            .connections
-            .io_mode
-            .run(move || snapshot(&mut ChunkSink(sink)).map_err(|_| Unavailable));
+        let encoding = self.connections.io_mode.run(move || {
+            let mut sink = ChunkSink { chunks: sink, hasher: blake3::Hasher::new() };
+            snapshot(&mut sink).map(|()| sink.hasher.finalize().into()).map_err(|_| Unavailable)
+        });
         let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
             .map(|chunk| channel.call(Request::Chunk(chunk)))
             .buffered(CHUNKS_IN_FLIGHT)
             .try_for_each(async |_| Ok(()));
-        futures::try_join!(encoding, sending)?;
+        let (digest, ()) = futures::try_join!(encoding, sending)?;
         let (go_on, compared) = oneshot::channel();
         _ = self.connections.copies.send(PendingCopy { to: self.connection.route.to, go_on });
         compared.await.map_err(|_| Unavailable)?;
-        channel.call(Request::Install(vote, meta, self.connections.log.dissenters())).await
+        channel.call(Request::Install(vote, meta, digest, self.connections.log.dissenters())).await
     }
 }
 
@@ -284,16 +284,20 @@ fn unreachable() -> Unreachable<Types> {
     Unreachable::from_string("no answer")
 }
 
-struct ChunkSink(mpsc::Sender<Bytes>);
+struct ChunkSink {
+    chunks: mpsc::Sender<Bytes>,
+    hasher: blake3::Hasher,
+}
 
 impl Write for ChunkSink {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let length = bytes.len().min(CHUNK_BYTES);
-        if let Err(full) = self.0.try_send(Bytes::copy_from_slice(&bytes[..length])) {
+        self.hasher.update(&bytes[..length]);
+        if let Err(full) = self.chunks.try_send(Bytes::copy_from_slice(&bytes[..length])) {
             let mpsc::error::TrySendError::Full(chunk) = full else {
                 return Err(io::ErrorKind::BrokenPipe.into());
             };
-            self.0.blocking_send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
+            self.chunks.blocking_send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
         Ok(length)
     }

@@ -74,8 +74,9 @@ pub(crate) enum Request {
     TransferLeader(TransferLeaderRequest<Types>),
     /// The next piece of a snapshot.
     Chunk(Bytes),
-    /// The pieces sent on this link are a whole snapshot, of a state that these voters dispute.
-    Install(Vote, SnapshotMeta, BTreeSet<AnchorId>),
+    /// The pieces sent on this link are a whole snapshot with this digest, of a state that these voters
+    /// dispute.
+    Install(Vote, SnapshotMeta, Digest, BTreeSet<AnchorId>),
     Propose(Command),
     /// Asks the leader for an index that covers all that is committed.
     ReadIndex,
