@@ -21,6 +21,10 @@ Other records have checksums that exist only in memory (`protocol/src/integrity.
 | the chat page's settings, with the system prompt | when an anchor sends them and when an operator reads them, and the system prompt at each chat |
 | a tombstone, a private chat's level, the answer to an operator's change, the retention clock | at every read |
 | the maps of keys, streams and tombstones | at every lookup, against a second copy of their keys, so that a miss is verified too |
+| the ledger's clock, the anchors' table, the gateways' liveness, the model and the other small fields | before each command, by every reader, and after the leader has planned a round |
+| a running stream's placement, epoch, grace and losses | before each change, and after the leader has planned a round that moves, abandons or ends it |
+| a stream's holders, an unstored stream's reader, the charges for storage | at every read |
+| a command, from its proposer to every machine | see [bug 236](bug-236-damage-that-a-replay-repeats.md) |
 
 A node that finds such damage exits. It cannot simply refuse, because most of these records are read while a command is applied, and because no comparison
 repairs a keyring. That was the worst case: copies of a key are merged by taking the greater, so one flipped bit in one gateway could have revoked a key, or made it an
@@ -28,10 +32,13 @@ operator's, on every server and for good. Each record is also verified as it is 
 and the node is sound when it has restarted, even if it is a lone anchor.
 
 ## What is still open
-The checksums leave out the ledger's own clock, placements, holders and the anchors' table, from which a damaged leader can make decisions that every replica then applies.
-They also leave out a request on its way to the log, the pass loop's copy of a stream that it has taken, a gateway's copy of a reply, the KV cache in use and the model's weights.
-More of them would narrow this and never close it, since memory can go bad between any check and the use that follows. Having two replicas agree
+What remains is memory that is being worked on: a field between its check and its use, a request or a round of decisions before it is encoded, the leader's own settings and estimates of load, the pass loop's copy of a stream,
+a gateway's copy of a reply, the KV cache in use and the model's weights. The ledger's indexes have no checksums either, but damage to one can only delay a stream or an expiry.
+
+No check that a node makes by itself can close this. Whatever it checks last, it must then read or compute the answer from the same memory, and damage at that moment looks like a sound result. The test that is expected to fail
+changes a state that no one is reading, and asks that its replica stop at once. Having two replicas agree
 on every answer would cover the ledger, but then a lost link would [pause replies](bug-77-lost-link-pauses-replies.md), which is promised not to happen.
+To cover the tokens too, two anchors would have to compute each one.
 The full remedy is memory that corrects its errors.
 
 ## Test
@@ -40,7 +47,8 @@ The full remedy is memory that corrects its errors.
 - `an_anchor_does_not_go_on_from_a_reply_that_has_gone_bad_in_its_memory`
 - `no_owner_runs_a_prompt_a_setting_or_a_privacy_that_has_gone_bad`, and the other tests in `ledger/src/tests/integrity.rs`
 - `a_key_or_a_revocation_that_has_gone_bad_is_neither_acted_on_nor_passed_on`
-- `a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again` and `a_leader_whose_clock_has_gone_bad_abandons_no_stream_early` show the rest, and are expected to fail.
+- `a_leader_whose_clock_has_gone_bad_abandons_no_stream_early`, which used to be expected to fail, and the five tests that follow it. All six fail with their checksums switched off.
+- `a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again` shows the rest, and is expected to fail.
 
 These alter a stream at each step of its life, in tests of the ledger. The random histories, which now have erasures, private chats and keys too, verify every record
 after every command and across a snapshot.
@@ -63,6 +71,15 @@ The other checksums cost the following, in the tests' optimized build on a busy 
 A tombstone is therefore charged 320 bytes instead of 256, and their room has grown from 192 to 240 MiB so that as many fit. A stream is charged another 48 bytes.
 Records of refusals and of private chats have grown by about as much, and are charged as before so that as many fit. When full, each kind therefore takes about 15 MiB more than its 64.
 The ledger's version changes. The exit of an anchor is a crash like any other, so its replies pause while they move.
+
+The checksums of the clock, the placements and the charges came last, and change no format. They were measured in the same way, with 60 streams.
+
+| | before | after |
+|---|---|---|
+| applying a token for each stream, and a report that it is mirrored | 11 µs | 38 µs |
+| applying an empty heartbeat | 0.06 µs | 1.3 µs |
+| planning a round | 4.5 µs | 5.2 µs |
+| verifying the small fields, whenever the state is locked for reading | none | 0.6 µs |
 
 ## Independent check
 The first was of the checksums of replies.

@@ -17,7 +17,7 @@ Each disk records the dispute, and a leader names the voters that differ when it
 
 If the third voter is already away, or does not answer in time, the leader compares its state with its own disk. It replays the stored snapshot and the log into a second machine, and digests both.
 Every replica does the same before a new snapshot replaces its log, or the damage could reach the disk first. A replica that differs from its disk restarts from it, and its copy is never installed.
-A stored snapshot that cannot be read counts for nothing, so that a bad disk stops no replica whose memory is sound. Damage that the replay repeats or cannot see is [bug 236](bug-236-damage-that-a-replay-repeats.md).
+A stored snapshot that cannot be read counts for nothing, so that a bad disk stops no replica whose memory is sound. Damage that the replay repeats, and what is done if no replay is possible, are in [bug 236](bug-236-damage-that-a-replay-repeats.md).
 
 ## Test
 - `a_sound_voter_that_is_stopped_during_a_dispute_is_not_overwritten_when_it_returns`
@@ -41,7 +41,7 @@ A follower that needs a snapshot waits for one more commit and one digest, or fo
 After such a wait, copies are compared only with the disk for twice as long. A first version without that pause, which also waited for voters that needed a copy themselves, starved two followers of five in the scenarios with random faults.
 
 Every snapshot now costs a replay on another thread. At first that took memory for a second state and for the stored snapshot's bytes, which was [bug 237](bug-237-a-replay-doubles-the-memory.md).
-A copy that no voter can vouch for waits for a replay too, for at most 10 s and 20 times the time of a digest. A damaged leader restarts, so without `--trust-disk` nothing is served until the absent voter is back.
+A copy that no voter can vouch for waits for a replay too. A damaged leader restarts, so without `--trust-disk` nothing is served until the absent voter is back.
 The log's header and the request to install a snapshot each have one more field.
 
 ## Large states on real processes
