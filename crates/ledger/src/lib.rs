@@ -14,6 +14,7 @@
 mod command;
 mod committed_tokens;
 mod controller;
+mod dated_notes;
 mod decision;
 mod handle;
 mod heartbeat;

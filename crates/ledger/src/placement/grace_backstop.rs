@@ -5,10 +5,10 @@
 //! counted when it saw each reading of the ledger's clock. A stream that was last followed before a
 //! reading has been alone for at least as long as that note is old.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::retention_clock::LONGEST_ROUND;
+use crate::dated_notes::DatedNotes;
 use crate::state::State;
 
 /// The ledger's own clock decides unless it has fallen this far behind. A client that comes back at
@@ -24,8 +24,8 @@ pub(super) struct GraceBackstop {
     reading: Duration,
     /// The ledger's clock at that reading.
     time: Duration,
-    /// Values of `counted`, oldest first, each with a time that the ledger's clock had reached.
-    notes: VecDeque<(Duration, Duration)>,
+    /// Times that the ledger's clock had reached, dated by `counted`.
+    notes: DatedNotes,
     overdue_before: Duration,
 }
 
@@ -47,14 +47,10 @@ impl GraceBackstop {
         // A round is timed only by the next one, so what was just counted may have come before the
         // previous time, and must not add to its age.
         let previous = std::mem::replace(&mut self.time, state.now());
-        if self.notes.back().is_none_or(|&(at, _)| at + BETWEEN_NOTES <= self.counted) {
-            self.notes.push_back((self.counted, previous));
-        }
+        self.notes.add(self.counted, previous, BETWEEN_NOTES);
         let life = grace + ALLOWANCE;
-        let is_old = |&mut (at, _): &mut (Duration, Duration)| at + life <= self.counted;
-        while let Some((_, time)) = self.notes.pop_front_if(is_old) {
-            self.overdue_before = time;
-        }
+        self.notes.forget_beyond(self.counted, life);
+        self.overdue_before = self.notes.reading_before(self.counted, life).unwrap_or_default();
     }
 
     /// Whether a grace period that began at this time, by the ledger's clock, is over.

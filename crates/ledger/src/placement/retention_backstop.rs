@@ -5,10 +5,10 @@
 //! applies, whoever leads, and notes when it saw the retention clock pass each reading. A reply that
 //! had ended by a reading is at least as old as that note, so this never erases one early.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::LONGEST_TICK;
+use crate::dated_notes::DatedNotes;
 use crate::decision::{Decision, Expired, Records};
 use crate::state::State;
 
@@ -27,8 +27,8 @@ pub(super) struct RetentionBackstop {
     /// How long it has stood at that reading.
     standstill: Duration,
     was_slow: bool,
-    /// Values of `watched`, oldest first, each with a reading that had been passed by then.
-    notes: VecDeque<(Duration, Duration)>,
+    /// Readings that had been passed, dated by `watched`.
+    notes: DatedNotes,
     /// The latest reading that was passed a whole retention ago.
     overdue: Option<Duration>,
 }
@@ -46,13 +46,9 @@ impl RetentionBackstop {
             self.watched +=
                 round.min(if self.was_slow { LONGEST_SLOW_ROUND } else { LONGEST_TICK });
             self.was_slow = round >= SLOW_ROUND;
-            if self.notes.back().is_none_or(|&(at, _)| at + BETWEEN_NOTES <= self.watched) {
-                self.notes.push_back((self.watched, passed));
-            }
-            let is_old = |&mut (at, _): &mut (Duration, Duration)| at + retention <= self.watched;
-            while let Some((_, reading)) = self.notes.pop_front_if(is_old) {
-                self.overdue = Some(reading);
-            }
+            self.notes.add(self.watched, passed, BETWEEN_NOTES);
+            self.notes.forget_beyond(self.watched, retention);
+            self.overdue = self.notes.reading_before(self.watched, retention);
         }
     }
 
