@@ -5,9 +5,10 @@
 use std::time::Duration;
 
 use imbl::Vector;
+use serde::{Deserialize, Serialize};
 
 /// Dates by a better clock, oldest first, each with a reading that had been passed by then.
-#[derive(Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DatedNotes(Vector<(Duration, Duration)>);
 
 impl DatedNotes {

@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::Placement;
 use crate::state::Trial;
 
+/// An anchor stops serving when nothing has been committed for this long. The rest of a longer round
+/// may therefore have been an outage.
+pub(crate) const LONGEST_ROUND: Duration = Duration::from_secs(3);
+
 /// One round of the leader's planner.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Decisions {
@@ -25,6 +29,8 @@ pub(crate) struct Decisions {
     pub elapsed: Duration,
     /// The rest of a slow round's time, which moves only the retention clock.
     pub overrun: Duration,
+    /// The leader's grace period, which says how far back the state must keep its notes of the time.
+    pub grace: Duration,
     pub decisions: Vec<Decision>,
 }
 

@@ -9,7 +9,6 @@ mod crashing_streams;
 pub(crate) mod expiry;
 mod failover;
 pub(crate) mod failure_detector;
-mod grace_backstop;
 mod least_speed;
 mod loads;
 mod migration;
@@ -34,7 +33,6 @@ use protocol::serving::Refusal;
 use protocol::{AnchorId, PeerShare};
 
 use self::failure_detector::FailureDetector;
-use self::grace_backstop::GraceBackstop;
 use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;
 use self::migration::{Departures, Drains};
@@ -129,7 +127,6 @@ pub(crate) struct Planner {
     detector: FailureDetector,
     drains: Drains,
     model_change: ModelChangeTimer,
-    grace_backstop: GraceBackstop,
     retention_backstop: RetentionBackstop,
     last_upkeep: Duration,
     departures: Departures,
@@ -160,7 +157,6 @@ impl Planner {
             detector: FailureDetector::default(),
             drains: Drains::default(),
             model_change: ModelChangeTimer::default(),
-            grace_backstop: GraceBackstop::default(),
             retention_backstop: RetentionBackstop::default(),
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
@@ -170,7 +166,6 @@ impl Planner {
 
     /// Keeps time. An anchor that does not lead calls this in place of [`Self::plan`].
     pub(crate) fn observe(&mut self, state: &State, elapsed: Duration) {
-        self.grace_backstop.observe(state, self.settings.grace);
         self.retention_backstop.observe(state, elapsed, self.settings.retention);
     }
 
@@ -195,18 +190,20 @@ impl Planner {
         if upkeep {
             self.last_upkeep = now;
             let retention_now = retention_clock::now(state, self.settings.retention) + elapsed;
-            decisions.extend(expiry::abandonments(
-                state,
-                now,
-                &self.settings,
-                &self.grace_backstop,
-            ));
+            decisions.extend(expiry::abandonments(state, now, &self.settings));
             decisions.extend(expiry::expiries(state, retention_now, &self.settings));
             decisions.extend(self.retention_backstop.expiry(state));
             decisions.extend(self.model_change.due(state, round.can_all_restart));
         }
         state.verify_grounds(&decisions);
-        Decisions { leader, term: round.term, elapsed, overrun, decisions }
+        Decisions {
+            leader,
+            term: round.term,
+            elapsed,
+            overrun,
+            grace: self.settings.grace,
+            decisions,
+        }
     }
 
     /// Whether a stream that is waiting to move has had tokens since the last round.

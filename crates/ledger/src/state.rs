@@ -16,6 +16,7 @@ mod decisions;
 mod entries;
 mod exits;
 mod expiring;
+mod grace_backstop;
 mod holders;
 mod revival;
 mod roster;
@@ -52,6 +53,7 @@ use self::entries::Entry;
 use self::exits::Liveness;
 pub(crate) use self::expiring::ENTRY_BYTES;
 use self::expiring::Expiring;
+use self::grace_backstop::GraceBackstop;
 use self::roster::Roster;
 pub(crate) use self::running::{Owned, Sum, Totals};
 use self::running::{RunningStreams, StreamMut};
@@ -85,6 +87,7 @@ pub(crate) struct State {
     /// For each overrun of a round, in tenths of a second, the retention clock's reading after the
     /// latest such round. A new leader needs these as much as the one that timed them.
     overruns: BTreeMap<u32, Duration>,
+    grace_backstop: Checked<GraceBackstop>,
     /// The term and the leader of the latest decisions.
     leader: Option<(u64, AnchorId)>,
     anchors: AnchorTable,
@@ -161,6 +164,10 @@ impl State {
     /// Each length of overrun that there has been, rounded up, and when the latest such round ended.
     pub(crate) fn overruns(&self) -> impl Iterator<Item = (Duration, Duration)> {
         self.overruns.iter().map(|(&tenths, &end)| (tenths * TENTH, end))
+    }
+
+    pub(crate) fn grace_backstop(&self) -> &GraceBackstop {
+        self.grace_backstop.verified()
     }
 
     fn advance_clocks(&mut self, elapsed: Duration, overrun: Duration) {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::grace_backstop::GraceBackstop;
 use crate::Settings;
 use crate::decision::{Decision, Expired, Records};
 use crate::state::{Running, State};
@@ -16,17 +15,13 @@ const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// that anchor waits for an answer.
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 
-pub(super) fn abandonments(
-    state: &State,
-    now: Duration,
-    settings: &Settings,
-    backstop: &GraceBackstop,
-) -> Vec<Decision> {
+pub(super) fn abandonments(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
+    let overdue_before = state.grace_backstop().overdue_before(settings.grace);
     // No client can read a stream during an outage, so the grace period starts again when the
     // outage ends.
     let is_overdue = |since: Duration| {
         let since = since.max(state.last_outage());
-        now - since > settings.grace || backstop.is_overdue(since)
+        now - since > settings.grace || since < overdue_before
     };
     let is_abandoned = |stream: &Running| !stream.request.background && is_overdue(stream.followed);
     let abandoned = state.running().iter().filter(|(_, stream)| is_abandoned(stream));

@@ -8,11 +8,8 @@
 use std::time::Duration;
 
 use super::{LONGEST_TICK, Round};
+use crate::decision::LONGEST_ROUND;
 use crate::state::State;
-
-/// An anchor stops serving when nothing has been committed for this long. The rest of a longer round
-/// may therefore have been an outage.
-pub(super) const LONGEST_ROUND: Duration = Duration::from_secs(3);
 
 /// How much further this round moves the retention clock than the ledger's clock.
 pub(super) fn overrun(state: &State, round: Round<'_>) -> Duration {

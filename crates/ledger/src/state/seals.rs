@@ -57,6 +57,7 @@ impl State {
             target,
             seal: _,
             retention_now: _,
+            grace_backstop: _,
             pending: _,
             refusals: _,
             running: _,

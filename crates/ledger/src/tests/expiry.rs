@@ -239,7 +239,6 @@ fn a_stream_stops_on_time_although_every_commit_takes_seconds() {
 
 /// Bug 231.
 #[test]
-#[should_panic(expected = "it stopped late")]
 fn a_stream_stops_on_time_on_slow_disks_although_the_leader_has_just_restarted() {
     assert_stops_on_time(SECOND / 2, Some(GRACE / 2));
 }
@@ -319,6 +318,17 @@ fn outages_with_a_moment_of_service_between_them_use_up_no_grace() {
 }
 
 #[test]
+fn a_leader_with_a_longer_grace_does_not_go_by_the_notes_of_a_shorter_one() {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.grace = 4 * SECOND);
+    (0..20).for_each(|_| slow_round(&mut cluster, SECOND));
+    cluster.open(&opening(1)).unwrap();
+    (0..7).for_each(|_| slow_round(&mut cluster, SECOND));
+    cluster.settings.grace = GRACE;
+    cluster.run(GRACE - 7 * SECOND, &[1, 0, 2]);
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}
+
+#[test]
 fn a_stall_before_a_client_leaves_uses_up_none_of_its_grace() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
@@ -329,7 +339,6 @@ fn a_stall_before_a_client_leaves_uses_up_none_of_its_grace() {
     assert_eq!(cluster.progress(1), Some((0, None)));
 }
 
-/// Each anchor keeps its own notes, but sees only some states, and loses its notes when it restarts.
 #[test]
 fn no_mix_of_stalls_elections_and_restarts_shortens_the_grace() {
     for seed in 0..200_u64 {
