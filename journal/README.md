@@ -269,8 +269,8 @@ since changed; [a table below](#old-words) translates them.
 - [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
 - [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
 - [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, if that falls silent as the copy is made.
-- [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
-- [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): on very slow disks, a stream that no one reads still stops late.
+- [230](bug-230-late-resume-at-the-same-gateway.md): a late resume could restart a stream if it waited on the gateway that its client had left.
+- [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): where commits take seconds, a stream that no one reads still stops late.
 - [232](bug-232-revoked-operator-revokes-honest-keys.md) (open): a revoked operator key can revoke honest keys through a restored pilot.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
 - [234](bug-234-honest-key-falls-with-its-author.md) (open): an honest key from a pilot is revoked if a cluster that never had it revokes its author.
@@ -308,6 +308,7 @@ since changed; [a table below](#old-words) translates them.
 - [274](bug-274-restarts-while-a-recovery-waits.md): voters that had to copy the ledger afresh kept restarting, and no recovery could be ordered.
 - [284](bug-284-new-anchor-stays-ignored.md): a gateway could go on ignoring a new anchor that had been a moment behind.
 - [295](bug-295-copy-cancels-its-originals-replies.md): the copy of a running gateway cancelled the replies that its original was sending.
+- [299](bug-299-late-resume-during-an-outage.md) (open): a late resume can restart a stream if an outage or a pause hides how late it is.
 - [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
 - [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
 - [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.

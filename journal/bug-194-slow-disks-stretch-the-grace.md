@@ -11,7 +11,7 @@ Grace periods ran by the ledger's clock, which a round of the leader moves by 10
 [Bug 74](bug-74-slow-disks-stretch-retention.md) had the same cause, and its fix covered only the retention.
 
 ## Fix
-Each anchor notes how much time the retention clock had counted at each reading of the ledger's clock (`placement/grace_backstop.rs`). The leader also abandons a stream once
+The ledger notes how much time the retention clock had counted at each reading of the ledger's clock (`state/grace_backstop.rs`). The leader also abandons a stream once
 that time exceeds the grace by a second. Elections and rounds of 3 s or more may be outages, so they still use up none of the grace.
 
 The decision must itself be committed. Where commits take a second or more, a stream therefore stops a few commits late, which can be more than 5 s ([bug 231](bug-231-grace-ends-late-on-very-slow-disks.md)).
@@ -29,4 +29,4 @@ On slow disks a client no longer has more than the grace to come back. No format
 The test fails with the fix switched off. A search of 200 seeds, with rounds of up to 4 s, elections, restarts and followers that miss states, abandoned no stream early.
 It is kept as `no_mix_of_stalls_elections_and_restarts_shortens_the_grace`, and fails if the backstop is made 3 s shorter. Slow disks were not tried again with real processes.
 
-By reading, the notes depend only on the log, so a snapshot or a restart can only lose time. An anchor that leads soon after its restart may therefore stop a stream up to one grace late on slow disks, which is also part of bug 231.
+By reading, the notes depend only on the log, so a snapshot or a restart can only lose time. An anchor that leads soon after its restart could therefore stop a stream up to one grace late on slow disks. That was part of bug 231, whose fix moved the notes into the state.

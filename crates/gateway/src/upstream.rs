@@ -2,6 +2,7 @@
 //! Nothing here knows of HTTP.
 
 mod abandonment;
+mod absences;
 mod backup;
 mod catch_up;
 mod connection;
@@ -126,6 +127,7 @@ impl Upstream {
                 upstream.router().repair_gaps();
                 upstream.router().sweep_requests();
                 upstream.router().send_waiting_cancellations();
+                upstream.router().absences.note_sweep();
                 let is_linked = upstream.anchors_serving() > 0;
                 let mut ids = upstream.ids();
                 ids.note_linked(is_linked);
@@ -223,12 +225,19 @@ impl Upstream {
     /// Asks again if the gateway was paused before the answer came. After a pause or a broken link, the
     /// stream may have been started and abandoned while its client waited here, so it counts as running
     /// if the ledger had heard from this gateway by then.
+    ///
+    /// That may have been for an earlier connection. The request is refused as late only if this gateway
+    /// and the ledger both find it so, each by its own clock, since a mistake would lose the reply.
     async fn ask_to_open(&self, opening: &OpenStream) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let (asked, links_broken) = (Instant::now(), self.router().links_broken());
         let was_cut_off = || {
             let router = self.router();
             router.links_broken() > links_broken && router.is_beyond_grace(asked.elapsed())
+        };
+        let is_overdue = self.router().absences.is_overdue(opening.stream);
+        let came_late = |opened: &Opened| {
+            is_overdue && asked.elapsed().as_millis() < opened.abandoned_for_ms.into()
         };
         let mut was_paused = false;
         loop {
@@ -238,7 +247,11 @@ impl Upstream {
             match outcome {
                 Err(Refusal::Unavailable) if woke.is_some_and(|it| it.elapsed() < TIME_TO_WAKE) => {
                 }
-                Ok(opened) if opened.held_by_asker && (was_paused || was_cut_off()) => {
+                Ok(opened)
+                    if opened.held_by_asker
+                        && (was_paused || was_cut_off())
+                        && !came_late(&opened) =>
+                {
                     return Ok(Opened { ended: false, abandoned: false, ..opened });
                 }
                 outcome => return outcome,

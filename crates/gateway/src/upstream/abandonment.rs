@@ -58,6 +58,9 @@ impl Drop for Opening {
 
 impl AnchorRouter {
     fn begin_opening(&mut self, stream: StreamId) {
+        if !self.absences.is_overdue(stream) {
+            self.absences.forget(stream);
+        }
         *self.openings.entry(stream).or_default() += 1;
     }
 

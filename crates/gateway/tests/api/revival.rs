@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use protocol::serving::{End, FromGateway, Opened, ToGateway};
 use protocol::{Position, StreamId};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 use tokio::time::{advance, sleep};
 
 use crate::rig::{FINISHED, GRACE, Health, OWNER, Response, Rig, opened, settle, tokens};
+
+const KEYED: &[(&str, &str)] = &[("idempotency-key", "one")];
+const PAUSE: Duration = Duration::from_secs(40);
 
 #[tokio::test(start_paused = true)]
 async fn a_stream_that_was_abandoned_while_its_client_stayed_is_revived_through_any_anchor() {
@@ -40,7 +43,7 @@ async fn a_client_that_returns_after_its_stream_was_abandoned_is_told_that_it_wa
 
 #[tokio::test(start_paused = true)]
 async fn a_request_whose_gateway_is_paused_before_the_answer_gets_its_whole_reply() {
-    assert_survives_a_pause_before_the_answer(Duration::from_secs(40)).await;
+    assert_survives_a_pause_before_the_answer(PAUSE).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -57,7 +60,7 @@ async fn assert_survives_a_pause_before_the_answer(pause: Duration) {
         let stream = rig.hear_open().await.opening.stream;
         // No task runs while the clock jumps. A long jump also breaks every link.
         advance(pause).await;
-        assert_is_revived(rig, stream, response).await;
+        assert_is_revived(rig, stream, response, held(Duration::ZERO)).await;
     }
 }
 
@@ -71,13 +74,17 @@ async fn a_request_whose_gateway_is_cut_off_before_the_answer_outlasts_a_short_g
         (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
         sleep(2 * GRACE).await;
         (0..3).for_each(|anchor| rig.set_health(anchor, Health::Up));
-        assert_is_revived(rig, stream, response).await;
+        assert_is_revived(rig, stream, response, held(Duration::ZERO)).await;
     }
 }
 
 /// Answers a request with the news that its stream has been abandoned, and expects the whole reply.
-async fn assert_is_revived(mut rig: Rig, stream: StreamId, response: JoinHandle<Response>) {
-    let abandoned = Opened { ended: true, abandoned: true, held_by_asker: true, ..opened() };
+async fn assert_is_revived(
+    mut rig: Rig,
+    stream: StreamId,
+    response: JoinHandle<Response>,
+    abandoned: Opened,
+) {
     let anchor = loop {
         match rig.hear().await {
             (anchor, FromGateway::Open { request_id, .. }) => {
@@ -98,22 +105,106 @@ async fn assert_is_revived(mut rig: Rig, stream: StreamId, response: JoinHandle<
 /// Bug 223. No anchor hears the repeat before the stream is abandoned, so it comes too late.
 #[tokio::test(start_paused = true)]
 async fn a_late_repeat_revives_nothing_although_its_gateway_is_cut_off_for_a_whole_grace() {
-    assert_a_cut_off_repeat_revives_nothing(false).await;
+    let rig = Rig::start().await;
+    let response = repeat_while_cut_off(&rig).await;
+    assert_revives_nothing(rig, response, Opened { held_by_asker: false, ..held(Duration::ZERO) })
+        .await;
 }
 
 /// Bug 230. The gateway still holds the stream for an earlier connection, which the client closed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late repeat restarted the stream")]
 async fn a_late_repeat_revives_nothing_although_it_waits_on_the_gateway_that_holds_its_stream() {
-    assert_a_cut_off_repeat_revives_nothing(true).await;
+    let (rig, _) = with_a_client_that_has_left().await;
+    sleep(2 * GRACE).await;
+    let response = repeat_while_cut_off(&rig).await;
+    assert_revives_nothing(rig, response, held(3 * GRACE)).await;
 }
 
-async fn assert_a_cut_off_repeat_revives_nothing(held_by_asker: bool) {
-    let mut rig = Rig::start().await;
+/// Bug 230.
+#[tokio::test(start_paused = true)]
+async fn a_late_repeat_revives_nothing_although_the_gateway_that_holds_its_stream_is_paused() {
+    let (mut rig, _) = with_a_client_that_has_left().await;
+    sleep(2 * GRACE).await;
+    let response = repeat_before_a_pause(&mut rig, json!({"stream": false})).await;
+    assert_revives_nothing(rig, response, held(PAUSE + GRACE)).await;
+}
+
+/// Bug 299. The anchors were paused too, so the ledger has not counted the time of the wait.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late repeat restarted the stream")]
+async fn a_late_repeat_revives_nothing_although_it_waits_through_an_outage() {
+    let (rig, _) = with_a_client_that_has_left().await;
+    sleep(2 * GRACE).await;
+    let response = repeat_while_cut_off(&rig).await;
+    assert_revives_nothing(rig, response, held(GRACE)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_within_the_grace_gets_its_reply_although_the_ledgers_clock_runs_fast() {
+    let (mut rig, stream) = with_a_client_that_has_left().await;
+    sleep(GRACE).await;
+    let response = repeat_before_a_pause(&mut rig, json!({})).await;
+    assert_is_revived(rig, stream, response, held(10 * PAUSE)).await;
+}
+
+/// The client was at another gateway meanwhile, or an outage has made its grace longer.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_left_long_ago_gets_its_reply_if_the_stream_still_ran_when_it_came_back() {
+    let (mut rig, stream) = with_a_client_that_has_left().await;
+    sleep(5 * GRACE).await;
+    let response = repeat_before_a_pause(&mut rig, json!({})).await;
+    assert_is_revived(rig, stream, response, held(PAUSE - GRACE / 10)).await;
+}
+
+/// The repeat may have arrived at any moment of the first pause.
+#[tokio::test(start_paused = true)]
+async fn a_client_is_not_taken_to_be_late_for_the_time_that_its_gateway_was_paused() {
+    let (mut rig, stream) = with_a_client_that_has_left().await;
+    advance(PAUSE).await;
+    let response = repeat_before_a_pause(&mut rig, json!({})).await;
+    assert_is_revived(rig, stream, response, held(2 * PAUSE - GRACE)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_repeat_within_the_grace_got_503_is_not_late_with_its_next() {
+    let (mut rig, stream) = with_a_client_that_has_left().await;
     (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
-    let mut response = rig.ask(&[("idempotency-key", "one")], json!({"stream": false}));
+    assert_eq!(rig.ask(KEYED, json!({})).await.unwrap().status, 503);
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Up));
+    let response = repeat_before_a_pause(&mut rig, json!({})).await;
+    assert_is_revived(rig, stream, response, held(PAUSE + 3 * GRACE)).await;
+}
+
+/// The answer to a gateway that holds a stream which was abandoned this long ago.
+fn held(abandoned_for: Duration) -> Opened {
+    let abandoned_for_ms = abandoned_for.as_millis() as u32;
+    Opened { ended: true, abandoned: true, held_by_asker: true, abandoned_for_ms, ..opened() }
+}
+
+async fn with_a_client_that_has_left() -> (Rig, StreamId) {
+    let mut rig = Rig::start().await;
+    let (stream, response) = rig.stream(KEYED).await;
+    drop(response);
+    assert_eq!(rig.hear().await, (OWNER, FromGateway::Unfollow(stream)));
+    (rig, stream)
+}
+
+async fn repeat_before_a_pause(rig: &mut Rig, fields: Value) -> JoinHandle<Response> {
+    let response = rig.ask(KEYED, fields);
+    rig.hear_open().await;
+    advance(PAUSE).await;
+    response
+}
+
+async fn repeat_while_cut_off(rig: &Rig) -> JoinHandle<Response> {
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
+    let response = rig.ask(KEYED, json!({"stream": false}));
     sleep(2 * GRACE).await;
     (0..3).for_each(|anchor| rig.set_health(anchor, Health::Up));
+    response
+}
+
+async fn assert_revives_nothing(mut rig: Rig, mut response: JoinHandle<Response>, answer: Opened) {
     let response = loop {
         let heard = tokio::select! {
             biased;
@@ -122,8 +213,7 @@ async fn assert_a_cut_off_repeat_revives_nothing(held_by_asker: bool) {
         };
         match heard {
             (anchor, FromGateway::Open { request_id, .. }) => {
-                let outcome =
-                    Ok(Opened { ended: true, abandoned: true, held_by_asker, ..opened() });
+                let outcome = Ok(answer.clone());
                 rig.say(anchor, ToGateway::Answer { request_id, outcome });
             }
             (anchor, FromGateway::Follow { stream, .. }) => {

@@ -261,6 +261,7 @@ pub(crate) fn opened() -> Opened {
         ended: false,
         abandoned: false,
         held_by_asker: false,
+        abandoned_for_ms: 0,
         privacy: Default::default(),
         format: Default::default(),
         label: Default::default(),
