@@ -9,6 +9,7 @@ mod connection;
 mod departures;
 mod discovery;
 mod ids;
+mod openings;
 mod page;
 mod pauses;
 mod reply;
@@ -35,7 +36,7 @@ use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use abandonment::Opening;
+pub(crate) use openings::Opening;
 pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
@@ -51,8 +52,6 @@ use crate::metrics::Metrics;
 
 /// How long a new request waits for a quorum: several elections' worth.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// How long a gateway may need after a pause to make its links again and get an answer.
-const TIME_TO_WAKE: Duration = Duration::from_secs(1);
 /// How often the gateway asks again for tokens that it missed, forgets requests that no client
 /// waits for, and notes whether it is linked, in its lock and to the anchors.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
@@ -123,7 +122,10 @@ impl Upstream {
         let upstream = self.clone();
         tasks.spawn(async move {
             loop {
-                sleep(SWEEP_EVERY).await;
+                let ((), woke) = pauses::watch(sleep(SWEEP_EVERY)).await;
+                if woke.is_some() {
+                    upstream.router().note_pause();
+                }
                 upstream.router().repair_gaps();
                 upstream.router().sweep_requests();
                 upstream.router().send_waiting_cancellations();
@@ -206,7 +208,8 @@ impl Upstream {
         Reading { repeatable, seen, .. }: Reading,
         asked: Instant,
     ) -> Result<Opened, Refusal> {
-        let opened = self.ask_to_open(opening).await;
+        let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
+        let opened = self.ask_for_a_reader(opening.stream, request).await;
         if !repeatable && opened == Err(Refusal::Unavailable) {
             // The ledger may have opened the stream although no answer came, so cancel it.
             self.router().cancel(opening.stream, asked);
@@ -220,43 +223,6 @@ impl Upstream {
             return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
         }
         Ok(opened)
-    }
-
-    /// Asks again if the gateway was paused before the answer came. After a pause or a broken link, the
-    /// stream may have been started and abandoned while its client waited here, so it counts as running
-    /// if the ledger had heard from this gateway by then.
-    ///
-    /// That may have been for an earlier connection. The request is refused as late only if this gateway
-    /// and the ledger both find it so, each by its own clock, since a mistake would lose the reply.
-    async fn ask_to_open(&self, opening: &OpenStream) -> Result<Opened, Refusal> {
-        let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
-        let (asked, links_broken) = (Instant::now(), self.router().links_broken());
-        let was_cut_off = || {
-            let router = self.router();
-            router.links_broken() > links_broken && router.is_beyond_grace(asked.elapsed())
-        };
-        let is_overdue = self.router().absences.is_overdue(opening.stream);
-        let came_late = |opened: &Opened| {
-            is_overdue && asked.elapsed().as_millis() < opened.abandoned_for_ms.into()
-        };
-        let mut was_paused = false;
-        loop {
-            let asking = retry::ask::<Opened>(self, request, self.round_robin());
-            let (outcome, woke) = pauses::watch(asking).await;
-            was_paused |= woke.is_some();
-            match outcome {
-                Err(Refusal::Unavailable) if woke.is_some_and(|it| it.elapsed() < TIME_TO_WAKE) => {
-                }
-                Ok(opened)
-                    if opened.held_by_asker
-                        && (was_paused || was_cut_off())
-                        && !came_late(&opened) =>
-                {
-                    return Ok(Opened { ended: false, abandoned: false, ..opened });
-                }
-                outcome => return outcome,
-            }
-        }
     }
 
     fn follow(
@@ -321,7 +287,10 @@ impl Upstream {
         caller: Option<CallerId>,
     ) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Act { request_id, stream, action, caller };
-        retry::ask(self, request, self.round_robin()).await
+        match action {
+            StreamAction::Hold(_) => self.ask_for_a_reader(stream, request).await,
+            _ => retry::ask(self, request, self.round_robin()).await,
+        }
     }
 
     /// The action that finds a stream whose tokens a client is going to read.

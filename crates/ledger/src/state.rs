@@ -490,7 +490,10 @@ impl State {
             StreamAction::Erase => self.erase(stream, account),
             StreamAction::Attach(reader) => self.attach(stream, reader),
             StreamAction::Detach { reader, was_sent } => self.detach(stream, reader, was_sent),
-            StreamAction::Hold(gateway) => self.hold_for_a_reader(stream, gateway),
+            StreamAction::Hold(gateway) => {
+                self.hold_for_a_reader(stream, gateway);
+                return self.describe_to(stream, gateway);
+            }
         }
         self.describe(stream)
     }

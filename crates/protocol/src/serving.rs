@@ -382,7 +382,7 @@ pub struct Opened {
     pub ended: bool,
     /// It has been [abandoned](End::Abandoned) and may yet be revived, so it has not ended.
     pub abandoned: bool,
-    /// It is abandoned, and the gateway whose `Open` this answers had asked for it before that.
+    /// It is abandoned, and the gateway whose `Open` or `Hold` this answers had asked for it before that.
     pub held_by_asker: bool,
     /// If so, it has been abandoned for at least this long. Outages are not counted.
     pub abandoned_for_ms: u32,

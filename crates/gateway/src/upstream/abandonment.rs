@@ -1,11 +1,8 @@
 //! What a gateway's clients want of a stream that the anchors have abandoned.
 
-use std::sync::Arc;
-
 use protocol::serving::{Exit, FromGateway, Opened};
 use protocol::{Epoch, Position, StreamId};
 
-use super::Upstream;
 use super::connection::ConnectionId;
 use super::router::AnchorRouter;
 
@@ -40,36 +37,7 @@ impl IfAbandoned {
     }
 }
 
-/// Keeps a stream from being released while a client waits for it to be opened.
-pub(crate) struct Opening(Arc<Upstream>, StreamId);
-
-impl Opening {
-    pub(crate) fn new(upstream: Arc<Upstream>, stream: StreamId) -> Self {
-        upstream.router().begin_opening(stream);
-        Self(upstream, stream)
-    }
-}
-
-impl Drop for Opening {
-    fn drop(&mut self) {
-        self.0.router().end_opening(self.1);
-    }
-}
-
 impl AnchorRouter {
-    fn begin_opening(&mut self, stream: StreamId) {
-        if !self.absences.is_overdue(stream) {
-            self.absences.forget(stream);
-        }
-        *self.openings.entry(stream).or_default() += 1;
-    }
-
-    fn end_opening(&mut self, stream: StreamId) {
-        if let Some(clients @ 2..) = self.openings.remove(&stream) {
-            self.openings.insert(stream, clients - 1);
-        }
-    }
-
     /// Tells the anchor which of these abandoned streams this gateway will never ask to revive.
     pub(super) fn release_unwanted(
         &mut self,
@@ -77,7 +45,7 @@ impl AnchorRouter {
         mut streams: Vec<(StreamId, Epoch)>,
     ) {
         streams.retain(|(stream, _)| {
-            !self.openings.contains_key(stream) && !self.would_revive(*stream)
+            !self.openings.contains_key(&stream.completion()) && !self.would_revive(*stream)
         });
         if !streams.is_empty() {
             self.send(connection, FromGateway::Release(streams));

@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// This long between two checks shows that the gateway was not running.
-const SIGN_OF_PAUSE: Duration = Duration::from_secs(1);
+pub(super) const SIGN_OF_PAUSE: Duration = Duration::from_secs(1);
 
 /// Waits for `work`. Also returns when the gateway last woke from a pause meanwhile, if it did.
 pub(super) async fn watch<T>(work: impl Future<Output = T>) -> (T, Option<Instant>) {

@@ -20,6 +20,7 @@ use super::absences::Absences;
 use super::backup::Backup;
 use super::connection::{AnchorConnection, ConnectionId};
 use super::departures::Departures;
+use super::openings::Wait;
 use super::retry::{News, Outcome};
 use super::transcript::{Merge, StreamError, Transcript};
 use crate::Settings;
@@ -55,8 +56,8 @@ pub(super) struct AnchorRouter {
     discovered: watch::Sender<BTreeSet<Address>>,
     /// The streams that clients are reading and that have not ended.
     follows: BTreeMap<StreamId, Follow>,
-    /// How many clients wait for each stream to be opened.
-    pub(super) openings: BTreeMap<StreamId, usize>,
+    /// The clients that wait for streams to be opened, by [`StreamId::completion`].
+    pub(super) openings: BTreeMap<StreamId, Wait>,
     pub(super) departures: Departures,
     pub(super) absences: Absences,
     /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its

@@ -125,6 +125,24 @@ async fn a_response_is_not_released_while_a_client_waits_to_begin_reading_it() {
     }
 }
 
+/// Bug 301. The ledger heard the read in time, and abandoned the stream during the pause.
+#[tokio::test(start_paused = true)]
+async fn a_read_of_a_responses_events_survives_a_pause_of_its_gateway_before_the_answer() {
+    let mut rig = Rig::start().await;
+    let (id, stream, opened) = abandoned_response(&mut rig).await;
+    let _reader = rig.send(&format!("GET /v1/responses/{id}?stream=true"), &KEY, Vec::new());
+    rig.hear().await;
+    tokio::time::advance(40 * GRACE).await;
+    let (anchor, FromGateway::Act { request_id, .. }) = rig.hear().await else {
+        panic!("no lookup")
+    };
+    let outcome = Ok(Opened { held_by_asker: true, abandoned_for_ms: 39_000, ..opened });
+    rig.say(anchor, ToGateway::Answer { request_id, outcome });
+    let (anchor, FromGateway::Follow { .. }) = rig.hear().await else { panic!("no follow") };
+    rig.deliver(anchor, stream, 0, &["a"], Some(End::Abandoned));
+    assert_eq!(rig.hear().await, (anchor, FromGateway::Revive { stream, from: Position(1) }));
+}
+
 /// The id in whose name the gateway holds a response that a client reads.
 pub(crate) async fn holder(rig: &mut Rig, response: &str) -> GatewayId {
     let _response =

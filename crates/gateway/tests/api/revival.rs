@@ -1,9 +1,10 @@
 //! Which clients have an abandoned stream revived, and which are told that they came too late.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use protocol::serving::{End, FromGateway, Opened, ToGateway};
-use protocol::{Position, StreamId};
+use protocol::{Epoch, Position, StreamId};
 use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 use tokio::time::{advance, sleep};
@@ -173,6 +174,30 @@ async fn a_client_whose_repeat_within_the_grace_got_503_is_not_late_with_its_nex
     (0..3).for_each(|anchor| rig.set_health(anchor, Health::Up));
     let response = repeat_before_a_pause(&mut rig, json!({})).await;
     assert_is_revived(rig, stream, response, held(PAUSE + 3 * GRACE)).await;
+}
+
+/// Bug 300. The second choice is asked for only after the pause.
+#[tokio::test(start_paused = true)]
+async fn a_repeat_with_two_choices_gets_both_although_its_gateway_is_paused_before_the_first_answer()
+ {
+    let mut rig = Rig::start().await;
+    let _response = repeat_before_a_pause(&mut rig, json!({"n": 2})).await;
+    let mut revived = BTreeSet::new();
+    while revived.len() < 2 {
+        match rig.hear().await {
+            (anchor, FromGateway::Open { request_id, opening }) => {
+                let abandoned = opening.stream.choices().take(2).map(|it| (it, Epoch(0)));
+                rig.say(anchor, ToGateway::Abandoned(abandoned.collect()));
+                let outcome = Ok(held(PAUSE - GRACE));
+                rig.say(anchor, ToGateway::Answer { request_id, outcome });
+            }
+            (anchor, FromGateway::Follow { stream, .. }) => {
+                rig.deliver(anchor, stream, 0, &["a"], Some(End::Abandoned));
+            }
+            (_, FromGateway::Revive { stream, .. }) => _ = revived.insert(stream),
+            other => panic!("a choice was given up: {other:?}"),
+        }
+    }
 }
 
 /// The answer to a gateway that holds a stream which was abandoned this long ago.

@@ -120,7 +120,11 @@ impl Ledger {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
                 let describe = || {
                     let state = self.local.state();
-                    state.check_key(account).and_then(|()| state.describe(stream))
+                    state.check_key(account)?;
+                    match action {
+                        StreamAction::Hold(gateway) => state.describe_to(stream, gateway),
+                        _ => state.describe(stream),
+                    }
                 };
                 let opened = describe()?;
                 let StreamAction::Hold(gateway) = action else { return Ok(opened) };

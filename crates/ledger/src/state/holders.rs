@@ -97,14 +97,26 @@ impl State {
         }
     }
 
-    /// Answers a request from `gateway` for a stream that exists.
+    /// Answers a request from `gateway` for a stream that exists. The request counts for all its choices,
+    /// since the gateway may be paused before it has asked for the others.
     pub(super) fn resume(
         &mut self,
         stream: StreamId,
         gateway: GatewayId,
     ) -> Result<Opened, Refusal> {
-        self.mark_followed(stream);
-        self.hold_for_a_reader(stream, gateway);
+        for choice in stream.choices() {
+            self.mark_followed(choice);
+            self.hold_for_a_reader(choice, gateway);
+        }
+        self.describe_to(stream, gateway)
+    }
+
+    /// Describes a stream, and tells `gateway` what it needs to decide whether to have it revived.
+    pub(crate) fn describe_to(
+        &self,
+        stream: StreamId,
+        gateway: GatewayId,
+    ) -> Result<Opened, Refusal> {
         let held_by_asker = self.is_awaited_holder(stream, gateway);
         // A record's time is only ever moved forward, so its age is never overstated.
         let abandoned = self.ended.written(stream).filter(|_| held_by_asker);

@@ -89,3 +89,26 @@ fn a_read_of_a_responses_events_starts_its_grace_again() {
         assert_eq!(cluster.progress(1), Some((0, Some(End::Abandoned))));
     }
 }
+
+/// Bug 300. The gateway asks for the other choices only once it has the answer for the first.
+#[test]
+fn a_resume_of_one_choice_holds_the_others_and_starts_their_grace_again() {
+    let mut cluster = Cluster::new();
+    let second = StreamId(1).choice(1);
+    [1, second.0].into_iter().for_each(|choice| drop(cluster.open(&opening(choice)).unwrap()));
+    cluster.finish(1);
+    cluster.run(GRACE - TICK, &[0, 1, 2]);
+    cluster.apply(Command::Resume(StreamId(1), opening(1).account, OTHER));
+    cluster.run(GRACE - TICK, &[0, 1, 2]);
+    assert_eq!(cluster.progress(second.0), Some((0, None)));
+    cluster.run(SECOND, &[0, 1, 2]);
+    assert_eq!(Vec::from_iter(cluster.state.abandoned_by(OTHER)), [(second, Epoch(0))]);
+}
+
+/// Bug 301.
+#[test]
+fn a_reader_is_told_whether_its_gateway_had_asked_before_the_stream_was_abandoned() {
+    let mut cluster = with_an_abandoned_stream();
+    let is_held = |gateway| cluster.act(1, StreamAction::Hold(gateway)).unwrap().held_by_asker;
+    assert_eq!([OPENER, OTHER].map(is_held), [true, false]);
+}

@@ -12,7 +12,7 @@ use crate::openai::memory_estimate::pay_for;
 use crate::openai::open::{WhichChoice, open, opening};
 use crate::openai::request::ChatRequest;
 use crate::state::Gateway;
-use crate::upstream::{Finished, Reading, Reply, Step, StreamError};
+use crate::upstream::{Finished, Opening, Reading, Reply, Step, StreamError};
 
 /// Reads the choices a token at a time and by turns, so that events come in the same order at every
 /// reading, whichever anchors were faster.
@@ -76,6 +76,7 @@ pub(super) async fn open_all(
     // The client's `seen` counts the tokens of all choices together, so read each choice from its
     // start, and skip events later.
     let reading = Reading { seen: Position(0), ..reading };
+    let _opening = Opening::new(gateway.upstream.clone(), stream);
     let first =
         open(gateway, caller, opening.clone(), names, reading, WhichChoice::First { of: choices })
             .await
