@@ -133,11 +133,16 @@ fn short_replies_beside_private_chats_stay_within_their_slack() {
     assert_within_slack_beside_private_chats(81_020);
 }
 
+#[test]
+fn short_replies_beside_private_chats_stay_within_their_slack_with_another_seed_too() {
+    assert_within_slack_beside_private_chats(502);
+}
+
 /// Bug 111, which is still open for a few seeds.
 #[test]
 #[should_panic(expected = "slower than the slack allows")]
-fn short_replies_beside_private_chats_stay_within_their_slack_with_another_seed_too() {
-    assert_within_slack_beside_private_chats(502);
+fn short_replies_beside_private_chats_stay_within_their_slack_with_a_third_seed_too() {
+    assert_within_slack_beside_private_chats(562);
 }
 
 #[test]
@@ -206,21 +211,27 @@ fn assert_drafts_in_time(plain: &Rehearsal, fleet: Fleet) {
     assert!(slowdown <= 1.2, "at {slowdown:.3} times, the anchor took up drafting too late");
 }
 
-/// Bug 244, which is still open.
 #[test]
-#[should_panic(expected = "the anchor took up drafting too late")]
 fn a_busy_anchor_drafts_at_once_when_the_drafts_of_very_good_peers_are_barred() {
     let requests = Requests { max_reply_tokens: Some(48), ..Requests::default() };
     let plain = Rehearsal { requests, policy: Policy::default(), seed: 7_107, ..alone(96, 800) };
     assert_drafts_in_time(&plain, fleet("fleet-nasty"));
 }
 
-/// Bug 244 again.
 #[test]
-#[should_panic(expected = "the anchor took up drafting too late")]
 fn a_quiet_anchor_drafts_at_once_when_very_good_peers_fail_a_stream() {
     let plain = Rehearsal { policy: Policy::default(), seed: 7_105, ..alone(3, 40) };
     assert_drafts_in_time(&plain, fleet("attacks/selective"));
+}
+
+/// Bug 311, which is still open.
+#[test]
+#[should_panic(expected = "one anchor fell behind the others")]
+fn an_anchor_that_gains_less_from_very_good_peers_is_not_crowded() {
+    let requests = Requests { max_reply_tokens: Some(48), ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed: 7_322, ..alone(96, 800) };
+    let [_, p99] = speed_ups(&plain.run(), &with_fleet("nasty", &plain).run());
+    assert!(p99 >= 1.0 / 1.2, "at {:.3} times, one anchor fell behind the others", 1.0 / p99);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub(crate) mod passes {
     pub(crate) const LENT_TOKENS: usize = 8;
     /// Chosen. The same, for the slack that is lost only if drafts cost far more than was expected.
     pub(crate) const LENT_TOKENS_FOR_ERRORS: usize = 32;
+    /// Chosen. A stream with less slack than this many passes take may catch up by its peers' drafts.
+    pub(crate) const CATCH_UP_PASSES: f32 = 2.0;
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;

@@ -261,6 +261,7 @@ impl Engine {
         let time = self.scheduler.learn(&counts, weighted_tokens / weight, elapsed);
         for Append { stream, tokens, .. } in &verified {
             if let Some(stream) = self.streams.get_mut(stream) {
+                stream.timing.add_extra_prefill(time.extra_prefill());
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }

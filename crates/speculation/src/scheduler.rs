@@ -27,15 +27,16 @@ use protocol::LoadReport;
 
 use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
-use self::draft_budget::DraftBudget;
+use self::draft_budget::{CatchUp, DraftBudget};
 use self::draft_passes::{DraftPasses, Need, Prices, Spent};
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::sampling::SamplingQueue;
+use self::slack::Debts;
 use self::waste_cap::{ByOrigin, WasteCap};
 use crate::constants::assignment::TENURE;
 use crate::constants::passes::{
-    LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE,
+    CATCH_UP_PASSES, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
@@ -110,7 +111,7 @@ impl Scheduler {
         own: &mut OwnDrafts,
         now: Instant,
     ) -> Option<DraftPlan> {
-        let Averages { pass, decoding, weighted_tokens, tokens_in_all, .. } = self.usual;
+        let Averages { pass, decoding, tokens_in_all, .. } = self.usual;
         // Wait until the waste cap has enough credit for a full draft pass. A pass that the cap had cut
         // short would not repay its fixed cost, so the credit would never build up.
         let allowances = self.allowances();
@@ -121,7 +122,7 @@ impl Scheduler {
         let counts_on_peers = allowances.peers >= self.waste_caps.peers.one_pass();
         let usual_reply = offers::usual_reply(streams);
         let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| {
-            // A stream with no slack bars peers' drafts, those for itself included, so it needs the anchor's.
+            // A stream with no slack may bar even its own peers' drafts, so it needs the anchor's.
             let (offers, wait) = match counts_on_peers && !self.is_short_of_slack(stream) {
                 true => (
                     offers::gather(stream, peers, Some(own), usual_reply),
@@ -133,12 +134,14 @@ impl Scheduler {
             Need { stream, offers, weight: self.weight(stream, now), passes_until_peer }
         });
         let needs: Vec<_> = needs.collect();
+        let weighted_tokens =
+            self.usual.weighted_tokens_given(draft_passes::offered_by_peers(&needs));
         let prices = Prices {
             rate: self.weight_of_all(streams, now) * weighted_tokens / decoding.0,
             verifying: self.cost.further_token(tokens_in_all as usize),
             tokens_a_pass: weighted_tokens,
             limit: self
-                .time_to_spare(streams, &|stream| own.expected_tokens(stream, 1))
+                .time_to_spare(streams, &|stream| own.expected_tokens(stream, 1), Debts::All)
                 .min(decoding)
                 .min(self.time_before_moved_streams_are_late(streams)),
         };
@@ -181,24 +184,43 @@ impl Scheduler {
         // If a stream that got none could then bar them, all would wait for drafts that were never verified.
         let one_level = own.map_or(0.0, |own| own.reputation.accuracy());
         let mut allowances = self.allowances();
-        let for_peers = self.limit_on_drafts(streams, &drafted).min(self.least_earned(streams));
+        let for_peers =
+            self.limit_on_drafts(streams, &drafted, Debts::All).min(self.least_earned(streams));
         allowances.peers = allowances.peers.min(for_peers);
         // The reserve for errors would leave a stream with no slack only a tenth of what its own drafts
         // save. Few of them could be verified, so it would pay for drafting and fall further behind.
+        // For the same reason, the time that drafting has already taken is not deducted.
         // While every stream has slack, the whole reserve is kept.
-        let spent = self.draft_passes.spent.total();
         let mut decoding = streams.values().filter(|stream| stream.is_decoding());
         let for_own = match decoding.any(|stream| self.slack(stream) <= Seconds::ZERO) {
-            true => ((self.usual.baseline * one_level - spent) / 2.0)
+            true => (self.usual.baseline * one_level / 2.0)
                 .min(self.time_before_moved_streams_are_late(streams)),
             false => Seconds::ZERO,
         };
         DraftBudget {
             cost: &self.cost,
             weight: self.weight_of_all(streams, now),
-            spent,
-            limit: self.limit_on_drafts(streams, &|it| drafted(it).max(one_level)).max(for_own),
+            spent: self.draft_passes.spent.total(),
+            limit: self
+                .limit_on_drafts(streams, &|it| drafted(it).max(one_level), Debts::All)
+                .max(for_own),
             allowances,
+            catch_up: self.catch_up(streams, own),
+        }
+    }
+
+    /// What peers' drafts may add to the next pass for the streams that are low on slack.
+    ///
+    /// Very good drafts bring prompts sooner, and a burst of those can use up a stream's slack. Barring the
+    /// drafts of streams that are ahead stems the prompts. Barring those of streams that are behind would
+    /// only leave each with one token from every long pass, so that more and more ran out of slack.
+    fn catch_up(&self, streams: &Streams, own: Option<&OwnDrafts>) -> CatchUp {
+        let drafted = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
+        let low = streams.values().filter(|it| self.slack(it) < self.usual.pass * CATCH_UP_PASSES);
+        let limit = self.limit_on_drafts(streams, &drafted, Debts::ApartFromPrefill);
+        CatchUp {
+            streams: low.map(|stream| stream.id).collect(),
+            allowance: limit.min(self.least_earned(streams)).min(self.allowances().peers),
         }
     }
 
@@ -268,9 +290,15 @@ impl Scheduler {
     }
 
     /// What one pass, of either model, may plan to spend on drafts: half of the least slack.
-    fn time_to_spare(&self, streams: &Streams, own_tokens: &impl Fn(&Stream) -> f32) -> Seconds {
+    fn time_to_spare(
+        &self,
+        streams: &Streams,
+        own_tokens: &impl Fn(&Stream) -> f32,
+        debts: Debts,
+    ) -> Seconds {
+        let (baseline, tolerance) = (self.usual.baseline, self.policy.tolerance);
         let left =
-            |timing: &Timing| slack::left(timing, self.usual.baseline, self.policy.tolerance);
+            |timing: &Timing| slack::left(timing, baseline, tolerance) + debts.excused(timing);
         self.least_slack(streams, left, own_tokens) / 2.0
     }
 
@@ -296,11 +324,18 @@ impl Scheduler {
     }
 
     /// The most that the next pass may spend on verifying drafts, however good they look.
-    fn limit_on_drafts(&self, streams: &Streams, own_tokens: &impl Fn(&Stream) -> f32) -> Seconds {
-        let tolerance = self.promised_tolerance();
-        let left = |timing: &Timing| slack::left_for_errors(timing, self.usual.baseline, tolerance);
+    fn limit_on_drafts(
+        &self,
+        streams: &Streams,
+        own_tokens: &impl Fn(&Stream) -> f32,
+        debts: Debts,
+    ) -> Seconds {
+        let (baseline, tolerance) = (self.usual.baseline, self.promised_tolerance());
+        let left = |timing: &Timing| {
+            slack::left_for_errors(timing, baseline, tolerance) + debts.excused(timing)
+        };
         let promised = self.least_slack(streams, left, own_tokens);
-        let safe = self.time_to_spare(streams, own_tokens).min(promised / MAX_COST_ERROR);
+        let safe = self.time_to_spare(streams, own_tokens, debts).min(promised / MAX_COST_ERROR);
         let limit = safe.max(waste_cap::tolerated(&self.cost));
         limit.min(self.time_before_moved_streams_are_late(streams))
     }

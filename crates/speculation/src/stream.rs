@@ -58,6 +58,8 @@ pub(crate) struct Timing {
     pub(crate) taken: Seconds,
     /// What they would have taken with no drafts for any stream.
     pub(crate) baseline: Seconds,
+    /// The part of `taken` that went on prompts which, with no drafts, would have come later.
+    pub(crate) extra_prefill: Seconds,
     /// The most that `tokens` can come to, if that is known.
     pub(crate) most_tokens: Option<usize>,
 }
@@ -268,6 +270,13 @@ impl Timing {
     /// The time on the clock since its first token.
     pub(crate) fn elapsed(&self, now: Instant) -> Seconds {
         self.first_token_at.map_or(Seconds::ZERO, |first| (now - first).into())
+    }
+
+    /// Notes the extra prefill of a pass that is about to be [recorded](Self::record).
+    pub(crate) fn add_extra_prefill(&mut self, time: Seconds) {
+        if self.first_token_at.is_some() {
+            self.extra_prefill += time;
+        }
     }
 
     /// A pass that took `time` has given the stream `tokens`. With no drafts, each of them would have

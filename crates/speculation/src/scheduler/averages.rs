@@ -17,6 +17,8 @@ pub(super) struct Averages {
     pub(super) tokens_each: f32,
     /// The same, with each stream counted by its weight. Streams that are far ahead hardly affect it.
     pub(super) weighted_tokens: f32,
+    /// The part of `tokens_each` that is owed to peers.
+    from_peers: f32,
     /// The tokens that all streams together gain in a pass.
     pub(super) tokens_in_all: f32,
     /// The TPOT that streams would have with no drafts.
@@ -27,6 +29,13 @@ impl Averages {
     /// The TPOT of the average stream.
     pub(super) fn tpot(&self) -> Seconds {
         (self.pass / self.weighted_tokens.max(1.0)).nonzero()
+    }
+
+    /// The weighted tokens that a stream can expect of a pass for which peers have `offered` it this many.
+    /// The average alone would go on counting peers' tokens for dozens of passes after they had stopped.
+    pub(super) fn weighted_tokens_given(&self, offered: f32) -> f32 {
+        let missing = (self.from_peers - offered).max(0.0);
+        self.weighted_tokens * (1.0 - missing / self.tokens_each.max(1.0))
     }
 
     pub(super) fn add(&mut self, counts: &TokenCounts, weighted_tokens: f32, time: &PassTime) {
@@ -41,6 +50,8 @@ impl Averages {
         mix(&mut self.decoding.0, decoding.0);
         mix(&mut self.tokens_each, counts.tokens_each());
         mix(&mut self.weighted_tokens, weighted_tokens);
+        let from_peers = counts.draft_accepted - counts.unaided_accepted;
+        mix(&mut self.from_peers, from_peers as f32 / counts.decode as f32);
         mix(&mut self.tokens_in_all, counts.tokens_each() * counts.decode as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }
@@ -68,6 +79,15 @@ mod tests {
         assert_near(usual.decoding.0, 0.045);
         assert_near(usual.tpot().0, 0.060 / 2.0);
         assert_near(usual.tokens_in_all, 20.0);
+    }
+
+    #[test]
+    fn peers_tokens_are_expected_only_while_they_are_on_offer() {
+        let mut usual = Averages::default();
+        add(&mut usual, 0, 100);
+        for (offered, tokens) in [(0.0, 1.0), (0.5, 1.5), (6.0, 2.0)] {
+            assert_near(usual.weighted_tokens_given(offered), tokens);
+        }
     }
 
     #[test]

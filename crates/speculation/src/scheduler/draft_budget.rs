@@ -2,9 +2,10 @@
 //! second. Prefill is left out of that rate, since it costs a reply the same however fast it goes.
 
 use std::cmp::Ordering;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 
 use model::{DraftNode, Token};
+use protocol::StreamId;
 
 use super::cost::{CostModel, PassShape};
 use super::offers::Offer;
@@ -24,6 +25,15 @@ pub(super) struct DraftBudget<'a> {
     pub(super) limit: Seconds,
     /// What the waste caps allow for each kind of draft.
     pub(super) allowances: ByOrigin<Seconds>,
+    /// What peers' drafts may add for some streams, although the limit or the allowance is spent.
+    pub(super) catch_up: CatchUp,
+}
+
+/// The streams that are low on slack, and the most that peers' drafts may add to a pass for their sake.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    pub(super) streams: BTreeSet<StreamId>,
+    pub(super) allowance: Seconds,
 }
 
 /// A pass as it grows.
@@ -32,23 +42,32 @@ struct Purchase<'a> {
     tokens: usize,
     /// The weighted tokens that it is expected to yield.
     value: f32,
-    /// Its length without prefill, and the most that this may become.
+    /// Its length without prefill, and what that was before any draft token was added.
     time: Seconds,
-    limit: Seconds,
+    undrafted: Seconds,
 }
 
 impl Purchase<'_> {
-    /// Adds a draft token that is worth `value`, if it pays and the budget allows.
+    /// What the next draft token costs.
+    fn price(&self) -> Seconds {
+        self.cost.further_token(self.tokens)
+    }
+
+    /// Whether the drafts, with one more token, would add no more than `limit`.
+    fn fits(&self, limit: Seconds) -> bool {
+        self.time + self.price() <= self.undrafted + limit
+    }
+
+    /// Adds a draft token that is worth `value`, if it pays.
     fn buy(&mut self, value: f32) -> bool {
-        let price = self.cost.further_token(self.tokens);
+        let price = self.price();
         let pays = self.time * value > price * self.value;
-        let bought = pays && self.time + price <= self.limit;
-        if bought {
+        if pays {
             self.tokens += 1;
             self.value += value;
             self.time += price;
         }
-        bought
+        pays
     }
 }
 
@@ -57,8 +76,13 @@ impl<'a> DraftBudget<'a> {
         let shape = PassShape::of(plan);
         let plain = PassShape { tokens: shape.tokens - shape.prefill, prefill: 0, ..shape };
         let time = self.cost.time(plain) + self.spent;
-        let (cost, tokens, limit) = (self.cost, shape.tokens, time + self.limit);
-        Purchase { cost, tokens, value: self.weight, time, limit }
+        Purchase {
+            cost: self.cost,
+            tokens: shape.tokens,
+            value: self.weight,
+            time,
+            undrafted: time,
+        }
     }
 
     /// The plan has one segment for each of `trees`.
@@ -70,18 +94,25 @@ impl<'a> DraftBudget<'a> {
             candidates
                 .extend(Candidate::root(segment, part.weight).children(tree, None, part.room));
         }
-        let mut allowances = self.allowances;
+        let (mut allowances, mut to_catch_up) = (self.allowances, self.catch_up.allowance);
         while let Some(best) = candidates.pop() {
             let tree = &trees[best.segment];
             let Offer { source, is_own, .. } = tree[best.node];
-            let (price, allowance) =
-                (self.cost.further_token(purchase.tokens), allowances.of(is_own));
-            if price > *allowance {
+            let (price, allowance) = (purchase.price(), allowances.of(is_own));
+            let is_allowed = price <= *allowance && purchase.fits(self.limit);
+            let catches_up = !is_own
+                && price <= to_catch_up
+                && purchase.fits(self.limit.max(self.catch_up.allowance))
+                && self.catch_up.streams.contains(&plan.parts[best.segment].stream);
+            if !is_allowed && !catches_up {
                 continue;
             } else if !purchase.buy(best.value()) {
                 break;
             }
             *allowance = *allowance - price;
+            if !is_own {
+                to_catch_up = to_catch_up - price;
+            }
             let source = source.expect("only the root has none");
             let index = plan.add_draft(best.segment, best.draft, source, is_own);
             let room = plan.parts[best.segment].room;

@@ -231,6 +231,13 @@ impl DraftPasses {
     }
 }
 
+/// The tokens that peers' drafts should add to a stream in the next pass, with each counted by its weight.
+pub(super) fn offered_by_peers(needs: &[Need]) -> f32 {
+    let weight: f32 = needs.iter().map(|need| need.weight).sum();
+    let tokens: f32 = needs.iter().map(|need| need.weight * need.tokens_from_peers()).sum();
+    tokens / weight.max(f32::MIN_POSITIVE)
+}
+
 impl Prices {
     /// The weighted tokens that a delay costs.
     fn of(&self, time: Seconds) -> f32 {
@@ -254,6 +261,13 @@ impl Need<'_> {
             depths[node.index()] = depth.filter(|&depth| tree[node].is_verifiable_at(depth));
         }
         tree.nodes().filter(|node| depths[node.index()].is_some()).collect()
+    }
+
+    /// The tokens that the next pass should gain from peers' drafts.
+    fn tokens_from_peers(&self) -> f32 {
+        let chances = self.offers.products(NodeId::ROOT, |offer| offer.chance);
+        let from_peers = self.within_reach().into_iter().filter(|&node| !self.offers[node].is_own);
+        from_peers.map(|node| chances[node.index()]).sum()
     }
 
     /// The places in the stream's tree at which drafting pays, each with what it would gain.

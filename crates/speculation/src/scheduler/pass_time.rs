@@ -51,6 +51,11 @@ impl PassTime {
         self.plain + self.prefill + self.drafts + self.own_drafts
     }
 
+    /// The prefill that the baseline is not charged. Earlier drafts brought it, by ending replies sooner.
+    pub(crate) fn extra_prefill(&self) -> Seconds {
+        self.plain + self.prefill - self.baseline
+    }
+
     /// The same division for the operator, scaled so that its parts add up to the measured time.
     pub(crate) fn report(&self, counts: &TokenCounts) -> TimeUse {
         let scale = self.elapsed / (self.plain + self.prefill + self.drafts_expected).nonzero();

@@ -7,6 +7,24 @@ use crate::constants::passes::{LENT_TOKENS, LENT_TOKENS_FOR_ERRORS};
 use crate::seconds::Seconds;
 use crate::stream::Timing;
 
+/// Which of a stream's delays count against its slack.
+#[derive(Clone, Copy)]
+pub(super) enum Debts {
+    All,
+    /// Only the time that drafts themselves took, and not the prompts that they brought sooner.
+    ApartFromPrefill,
+}
+
+impl Debts {
+    /// The part of a stream's time that does not count.
+    pub(super) fn excused(self, timing: &Timing) -> Seconds {
+        match self {
+            Self::All => Seconds::ZERO,
+            Self::ApartFromPrefill => timing.extra_prefill,
+        }
+    }
+}
+
 /// A stream's slack. `baseline` is the present TPOT with no drafts.
 pub(super) fn left(timing: &Timing, baseline: Seconds, tolerance: f32) -> Seconds {
     with_loan(timing, baseline, tolerance, LENT_TOKENS)

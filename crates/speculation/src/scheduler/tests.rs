@@ -157,6 +157,20 @@ fn one_stream_with_no_slack_stops_the_peers_drafts_for_all_but_not_the_anchors_o
 }
 
 #[test]
+fn prefill_that_took_a_streams_slack_bars_peers_drafts_only_for_the_streams_that_are_ahead() {
+    let drafts = |extra_prefill| {
+        let mut anchor = Anchor::new(2).with_drafts();
+        let peer = anchor.scene.hire(1);
+        anchor.scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
+        anchor.set_slack(1, ms(-50.0));
+        anchor.scene.stream(1).timing.extra_prefill = extra_prefill;
+        Vec::from_iter(anchor.plan().batch.iter().map(|it| it.drafts.len()))
+    };
+    assert_eq!(drafts(ms(100.0)), [0, 3]);
+    assert_eq!(drafts(ms(50.0)), [0, 0], "the drafts themselves have taken all its slack");
+}
+
+#[test]
 fn a_pass_risks_only_part_of_the_least_slack() {
     let mut anchor = Anchor::new(2).with_drafts();
     anchor.set_slack(1, ms(5.0));
@@ -330,9 +344,12 @@ fn streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified() {
         own.add_step(anchor.scene.stream(stream), "", &[('x', 0.9)]);
         anchor.set_slack(stream, Seconds(-1.0));
     }
-    let Scene { streams, peers, now, .. } = &anchor.scene;
-    let plan = anchor.scheduler.plan(streams, peers, Some(&own), *now);
-    assert_eq!(Vec::from_iter(plan.batch.iter().map(|it| it.drafts.len())), [1; 8]);
+    for drafting in [Seconds::ZERO, ms(15.0)] {
+        anchor.scheduler.draft_passes.spent.drafting = drafting;
+        let Scene { streams, peers, now, .. } = &anchor.scene;
+        let plan = anchor.scheduler.plan(streams, peers, Some(&own), *now);
+        assert_eq!(Vec::from_iter(plan.batch.iter().map(|it| it.drafts.len())), [1; 8]);
+    }
 }
 
 /// Bug 71, which is still open for a young stream that may end long before its `max_tokens`.

@@ -53,7 +53,8 @@ impl Pass {
         let weight = self.plan.parts.iter().map(|part| part.weight).sum();
         let cost = &self.cost;
         let allowances = ByOrigin { own: Seconds::FOREVER, peers: Seconds::FOREVER };
-        DraftBudget { cost, weight, spent, limit, allowances }.spend(&mut self.plan, &self.trees);
+        DraftBudget { cost, weight, spent, limit, allowances, catch_up: CatchUp::default() }
+            .spend(&mut self.plan, &self.trees);
         let paths = |drafts: &[DraftNode]| {
             let path = |last: &DraftNode| {
                 let up = successors(Some(last), |node| Some(&drafts[node.parent?]));
