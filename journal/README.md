@@ -282,7 +282,7 @@ since changed; [a table below](#old-words) translates them.
 - [240](bug-240-timed-trials-end-a-harmless-stream.md): an attempt at bug 186 ended harmless streams, and was taken out.
 - [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
 - [242](bug-242-requests-copy-the-page.md): each request took its own copy of the chat page's settings.
-- [244](bug-244-anchor-takes-up-drafting-too-late.md) (open): after very good peers, an anchor takes up its own drafting too late.
+- [244](bug-244-anchor-takes-up-drafting-too-late.md): after very good peers, an anchor took up its own drafting too late.
 - [245](bug-245-own-drafts-that-turn-costly.md) (open): an anchor's own drafts keep too small a reserve against wrong costs.
 - [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
 - [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
@@ -312,6 +312,7 @@ since changed; [a table below](#old-words) translates them.
 - [300](bug-300-pause-between-the-choices-of-a-resume.md): a resume with several choices lost its reply if its gateway was paused before it had asked for them all.
 - [301](bug-301-pause-before-a-read-of-events.md): a client that resumed a response's events lost them if its gateway was paused before the answer.
 - [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
+- [311](bug-311-slower-anchor-is-crowded.md) (open): beside very good peers, an anchor that falls behind the others is crowded.
 - [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
 - [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.
 - [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.

@@ -50,7 +50,7 @@ A record of every pass showed two such spells. Each held one anchor for about 7 
 
 - **The anchor drafted in vain.** A stream with no slack may count on what the anchor's own drafts will save. But the reserve against wrong costs left only a tenth of that for verifying them.
   The anchor drafted for 75 streams in 16 ms, and then verified 30 tokens, so the streams fell further behind. Now, while a stream is out of slack, a pass may spend on the anchor's own drafts half of what one level of them
-  should save, less the time that drafting took (`speculation/src/scheduler.rs`). Peers' drafts keep the whole reserve.
+  should save (`speculation/src/scheduler.rs`). Peers' drafts keep the whole reserve.
 - **The anchor could not begin to draft.** Peers had served all its streams, so its draft model had read none of their texts. One draft pass has time to read only a few, and those few never repaid its fixed cost.
   Now a draft pass that begins a text is judged by what all the streams would gain once they have been read (`scheduler/draft_passes.rs`). The waste cap still bounds what its drafting can lose, and slack bounds its reading.
 
@@ -66,5 +66,5 @@ These are rehearsals of 200 clients with 5% of the chats private, from seed 505 
 With the second change but not the first, the worst TPOT at p99 of the 32 seeds was 74 ms, against 66 ms with both. No bound has been proved.
 Any change to the scheduler moves the spells to other seeds, so the two unit tests guard these changes better than the rehearsals do.
 
-An independent check switched off each of the two changes, and its unit test failed. The second is not a whole cure: an anchor can still be too slow to take up drafting ([bug 244](bug-244-anchor-takes-up-drafting-too-late.md)).
+An independent check switched off each of the two changes, and its unit test failed. The second was not a whole cure: an anchor could still be too slow to take up drafting ([bug 244](bug-244-anchor-takes-up-drafting-too-late.md)).
 The first made [bug 245](bug-245-own-drafts-that-turn-costly.md) worse. [Bug 220](bug-220-liars-slow-one-anchor.md#independent-check) lists what else was rehearsed.

@@ -1,6 +1,7 @@
-# Bug 244 (open): after very good peers, an anchor takes up its own drafting too late
+# Bug 244: after very good peers, an anchor took up its own drafting too late
 
-No token is wrong. The slowest replies take over 1.2 times as long as on the same anchor with no peers, which breaks promise 4.
+No token was wrong. The slowest replies took over 1.2 times as long as on the same anchor with no peers, which broke promise 4. The first load below can still break it, rarely and for
+another reason, which is [bug 311](bug-311-slower-anchor-is-crowded.md).
 
 ## How it showed
 An independent check of bugs [220](bug-220-liars-slow-one-anchor.md) and [121](bug-121-a-few-private-chats-crowd-other-anchors.md) rehearsed anchors that draft for themselves.
@@ -16,22 +17,53 @@ The first load needs no lie: 600 peers that draft perfectly gave 1.42, and 1.21 
 The bug is older than those fixes. With them switched off, the second load gave over 1.2 for one seed of the eleven. The first, with private chats and schemas added, gave 1.61 and 1.31 for two seeds, against 1.38 and 1.07 with them.
 
 ## Cause
-A record of every pass showed an anchor that left its draft model idle while its streams gained about one token a pass.
+A record of every pass showed three causes.
 
-`Scheduler::plan_drafts` prices a delay by the tokens that streams have lately gained from a pass. Very good peers raise that running average to between 4 and 7. When their drafts stop, it takes about 40 passes to fall,
-and until then a draft pass seems several times dearer than it is.
-- In the first load, a stream that was out of slack barred the peers' drafts for all the others. That lasted 2 s before the anchor drafted, and by then 54 of its 61 streams were short of slack.
-- In the second, a lone stream had no draft at all for over 35 passes.
+- **The bar on peers' drafts made things worse.** Very good peers end replies sooner, so over half of each pass is prefill, of which the baseline is charged only a quarter. A new stream that got no draft was out of slack after two such passes.
+  It then barred the peers' drafts for every stream, its own included, although verifying them cost only 6 ms of a pass of 70 ms. Each stream now gained one token a pass, and within a second 16 of 40 were out of slack.
+- **A delay was priced by tokens that were no longer coming.** `Scheduler::plan_drafts` used the running average of the tokens that a stream gains from a pass. Very good peers raise it to between 4 and 7, and it takes about 40 passes to fall.
+  Until then a draft pass seemed several times dearer than it was, so the draft model stayed idle. That was the whole cause in the second load.
+- **The anchor drafted in vain.** Once it did draft, it had many texts to read, and that time was deducted from what it might spend on verifying. It drafted for 56 streams in 26 ms, and then verified 12 tokens.
 
-Slack does not prevent this, since it compares with having no drafts, and not with the anchor's own.
+## Fix
+All three parts are in `speculation/src/scheduler`.
+- A stream with less slack than two passes take may catch up by its peers' drafts (`Scheduler::catch_up`). Those are limited as before, except that the limit does not count the prefill which earlier drafts brought sooner.
+  So a stream whose slack went on the drafts themselves still bars all peers, and streams that are ahead are still barred, which stems the prompts.
+- The price of a delay counts peers' tokens only as far as they are on offer for the next pass (`Averages::weighted_tokens_given`).
+- While a stream is out of slack, verifying the anchor's own drafts may take half of what one level of them should save, however long drafting took.
 
-## What was tried
-`Averages` also kept the tokens a pass that needed no peer. The price was multiplied by that figure plus the peers' tokens now on offer, divided by all the usual tokens a pass, but never raised. That changes nothing for an anchor with no peers.
+These are rehearsals. The figures are TPOT at p99, divided by that of the anchors with no peers before the fix. No bound has been proved.
 
-It mended the second load, whose three bad seeds then gave 0.95 to 1.00. But three of the first load's seven seeds still gave 1.20 to 1.27, and the perfect peers gave 1.69 in place of 1.42.
-Counting no peers' tokens while any stream was out of slack gave 1.60 for the test's seed, and also drafting as if there were no peers gave 1.65. So the price is not the first load's whole cause. The changes were taken out.
+| load | peers | seeds before | the worst before | seeds after | the worst after |
+|---|---|---|---|---|---|
+| 96 clients, 48 tokens | `fleet-nasty` | 8 | 1.40 | 32 | 1.44, which is bug 311 |
+| 96 clients, 48 tokens | 600 perfect ones | 8 | 1.42 | 36 | 0.77 |
+| 96 clients, 48 tokens | 600 perfect ones that all begin to lie at once | 4 | 1.41 | 15 | 1.08 |
+| 96 clients, 48 tokens, 2% private | `selective` | 8 | 1.14 | 8 | 1.13 |
+| 48 clients, 32 tokens | `selective` | 3 | 1.02 | 3 | 1.02 |
+| 3 clients, long replies | `selective` | 8 | 1.30 | 8 | 1.14 |
+
+In the first row, seven seeds of eight gave over 1.2 before, and their mean was 1.25. One of 32 does now, and the mean is 0.78.
+
+## What was tried and taken out
+- The second part alone mended the second load, but gave up to 1.91 in the first. The first two parts together gave up to 1.44.
+- Drafting for every stream as if there were no peers, while any was out of slack, gave 1.43 with the first two parts.
+- Letting a stream that could catch up count on its peers gave 1.20 with `selective` peers and replies of 32 tokens, against 1.02. The anchor went on from the peers' tokens, and that used up the time for verifying them.
+  Narrower forms of that change gave 1.38 and 1.50 for some seeds.
+
+## Cost
+In rehearsals of the peak with 600 peers, TPOT moved by under 1% at p50 and at p99, with the anchors' own drafts (two seeds) and without them (one seed).
+With 12 clients, 600 peers and the anchors' own drafts, TPOT rose by 3% at p50 and by 5% at p99 (two seeds). The likely cause is that the anchor now drafts where waiting for a peer would have paid.
+
+A stream whose slack went on prefill now also bears the drafts of other streams that are behind, up to its tolerance. The third part lets a pass spend more on the anchor's own drafts while a stream is out of slack,
+which is when [bug 245](bug-245-own-drafts-that-turn-costly.md) has its smaller reserve. That bug's table was not measured again.
 
 ## Test
-Both are expected to fail.
 - `a_busy_anchor_drafts_at_once_when_the_drafts_of_very_good_peers_are_barred`
 - `a_quiet_anchor_drafts_at_once_when_very_good_peers_fail_a_stream`
+- `prefill_that_took_a_streams_slack_bars_peers_drafts_only_for_the_streams_that_are_ahead`
+- `peers_tokens_are_expected_only_while_they_are_on_offer`
+- `streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified`, which now also has a case in which drafting took long
+
+## Independent check
+None has been made yet.

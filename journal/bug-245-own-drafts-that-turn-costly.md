@@ -21,7 +21,12 @@ Replies of 32 tokens with that draft model took 1.27 times as long as with no dr
 
 ## Cause
 `Scheduler::budget` let every pass spend on the anchor's own drafts half of what one level of them should save. That held whether or not any stream was out of slack. At ten times the cost it is about four passes,
-and a reply of 8 tokens can spare under two. The older part was not traced. A stream may count on what its own drafts will save even if they are then rejected, which is the likely cause.
+and a reply of 8 tokens can spare under two.
+
+The older part was traced for the third row of the second table below, after the first two parts of the fix of [bug 244](bug-244-anchor-takes-up-drafting-too-late.md). That row then gave 1.25.
+Each of the six waves with peers verified one draft token, which was accepted and added 103 ms. Those with no peers verified none, and their last stream took about 456 ms. So one token was enough to break the limit.
+The two anchors also cut the prompts into different chunks, so with peers the four streams ran together for a pass longer, which explains about a quarter of the difference.
+The reserve is sized to spend the whole 20%, by the length of the usual pass, so it leaves nothing for that, or for passes that shorten as other replies end.
 
 ## Fix of one part
 `Scheduler::budget` now grants the smaller reserve only while a decoding stream has no slack left. Granting it while a stream has less slack than one pass takes, or than one level of drafts saves,
