@@ -194,7 +194,7 @@ since changed; [a table below](#old-words) translates them.
 - [110](bug-110-cancelled-response-goes-on.md): a response that was read as cancelled went on.
 - [111](bug-111-slack-beside-private-chats.md) (open): beside private chats, short replies took over 1.14 times as long as with no drafts.
 - [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.
-- [113](bug-113-short-replies-slower-with-peers.md) (open): at peak, the shortest replies are slower with peers than with none.
+- [113](bug-113-short-replies-slower-with-peers.md): at peak, the shortest replies were slower with peers than with none.
 - [120](bug-120-drafts-in-the-prefill-pass.md): drafts in the pass that ended a prefill were outside every stream's slack.
 - [121](bug-121-a-few-private-chats-crowd-other-anchors.md): a few private chats crowded the streams that peers failed onto the other anchors.
 - [125](bug-125-random-crashes-end-an-innocent-stream.md): frequent crashes with another cause could end an innocent stream.

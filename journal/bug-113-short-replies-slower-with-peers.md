@@ -1,6 +1,6 @@
-# Bug 113: at peak, the shortest replies are slower with peers than with none
+# Bug 113: at peak, the shortest replies were slower with peers than with none
 
-This is fixed for short replies among long ones, where it came with the fixes made since efa2275. It is still open where every reply is short, as it was then.
+For short replies among long ones, it came with the fixes made since efa2275. Where every reply is short it was older, and had another fix.
 
 ## How it showed
 An independent check timed whole replies of 8 to 400 tokens at peak, from when each request was sent. The two programs ran side by side on one machine, with one seed.
@@ -26,17 +26,18 @@ The later part of the fix for bug 71 came with it, and keeps peers' drafts from 
 
 In rehearsals of the load above, whole replies at p99 took 1.12 and 0.99 times as long as with no peers before, for two seeds. For ten seeds they now take 0.90 to 0.96 times as long.
 
-## What is still open
+## Where every reply is short
 With 400 clients that all ask for 16 tokens, about four fifths of each pass is prefill. Every reply then takes nearly the same time with no peers: 170 ms a token at p50, and 183 at p99.
 Peers lower the median by 7 to 15%, but not evenly. Replies that end sooner bring their clients' next prompts sooner, and a stream whose drafts miss bears those prompts with no gain.
-With the fix, two seeds gave 1.03 and 1.10 times at p99, and 1.02 and 1.08 with the anchor's own drafts on. That is within promise 4, but it is not faster.
+With that fix alone, two seeds gave 1.03 and 1.10 times at p99, and 1.02 and 1.08 with the anchor's own drafts on. That is within promise 4, but it is not faster.
 
-Using no peers under such a load would make the two cases alike, so that chance decided which was faster, and would give up the gain at the median. It was not built.
+The fix of [bug 244](bug-244-anchor-takes-up-drafting-too-late.md) mended this too, since it lets a stream that those prompts have put out of slack catch up by its peers' drafts. Five seeds that gave 1.02 to 1.11 at p99 now give 0.88 to 0.93.
+Three seeds gave 0.91 to 0.97 with the anchor's own drafts on, and three gave 0.91 to 0.93 for replies of 8 tokens. This part has had no independent check.
 
 ## Test
 - `short_replies_among_long_ones_gain_from_peers_at_the_peak`
 - `a_peers_draft_for_a_short_reply_is_shallow_only_where_most_replies_are_short`
-- `peers_slow_none_of_the_shortest_replies_at_the_peak`, which is expected to fail. Its load gave 1.11 at efa2275 too.
+- `peers_slow_none_of_the_shortest_replies_at_the_peak`, whose load gave 1.11 at efa2275 too.
 
 ## Cost
 In the mixed load, peers now lower the median by 11%, where it was 13%.

@@ -33,7 +33,7 @@ So did `bench slow-peers --seed 70105`, for efa2275 and 9643a31. These are its T
 So at the peak, the anchors' own drafts leave replies at least 8% slower than they did, and slow peers now add almost nothing to those drafts. The cause was not traced.
 
 Some costs show only under other loads:
-- Where most replies are short, they gain less from peers, and [the slowest of them lose](bug-113-short-replies-slower-with-peers.md).
+- Where most replies are short, they [gain less from peers](bug-113-short-replies-slower-with-peers.md).
 - While a stream is out of slack, the anchor's own drafts have [a smaller reserve against wrong costs](bug-121-a-few-private-chats-crowd-other-anchors.md#cost), which makes [bug 245](bug-245-own-drafts-that-turn-costly.md) worse.
 - An anchor [drafts sooner when its peers offer little](bug-244-anchor-takes-up-drafting-too-late.md#cost). In rehearsals of a quiet hour with peers, that slowed replies by 3% at p50 and 5% at p99. The peak did not change.
 - Peers' drafts [borrow no slack](bug-71-short-replies.md). In rehearsals that takes 2% from the speed-up where many replies are short.

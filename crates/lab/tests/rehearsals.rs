@@ -154,9 +154,7 @@ fn short_replies_among_long_ones_gain_from_peers_at_the_peak() {
     assert!(speed_up > 1.0, "{speed_up}");
 }
 
-/// Bug 113, which is still open where every reply is short.
 #[test]
-#[should_panic(expected = "slower with peers than with none")]
 fn peers_slow_none_of_the_shortest_replies_at_the_peak() {
     let requests = Requests { max_reply_tokens: Some(16), ..Requests::default() };
     let plain = Rehearsal { requests, ..alone(400, 1_500) };
