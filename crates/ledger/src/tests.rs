@@ -138,6 +138,7 @@ impl Cluster {
             session,
             load: Load { report, revision: 0 },
             peers,
+            in_sight: vec![holders::OPENER, holders::OTHER],
             ..Heartbeat::default()
         }
     }
