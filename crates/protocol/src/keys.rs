@@ -12,7 +12,7 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 use self::provisional::Provenance;
-pub use self::provisional::Voters;
+pub use self::provisional::{UnixMillis, Voters};
 use crate::changes::ChangeId;
 use crate::integrity::CheckedMap;
 use crate::{AccountId, CallerId, JoinTokenId, Privacy};
@@ -195,10 +195,10 @@ impl Grants {
     pub fn record(&mut self, grants: Vec<Grant>, voters: Voters) {
         let held = self.clone();
         self.merge(grants.iter().map(Grant::committed));
-        if voters == Voters::Several {
+        if let Voters::Several(date) = voters {
             // A key that was already revoked here must not get credit for what has only now arrived.
-            self.seal(&held);
-            self.seal(&self.clone());
+            self.seal(&held, date);
+            self.seal(&self.clone(), date);
         }
     }
 
@@ -219,9 +219,8 @@ impl Grants {
                 return Err(KeyRefusal::NameTaken);
             }
             KeyAction::Add(new) => {
-                let mut new = new.committed();
-                new.provenance.added_by = (voters == Voters::One).then_some(operator);
-                vec![new]
+                let provenance = Provenance::of_addition(operator, voters);
+                vec![Grant { provenance, ..new.committed() }]
             }
             KeyAction::Revoke(name) => {
                 self.named(name).map(|it| it.revoked().committed()).collect()
@@ -335,10 +334,10 @@ mod tests {
     #[test]
     fn of_two_operators_who_revoke_each_other_the_second_can_do_nothing_more() {
         let mut keys = Grants::from(["ann", "bob", "cy"].map(operator).to_vec());
-        assert_eq!(keys.apply(operator("ann").caller(), &revoke("bob"), Several), Ok(()));
+        assert_eq!(keys.apply(operator("ann").caller(), &revoke("bob"), Several(None)), Ok(()));
         let (before, bob) = (keys.clone(), operator("bob").caller());
         for action in [revoke("ann"), KeyAction::Add(operator("back door"))] {
-            assert_eq!(keys.apply(bob, &action, Several), Err(KeyRefusal::NotAnOperator));
+            assert_eq!(keys.apply(bob, &action, Several(None)), Err(KeyRefusal::NotAnOperator));
         }
         assert_eq!(keys, before);
     }
@@ -346,7 +345,7 @@ mod tests {
     #[test]
     fn an_operator_may_retire_its_own_key_unless_it_is_the_last() {
         let mut keys = Grants::from(["ann", "bob"].map(operator).to_vec());
-        let mut retire = |name| keys.apply(operator(name).caller(), &revoke(name), Several);
+        let mut retire = |name| keys.apply(operator(name).caller(), &revoke(name), Several(None));
         assert_eq!(retire("ann"), Ok(()));
         assert_eq!(retire("bob"), Err(KeyRefusal::LastOperatorKey));
     }
@@ -388,7 +387,7 @@ mod tests {
         let api = |secret| Grant::new("app", Kind::ApiKey, KeyLimits::default(), secret);
         let mut keys = Grants::from(vec![operator("ann")]);
         let mut add =
-            |asker, new| keys.apply(operator(asker).caller(), &KeyAction::Add(new), Several);
+            |asker, new| keys.apply(operator(asker).caller(), &KeyAction::Add(new), Several(None));
         assert_eq!(add("ann", api("one")), Ok(()));
         assert_eq!(add("ann", api("two")), Err(KeyRefusal::NameTaken));
         assert_eq!(add("one", operator("bob")), Err(KeyRefusal::NotAnOperator));

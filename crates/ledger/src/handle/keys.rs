@@ -1,9 +1,10 @@
 //! The ledger's keys and join tokens, and its count of each token's terminals.
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use protocol::changes::ChangeCount;
-use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal, Voters};
+use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal, UnixMillis, Voters};
 use protocol::serving::Refusal;
 use tokio::sync::watch;
 
@@ -30,14 +31,26 @@ impl Ledger {
         let recorded = self.local.grants.borrow().clone();
         grants.retain(|grant| !recorded.covers(grant));
         let voters = self.voters_so_far();
-        if !grants.is_empty() || voters == Voters::Several && recorded.awaits_seal() {
+        if !grants.is_empty() || voters != Voters::One && recorded.awaits_seal() {
             self.try_commit(Command::RecordGrants(grants, voters)).await;
         }
     }
 
     fn voters_so_far(&self) -> Voters {
         // A replica that has no log yet may be about to found a ledger by itself.
-        if self.is_lone() || self.id().is_none() { Voters::One } else { Voters::Several }
+        if self.is_lone() || self.id().is_none() {
+            Voters::One
+        } else {
+            Voters::Several(self.date())
+        }
+    }
+
+    /// `None` if this machine's clock has plainly never been set.
+    fn date(&self) -> Option<UnixMillis> {
+        let running = self.settings.started + self.started.elapsed();
+        let now = self.settings.system_clock.map_or(running, |now| now());
+        let since_1970 = now.duration_since(UNIX_EPOCH).ok()?;
+        (now >= link::earliest_date()).then_some(UnixMillis(since_1970.as_millis() as u64))
     }
 
     /// Makes an operator's change, if the operator's key is in force when the change is applied.

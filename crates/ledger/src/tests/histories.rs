@@ -54,7 +54,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         let grant = super::changes::operator(&name.to_string());
         Command::RecordGrants(
             vec![if is_revoked { grant.revoked() } else { grant }],
-            Voters::Several,
+            Voters::Several(None),
         )
     };
     let command = prop_oneof![

@@ -323,8 +323,10 @@ fn of_two_orders_the_first_stands_and_a_late_copy_changes_nothing() {
 fn the_page_changes_only_for_a_key_in_force_from_the_latest_revision_and_within_bounds() {
     let (mut cluster, grant) =
         (Cluster::new(), |name| Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name));
-    cluster
-        .apply(Command::RecordGrants(vec![grant("ann"), grant("bob").revoked()], Voters::Several));
+    cluster.apply(Command::RecordGrants(
+        vec![grant("ann"), grant("bob").revoked()],
+        Voters::Several(None),
+    ));
     let page =
         |revision, prompt: &str| Page { revision, system_prompt: prompt.into(), ..Page::default() };
     for (asker, page, outcome) in [

@@ -137,17 +137,17 @@ fn history() -> Vec<Command> {
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");
     let claim = TerminalClaim { token: grant.token_id(), wanted: 3, limit: 4 };
     for change in [grant.clone(), grant.revoked()] {
-        cluster.apply(Command::RecordGrants(vec![change], Voters::Several));
+        cluster.apply(Command::RecordGrants(vec![change], Voters::Several(None)));
     }
     let operator = |name| Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name);
-    cluster.apply(Command::RecordGrants(vec![operator("ann")], Voters::Several));
+    cluster.apply(Command::RecordGrants(vec![operator("ann")], Voters::Several(None)));
     for (asker, action) in
         [("ann", KeyAction::Add(operator("bob"))), ("bob", KeyAction::Revoke("ann".into()))]
     {
         let change = KeyChange { id: cluster.change_id(asker), action };
         cluster.apply(Command::ChangeKeys(change, Voters::One));
     }
-    cluster.apply(Command::RecordGrants(vec![], Voters::Several));
+    cluster.apply(Command::RecordGrants(vec![], Voters::Several(None)));
     for asker in ["ann", "bob"] {
         let page = Page { revision: 1, system_prompt: asker.into(), ..Page::default() };
         let change = PageChange { id: cluster.change_id(asker), replaces: Some(0), page };

@@ -1,3 +1,4 @@
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use proptest::prelude::*;
@@ -7,6 +8,12 @@ use super::super::tests::{operator, revoke};
 use super::super::{KeyAction, KeyLimits};
 use super::Voters::{One, Several};
 use super::*;
+
+/// Several voters whose clock is right, so that each call gives a later date.
+fn several() -> Voters {
+    static CLOCK: AtomicU64 = AtomicU64::new(1);
+    Several(Some(UnixMillis(CLOCK.fetch_add(1, Ordering::Relaxed))))
+}
 
 fn image() -> Grants {
     ["ann", "bob", "cy"].map(|name| operator(name).committed()).to_vec().into()
@@ -37,7 +44,7 @@ fn merged(first: &Grants, second: &Grants) -> Grants {
 fn reading(mut ledger: Grants, folders: &[&Grants]) -> Grants {
     for folder in folders {
         let keyring = merged(folder, &ledger);
-        ledger.record(keyring.iter().filter(|it| !ledger.covers(it)).cloned().collect(), Several);
+        ledger.record(keyring.iter().filter(|it| !ledger.covers(it)).cloned().collect(), several());
         assert_eq!(merged(&keyring, &ledger), ledger, "the node would never stop sending its keys");
     }
     ledger
@@ -65,7 +72,7 @@ fn attacked_pilot() -> Grants {
 #[test]
 fn the_keys_that_a_revoked_operator_adds_on_an_old_copy_are_revoked_whichever_ledger_is_kept() {
     let pilot = attacked_pilot();
-    for voters in [One, Several] {
+    for voters in [One, several()] {
         let real = grown(after(image(), voters, [("ann", add("dee")), ("ann", revoke("bob"))]));
         for (kept, other) in [(&real, &pilot), (&pilot, &real)] {
             assert_eq!(names(&reading(kept.clone(), &[other])), ["ann", "cy", "dee"]);
@@ -77,7 +84,7 @@ fn the_keys_that_a_revoked_operator_adds_on_an_old_copy_are_revoked_whichever_le
 
 #[test]
 fn they_are_revoked_even_if_the_old_copy_grows_before_it_hears_of_the_others() {
-    let real = after(image(), Several, [("ann", revoke("bob"))]);
+    let real = after(image(), several(), [("ann", revoke("bob"))]);
     assert_eq!(names(&reading(grown(attacked_pilot()), &[&real])), ["ann", "cy"]);
     assert_eq!(names(&reading(Grants::default(), &[&attacked_pilot(), &real])), ["ann", "cy"]);
 }
@@ -97,7 +104,7 @@ fn a_revocation_in_a_folder_undoes_as_much_as_one_by_an_operator() {
 #[test]
 fn what_an_operator_did_on_a_pilot_outlasts_its_revocation_a_recovery_and_a_fresh_start() {
     let pilot = after(image(), One, [("bob", add("dee")), ("bob", revoke("cy"))]);
-    for voters in [One, Several] {
+    for voters in [One, several()] {
         let later = after(pilot.clone(), voters, [("ann", revoke("bob"))]);
         for ledger in [Grants::default(), image(), pilot.clone(), later.clone()] {
             for folders in [[&pilot, &later], [&later, &pilot]] {
@@ -109,22 +116,22 @@ fn what_an_operator_did_on_a_pilot_outlasts_its_revocation_a_recovery_and_a_fres
 
 #[test]
 fn changes_that_a_recovery_lost_return_although_their_author_has_been_revoked_since() {
-    let lost = after(image(), Several, [("bob", add("dee")), ("bob", revoke("cy"))]);
-    let recovered = after(image(), Several, [("ann", revoke("bob"))]);
+    let lost = after(image(), several(), [("bob", add("dee")), ("bob", revoke("cy"))]);
+    let recovered = after(image(), several(), [("ann", revoke("bob"))]);
     assert_eq!(names(&reading(recovered, &[&lost])), ["ann", "dee"]);
 }
 
 #[test]
 fn what_an_operator_in_force_does_on_an_old_copy_reaches_the_others() {
     let pilot = after(image(), One, [("ann", add("dee")), ("ann", revoke("cy"))]);
-    let real = after(image(), Several, [("ann", revoke("bob"))]);
+    let real = after(image(), several(), [("ann", revoke("bob"))]);
     assert_eq!(names(&reading(real, &[&pilot])), ["ann", "dee"]);
 }
 
 /// The cluster is lost and begun again from its pilot's image. One of its folders turns up later.
 #[test]
 fn an_old_folder_that_has_retired_an_operator_brings_back_no_key_that_the_operator_revoked() {
-    let old_folder = after(image(), Several, [("ann", revoke("bob"))]);
+    let old_folder = after(image(), several(), [("ann", revoke("bob"))]);
     let app = KeyAction::Add(Grant::new("app", Kind::ApiKey, KeyLimits::default(), "app"));
     let cluster = grown(after(image(), One, [("ann", app), ("bob", revoke("app"))]));
     assert_eq!(names(&reading(cluster, &[&old_folder])), ["ann", "cy"]);
@@ -133,7 +140,7 @@ fn an_old_folder_that_has_retired_an_operator_brings_back_no_key_that_the_operat
 #[test]
 fn a_thief_cannot_bring_a_key_back_by_revoking_the_operator_who_revoked_it_on_a_pilot() {
     let pilot = after(image(), One, [("ann", revoke("bob"))]);
-    let others = after(image(), Several, [("bob", revoke("ann"))]);
+    let others = after(image(), several(), [("bob", revoke("ann"))]);
     assert_eq!(names(&reading(others, &[&pilot])), ["cy"]);
 }
 
@@ -147,9 +154,9 @@ fn a_long_chain_of_keys_from_an_old_copy_does_not_stall_the_ledger() {
         author = key.caller();
         key
     }));
-    let mut real = after(image(), Several, [("ann", revoke("bob"))]);
+    let mut real = after(image(), several(), [("ann", revoke("bob"))]);
     let began = Instant::now();
-    real.record(chain, Several);
+    real.record(chain, several());
     assert!(began.elapsed() < Duration::from_secs(60), "the ledger stalls");
     assert_eq!(names(&real), ["ann", "cy"]);
 }
@@ -159,18 +166,67 @@ fn a_long_chain_of_keys_from_an_old_copy_does_not_stall_the_ledger() {
 #[should_panic(expected = "an honest key is lost")]
 fn a_key_from_a_pilot_outlasts_its_authors_retirement_by_a_cluster_that_never_had_it() {
     let pilot = after(image(), One, [("bob", add("dee"))]);
-    let from_a_backup = after(image(), Several, [("ann", revoke("bob"))]);
+    let from_a_backup = after(image(), several(), [("ann", revoke("bob"))]);
     assert!(reading(from_a_backup, &[&pilot]).find("dee").is_some(), "an honest key is lost");
+}
+
+/// Bug 235.
+#[test]
+fn a_key_that_a_revoked_operator_adds_after_an_old_copy_has_grown_is_revoked() {
+    let real = after(image(), several(), [("ann", revoke("bob"))]);
+    let regrown = after(grown(image()), several(), [("bob", add("back door"))]);
+    let met = reading(real, &[&regrown]);
+    assert!(met.find("back door").is_none(), "the revoked operator has a key again");
+}
+
+#[test]
+fn a_chain_of_keys_falls_although_the_old_copy_grows_in_the_middle_of_it_and_seals_them() {
+    let real = after(image(), several(), [("ann", revoke("bob"))]);
+    let regrown = grown(after(image(), One, [("bob", add("second"))]));
+    let changes = [("second", add("third")), ("third", revoke("second")), ("third", revoke("bob"))];
+    let regrown = after(regrown, several(), changes);
+    for (kept, other) in [(&real, &regrown), (&regrown, &real)] {
+        assert_eq!(names(&reading(kept.clone(), &[other])), ["ann", "cy"]);
+    }
+}
+
+/// Dee's own key falls, which is bug 234.
+#[test]
+fn a_key_that_falls_with_its_author_does_not_take_along_what_it_had_added_on_a_grown_cluster() {
+    let lost = grown(after(image(), One, [("bob", add("dee"))]));
+    let lost = after(lost, several(), [("dee", add("eve"))]);
+    let from_a_backup = after(image(), several(), [("ann", revoke("bob"))]);
+    assert_eq!(names(&reading(from_a_backup, &[&lost])), ["ann", "cy", "eve"]);
+}
+
+#[test]
+fn a_clock_that_was_never_set_revokes_no_key_that_a_recovery_lost() {
+    for (adding, revoking) in [(several(), Several(None)), (Several(None), several())] {
+        let lost = after(image(), adding, [("bob", add("dee"))]);
+        let recovered = after(image(), revoking, [("ann", revoke("bob"))]);
+        assert_eq!(names(&reading(recovered, &[&lost])), ["ann", "cy", "dee"]);
+    }
 }
 
 /// See `journal/bug-235-revoked-operator-on-a-regrown-pilot.md`.
 #[test]
 #[should_panic(expected = "the revoked operator has a key again")]
-fn a_key_that_a_revoked_operator_adds_after_an_old_copy_has_grown_is_revoked() {
-    let real = after(image(), Several, [("ann", revoke("bob"))]);
-    let regrown = after(grown(image()), Several, [("bob", add("back door"))]);
+fn a_revoked_operators_key_is_revoked_although_the_regrown_copys_clock_runs_on_from_its_image() {
+    let slow = several();
+    let real = after(image(), several(), [("ann", revoke("bob"))]);
+    let regrown = after(grown(image()), slow, [("bob", add("back door"))]);
     let met = reading(real, &[&regrown]);
     assert!(met.find("back door").is_none(), "the revoked operator has a key again");
+}
+
+/// See `journal/bug-234-honest-key-falls-with-its-author.md`.
+#[test]
+#[should_panic(expected = "an honest key is lost")]
+fn a_key_that_a_recovery_lost_returns_although_a_slow_clock_dated_its_authors_retirement() {
+    let slow = several();
+    let lost = after(image(), several(), [("bob", add("dee"))]);
+    let recovered = after(image(), slow, [("ann", revoke("bob"))]);
+    assert!(reading(recovered, &[&lost]).find("dee").is_some(), "an honest key is lost");
 }
 
 /// Something that a ledger does, to the last copy of the grants or to a restored one.
@@ -183,9 +239,11 @@ struct Step {
     revoked: Option<Index>,
 }
 
+/// Their dates are in any order, as those of wrong clocks are.
 fn any_steps() -> impl Strategy<Value = Vec<Step>> {
     let sometimes = |chance| prop::option::weighted(chance, any::<Index>());
-    let voters = prop_oneof![2 => Just(One), 1 => Just(Several)];
+    let date = prop::option::weighted(0.9, (0..8_u64).prop_map(UnixMillis));
+    let voters = prop_oneof![Just(One), date.prop_map(Several)];
     let step = (sometimes(0.3), sometimes(0.3), voters, any::<Index>(), sometimes(0.5)).prop_map(
         |(restored, folder, voters, asker, revoked)| Step {
             restored,
