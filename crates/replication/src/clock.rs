@@ -9,7 +9,7 @@ use tokio::time::Instant;
 pub(crate) type WallTime = Duration;
 
 /// A smaller difference from the machine's clock is taken for an error of reading.
-const LEAST_STEP: Duration = Duration::from_millis(100);
+pub(crate) const LEAST_STEP: Duration = Duration::from_millis(100);
 
 /// A clock that follows tokio's, so that it works in simulated time too, and so that a step of the
 /// machine's clock can be measured.

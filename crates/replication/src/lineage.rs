@@ -50,7 +50,7 @@ pub(crate) struct Fork {
     pub(crate) generation: u64,
     /// The last entry that it kept.
     pub(crate) kept: LogId,
-    /// When it was ordered, by the clock of the replica that took the order.
+    /// When it was ordered, by the slowest clock that the replica which took the order knew of.
     pub(crate) ordered: WallTime,
     /// Only one replica had voted until then, and that one may go on alone with a good disk.
     pub(crate) was_lone: bool,

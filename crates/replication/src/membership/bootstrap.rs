@@ -102,6 +102,7 @@ fn begin(
             // begin the same generation.
             let previous = lineage.branch().ledger.generation >> 32;
             let generation = ordered.as_secs().max(previous + 1) << 32 | u64::from(seed as u32);
+            let ordered = node.log.by_slowest_clock(ordered);
             lineage.forks.push(Fork { generation, kept, ordered, was_lone });
             lineage
         }

@@ -133,6 +133,10 @@ impl<'a> Survey<'a> {
         let is_served =
             answers.iter().any(|it| it.serving && it.summary.branch() == self.best.branch());
         let voters = self.voters();
+        let times = Vec::from_iter(answers.iter().map(|report| report.summary.taken));
+        let others = Vec::from_iter(voters.keys().filter(|id| **id != node.settings.id));
+        let is_complete = !others.is_empty() && others.iter().all(|id| reports.contains_key(id));
+        node.log.compare_clocks(taken, &times, is_complete);
         let (reports, learners) = reports.into_iter().partition(|(id, _)| voters.contains_key(id));
         let boots = |reports: &BTreeMap<_, Report>| {
             Vec::from_iter(reports.iter().map(|(id, report)| (*id, report.boot_id)))
@@ -188,7 +192,6 @@ impl<'a> Survey<'a> {
     fn choose_best(&mut self, answers: &[&Report], taken: WallTime) {
         let node = self.node;
         answers.iter().flat_map(|it| &it.summary.lineage).for_each(|its| node.log.learn_from(its));
-        answers.iter().for_each(|report| node.log.hear_time(report.summary.taken));
         let own = LogSummary { taken, ..node.log.summary() };
         let candidates = answers.iter().copied().filter(|report| may_interrupt(node, report));
         let latest = best_of(&own, candidates).map_or(&own, |report| &report.summary);

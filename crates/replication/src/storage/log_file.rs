@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use protocol::{Address, AnchorId, decode, encode};
@@ -36,6 +37,9 @@ pub(super) struct Header {
     pub(super) lineage: Option<Lineage>,
     /// No command has been added to the log after this time.
     pub(super) commands_until: WallTime,
+    /// How fast this machine's clock may be: how far it was ahead of the slowest voter's when they
+    /// were last compared, plus its jumps forward since.
+    pub(super) clock_ahead_by: Duration,
     /// Where a ledger was found that this one yields to. It is kept until the log has caught up.
     pub(super) lead: Option<Address>,
     /// The log has reached a floor since it was last empty, and has lost nothing since.

@@ -89,6 +89,29 @@ fn clocks_that_are_wrongly_set_back_lose_no_commit() {
     meet_and_keep_the_text(cluster);
 }
 
+/// Every machine is suspended for an hour, which each anchor sees as a jump of its clock.
+#[test]
+fn a_jump_of_the_clock_keeps_no_anchor_from_rejoining_once_the_clocks_have_been_compared() {
+    let mut cluster = Cluster::new(3, 8);
+    cluster.anchors().for_each(|anchor| cluster.set_clock_behind(anchor, HOUR));
+    cluster.recovers();
+    cluster.anchors().for_each(|anchor| cluster.set_clock_behind(anchor, Duration::ZERO));
+    cluster.run(ms(1_000));
+    cluster.restart_after(0, |_| {});
+    cluster.commits_through(&[0, 1, 2]);
+    cluster.allow_splits();
+    cluster.kill(0);
+    keep(&mut cluster, 1, "before the order");
+    (1..3).for_each(|anchor| cluster.kill(anchor));
+    cluster.run(ms(1_000));
+    cluster.start(0);
+    force_recovery(&mut cluster);
+    (1..3).for_each(|anchor| cluster.start(anchor));
+    cluster.commits_through(&[0, 1, 2]);
+    assert_eq!(cluster.ledger(1), cluster.ledger(0));
+    cluster.take_restarts();
+}
+
 /// Anchors 1 and 2 start again with slow clocks.
 fn restart_behind(cluster: &mut Cluster, lag: Duration) {
     for anchor in 1..3 {

@@ -87,9 +87,20 @@ fn meet_the_grown_cluster(cluster: &mut Cluster) {
     assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
 }
 
-/// Anchors 1 and 2 commit a text after the order, while the source's clock is fast. When the sides
-/// meet, every clock agrees, and every disk reads as if the text had come before the order.
+/// Anchors 1 and 2 commit a text after the order, while the source's clock is fast. It goes wrong
+/// and is put right while the source is stopped and cut off. When the sides meet, every clock agrees, and
+/// every disk reads as if the text had come before the order.
 fn misled_by_a_clock(compact_every: Duration) -> Cluster {
+    let mut cluster = with_a_fast_source(compact_every, |cluster| {
+        cluster.set_clock_behind_unseen(0, Duration::ZERO);
+    });
+    cluster.commits_through(&[0, 1, 2]);
+    cluster.take_restarts();
+    cluster
+}
+
+/// The same, but `set_forward` says how the clock goes wrong. Returns as the sides meet.
+fn with_a_fast_source(compact_every: Duration, set_forward: fn(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::new(3, 5);
     cluster.record_memberships();
     for anchor in cluster.anchors() {
@@ -97,7 +108,7 @@ fn misled_by_a_clock(compact_every: Duration) -> Cluster {
         cluster.set_clock_behind(anchor, ms(5_000));
     }
     cluster.recovers();
-    cluster.set_clock_behind(0, Duration::ZERO);
+    set_forward(&mut cluster);
     part(&mut cluster);
     cluster.anchors().for_each(|anchor| cluster.kill(anchor));
     cluster.set_clock_behind(0, ms(5_000));
@@ -105,8 +116,6 @@ fn misled_by_a_clock(compact_every: Duration) -> Cluster {
     cluster.heal();
     cluster.hide_from_operators(&[]);
     cluster.anchors().for_each(|anchor| cluster.start(anchor));
-    cluster.commits_through(&[0, 1, 2]);
-    cluster.take_restarts();
     cluster
 }
 
@@ -247,6 +256,24 @@ fn voters_that_were_cut_back_for_a_recovery_do_not_resume_the_old_branch_without
         cluster.commits_through(&[1, 2, 3, 4]);
         let has_text = |anchor| cluster.state(anchor).kept == ["on the old branch"];
         assert!((1..5).all(|anchor| has_text(anchor) != source_returns));
+        cluster.take_restarts();
+    }
+}
+
+/// Bug 93. The source sees its clock jump, or else starts with it and hears the others' clocks.
+#[test]
+fn commits_from_after_the_order_stay_in_the_log_if_the_source_could_tell_that_its_clock_was_fast() {
+    let jump: fn(&mut Cluster) = |cluster| cluster.set_clock_behind(0, Duration::ZERO);
+    let restart = |cluster: &mut Cluster| {
+        cluster.kill(0);
+        cluster.set_clock_behind(0, Duration::ZERO);
+        cluster.start(0);
+        cluster.commits_through(&[0, 1, 2]);
+    };
+    for set_forward in [jump, restart] {
+        let mut cluster = with_a_fast_source(COMPACT_EVERY, set_forward);
+        cluster.run(2 * COMPACT_EVERY + ms(5_000));
+        assert_eq!([1, 2].map(|anchor| cluster.stored(anchor).kept), [["after the order"]; 2]);
         cluster.take_restarts();
     }
 }

@@ -8,7 +8,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use protocol::Address;
 
 use super::{Log, Memory};
-use crate::clock::{WallTime, is_plausible};
+use crate::clock::{LEAST_STEP, WallTime, is_plausible};
 use crate::lineage::{Branch, Lineage};
 use crate::lock;
 use crate::raft::LogId;
@@ -28,6 +28,11 @@ impl Memory {
         }
     }
 
+    fn set_clock_ahead_by(&mut self, ahead_by: Duration) {
+        self.unwritten.header |= self.header.clock_ahead_by != ahead_by;
+        self.header.clock_ahead_by = ahead_by;
+    }
+
     /// Records that an entry has been committed beyond each fork before `entry`.
     pub(super) fn complete_forks_before(&mut self, entry: LogId) {
         let pending = self.header.lineage.as_mut().filter(|lineage| lineage.is_pending());
@@ -45,10 +50,15 @@ impl Memory {
 
 impl Log {
     /// The time of day. If the machine's clock has jumped forward, it may have been slow at the last
-    /// command, so the time of that moves with it.
+    /// command, so the time of that moves with it. Or it may be fast now, which is recorded too.
     pub(crate) fn now(&self) -> WallTime {
         let mut memory = lock(&self.0.memory);
-        let step = memory.clock.follow_system();
+        let (before, step) = (memory.clock.now(), memory.clock.follow_system());
+        if !step.is_zero() && is_plausible(before) {
+            let ahead_by = memory.header.clock_ahead_by + step;
+            memory.set_clock_ahead_by(ahead_by);
+            self.0.changed.notify_one();
+        }
         if !step.is_zero() && !memory.header.commands_until.is_zero() {
             let latest = memory.clock.latest() + RECORD_AHEAD;
             let until = &mut memory.header.commands_until;
@@ -59,9 +69,25 @@ impl Log {
         memory.clock.now()
     }
 
-    /// See [`Clock::hear`](crate::clock::Clock::hear).
-    pub(crate) fn hear_time(&self, time: WallTime) {
-        lock(&self.0.memory).clock.hear(time);
+    /// Takes in what other replicas' clocks showed in answer to a question that was asked at `asked`.
+    /// Earlier differences are forgotten only if `times` has that of every other voter.
+    pub(crate) fn compare_clocks(&self, asked: WallTime, times: &[WallTime], is_complete: bool) {
+        let slowest = times.iter().copied().filter(|&time| is_plausible(time)).min();
+        let ahead_by = asked.saturating_sub(slowest.unwrap_or(asked));
+        self.change(|memory| {
+            times.iter().for_each(|&time| memory.clock.hear(time));
+            let known = if is_complete { Duration::ZERO } else { memory.header.clock_ahead_by };
+            // Rounds come often, and each measures a slightly different value.
+            if ahead_by.max(known).abs_diff(memory.header.clock_ahead_by) > LEAST_STEP {
+                memory.set_clock_ahead_by(ahead_by.max(known));
+            }
+        });
+    }
+
+    /// What the slowest clock that this replica knows of showed when its own showed `time`. An order
+    /// is dated by it, since one that is dated too late would give up later commands.
+    pub(crate) fn by_slowest_clock(&self, time: WallTime) -> WallTime {
+        time.saturating_sub(lock(&self.0.memory).header.clock_ahead_by)
     }
 
     /// The branch that this replica follows, whether or not its log has reached it.
@@ -164,10 +190,18 @@ impl Log {
     /// is stored.
     pub(crate) fn clear(&self, lineage: Lineage) {
         self.change(|memory| {
-            let Header { lead, ballot, joining_since, .. } = std::mem::take(&mut memory.header);
+            let Header { lead, ballot, joining_since, clock_ahead_by, .. } =
+                std::mem::take(&mut memory.header);
             // No operator has emptied this log, so any removal of its anchor still holds.
             let (lineage, joining_since) = (Some(lineage), joining_since.or(Some(0)));
-            memory.header = Header { lineage, lead, ballot, joining_since, ..Header::default() };
+            memory.header = Header {
+                lineage,
+                lead,
+                ballot,
+                joining_since,
+                clock_ahead_by,
+                ..Header::default()
+            };
             memory.unwritten.header = true;
             memory.purged = None;
             memory.entries.clear();
