@@ -124,9 +124,12 @@ impl<'a> Survey<'a> {
             leads.extend(callers.filter(|(id, _)| !self.reports.contains_key(id)).map(|it| it.1));
         }
         let introductions = leads.iter().map(|address| introduce(&node.connections.links, address));
-        let (reports, introductions, recovered) =
-            join3(join_all(calls), join_all(introductions), self.recovered_learners(&asked)).await;
-        let reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
+        let (reports, introductions, unasked) =
+            join3(join_all(calls), join_all(introductions), self.other_learners(&asked)).await;
+        let mut reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
+        let (empty, recovered): (Vec<_>, _) =
+            unasked.into_iter().partition(|report| report.summary.last.is_none());
+        reports.extend(empty.into_iter().map(|report| (report.id, report)));
         let answers = reports.values().chain(introductions.iter().flatten()).chain(&recovered);
         let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
         self.choose_best(&answers, taken);
@@ -170,8 +173,9 @@ impl<'a> Survey<'a> {
     }
 
     /// The reports of learners that have been through a later recovery, of which no voter may know.
+    /// If one of two voters is empty, those of empty learners count too: see [`Witnesses`].
     /// Only a voter that is starting asks, and not for long, since a learner may well be dead.
-    async fn recovered_learners(&self, asked: &BTreeMap<AnchorId, Member>) -> Vec<Report> {
+    async fn other_learners(&self, asked: &BTreeMap<AnchorId, Member>) -> Vec<Report> {
         let node = self.node;
         let Some(own) = self.best.ledger().filter(|_| self.is_voter() && node.raft.get().is_none())
         else {
@@ -182,7 +186,11 @@ impl<'a> Survey<'a> {
         let calls = learners.map(async |(id, member)| {
             let call = node.connections.get(*id, member).control.call(Request::Report);
             let Ok(Ok(Reply::Report(report))) = timeout(LEASE, call).await else { return None };
-            report.summary.ledger()?.supersedes(own).then_some(*report)
+            let is_recovered = report.summary.ledger().is_some_and(|its| its.supersedes(own));
+            let is_witness = report.summary.last.is_none()
+                && member.ever_consulted
+                && self.witnesses().is_one_of_two_empty();
+            (is_recovered || is_witness).then_some(*report)
         });
         join_all(calls).await.into_iter().flatten().collect()
     }

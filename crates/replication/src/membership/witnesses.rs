@@ -20,9 +20,23 @@ pub(super) struct Witnesses<'a> {
 impl Witnesses<'_> {
     /// Whether the empty members could have committed an entry by themselves. That entry may be the
     /// next membership, whose own quorum commits it: one with a member that is about to vote, or
-    /// one without a voter, of which half of an even number is a majority.
+    /// one without a voter, of which half of an even number is a majority. One of two voters is no
+    /// quorum, but it makes one with a learner that may since have had its vote back.
     pub(super) fn is_quorum_empty(&self) -> bool {
         self.is_quorum(|report| self.is_empty(report))
+    }
+
+    /// Whether an empty learner would make that so.
+    pub(super) fn is_one_of_two_empty(&self) -> bool {
+        self.is_one_of_two(|report| self.is_empty(report))
+    }
+
+    fn is_one_of_two(&self, is_empty: impl Fn(&Report) -> bool) -> bool {
+        let voters = BTreeSet::from_iter(self.log.members.voter_ids());
+        // One that has set its log aside would take it back if no leader appeared, and restart for ever.
+        let has_lost_log = |it: &Report| is_empty(it) && !it.has_aside;
+        voters.len() == 2
+            && self.reports.iter().any(|it| voters.contains(&it.id) && has_lost_log(it))
     }
 
     fn is_quorum(&self, is_empty: impl Fn(&Report) -> bool) -> bool {
@@ -33,7 +47,11 @@ impl Witnesses<'_> {
             2 * count > ids.len() || (2 * count == ids.len() && count > 1)
         };
         let consulted = self.log.members.nodes().filter(|(_, member)| member.consulted);
-        has_empty_quorum(self.log.members.voter_ids().collect())
+        let voters = BTreeSet::from_iter(self.log.members.voter_ids());
+        let former = self.log.members.nodes().filter(|(_, member)| member.ever_consulted);
+        let mut former = former.map(|(id, _)| id).filter(|id| !voters.contains(id));
+        (self.is_one_of_two(&is_empty) && former.any(|id| empty.contains(id)))
+            || has_empty_quorum(voters)
             || has_empty_quorum(consulted.map(|(id, _)| *id).collect())
     }
 

@@ -438,18 +438,32 @@ pub(crate) fn retire_and_restore(cluster: Cluster, old: &DiskCopy) -> Cluster {
     cluster
 }
 
-/// `journal/bug-138-retired-anchors-with-no-record.md` says what this and the next cannot be
-/// told from.
-#[test]
-#[should_panic(expected = "retired anchors formed a second cluster")]
-fn erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted() {
+/// Anchor 0 gets a disk from a time when anchor 2 had lost its vote.
+fn retire_with_a_copy_of_two_voters() -> Cluster {
     let mut cluster = founded(3, 3, 17);
     cluster.kill(2);
     cluster.run(ms(3_000));
     let old = cluster.disk(0).copy();
     cluster.start(2);
     cluster.recovers_on(&[0, 1, 2]);
-    assert_no_second_cluster(retire_and_restore(cluster, &old));
+    retire_and_restore(cluster, &old)
+}
+
+#[test]
+fn erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted() {
+    assert_no_second_cluster(retire_with_a_copy_of_two_voters());
+}
+
+/// `journal/bug-138-retired-anchors-with-no-record.md` says what this and the next cannot be
+/// told from.
+#[test]
+#[should_panic(expected = "retired anchors formed a second cluster")]
+fn two_retired_anchors_do_not_serve_from_a_copy_of_two_voters_while_the_third_stays_off() {
+    let mut cluster = retire_with_a_copy_of_two_voters();
+    cluster.allow_splits();
+    cluster.start(0);
+    cluster.restart_after(1, MemoryDisk::wipe);
+    assert_the_retired_commit_nothing(cluster);
 }
 
 #[test]
