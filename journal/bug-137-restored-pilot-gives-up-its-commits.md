@@ -61,3 +61,6 @@ The scripts of bugs 3 to 6 hold together with the rule of [bug 138](bug-138-reti
 
 That check also judged the changed tests. The old ones required a confirmed commit to be given up, which was this bug, and the new ones make the same checks of the copy. The test that was expected to fail
 accepted a copy, and now requires the commit in the log itself.
+
+A third check looked for anything outside the disk that could tell the server of its successors. Other nodes cannot, since it is cut off. A long gap since its last write is also that of a pilot which was switched off, and a fresh image has none.
+A hypervisor's generation id also changes when a sound pilot is restored, and does not when only a disk is put back. So the argument stands.

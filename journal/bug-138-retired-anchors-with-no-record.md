@@ -17,6 +17,7 @@ The fix of [bug 23](bug-23-retired-anchors-form-a-second-cluster.md) needs a wit
 ## Fix
 If the empty members could have committed an entry by themselves, they take up no log until an operator forces a recovery (`membership/witnesses.rs`). They could if they are most of the voters, or half of four or more. The count is made both
 with and without a member that is about to vote, since the next membership is committed by its own quorum. They first ask every learner, which may know of a later ledger.
+One of two voters counts as enough if a learner that used to vote answers and is empty too, since that learner may have had its vote back.
 
 Voters are expected to be empty just after a founding or a recovery. So the rule does not apply until some member has served that ledger, or the anchor that took the order to recover has restarted.
 
@@ -29,7 +30,7 @@ In each case the retired anchors have the same files, and get the same messages,
 
 | the retired anchors | what that looks like |
 |---|---|
-| One is restored from a copy that was made while only two voted. The other of those two is erased, and has no later record. | An anchor gets a new machine while the third is dead (A10 and D4). |
+| One is restored from a copy that was made while only two voted. The other of those two is erased, and has no later record. The third is off, or has a copy of the same time. | An anchor gets a new machine while the third is dead (A10 and D4). |
 | All the voters died together, at most half are erased, and the learner that was recovered is out of reach. `anchors recover` warns of it ([bug 91](bug-91-returning-voters-split-the-ledger.md)). | A restart beside a dead learner (A10). |
 
 `draftmesh secrets rotate --revoke-old` makes the other nodes refuse retired anchors.
@@ -44,17 +45,19 @@ In each case the retired anchors have the same files, and get the same messages,
 - `erased_anchors_that_have_served_do_not_carry_out_a_founding_that_an_old_disk_holds`
 - `erased_anchors_with_no_record_do_not_carry_out_a_founding_that_an_old_disk_holds`, which used to be expected to fail
 - `erased_retired_anchors_do_not_carry_out_a_recovery_whose_source_has_been_cut_off_ever_since`
+- `erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted`, which used to be expected to fail
 - `empty_survivors_that_restart_during_a_recovery_carry_it_out_when_it_is_ordered_again`
 - `founders_that_all_restart_with_one_log_ask_for_the_founding_again_and_then_serve`
 - `two_voters_that_lose_their_disks_do_not_serve_from_the_log_of_a_third_that_was_behind`
 
 These are expected to fail, one for each row above:
 
-- `erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted`
+- `two_retired_anchors_do_not_serve_from_a_copy_of_two_voters_while_the_third_stays_off`
 - `voters_that_died_together_do_not_serve_while_the_recovered_learner_is_down_if_one_is_erased`
 
 ## Cost
 If most voters lose their disks at once, service waits for `anchors recover`. That is [bug 145](bug-145-two-lost-disks-need-an-operator.md), which also lists the tests that changed.
+So it does if one of two voters loses its disk while an anchor that has lost its vote is empty.
 If the source of a recovery restarts while most survivors are still empty, the command must be repeated. An anchor's status has one more reason to wait.
 So must `anchors found` or `anchors recover`, if the command has ended and most voters restart while they are still empty. The link has one more request, and a replica's report one more field.
 
@@ -77,3 +80,6 @@ real servers passed. That check made no seeded search of its own.
 
 A fourth saw the tests of the old founding and of the cut-off source fail without the enlisting. It ran the searches of faults, recoveries, removals, changes of members and restored pilots with 250 new seeds each.
 They lost nothing, and found only [bug 274](bug-274-restarts-while-a-recovery-waits.md), which does not depend on the enlisting.
+
+A fifth found that the test of the first row did not match its argument: its third anchor was not dead, but answered with an empty disk. That is two lost disks, so the check added the rule for two voters, and gave the row a test in which the third stays off.
+In the rows as they now stand, the only sign of doubt is an empty voter beside a silent learner. Waiting then would stop every live cluster that replaces one disk while one anchor is dead, which A10 and D4 promise.

@@ -36,3 +36,8 @@ These are expected to fail.
 
 - `a_harmless_stream_goes_on_although_six_crashes_with_another_cause_strike_only_its_owners`
 - `a_stream_that_kills_its_owners_is_ended_although_all_anchors_keep_restarting_in_turn`
+
+## Independent check
+The first test and `a_stream_that_kills_its_owners_is_ended_and_those_that_died_with_it_go_on` give the ledger the same crashes, and ask for opposite ends. None of the sources above can part them, since a deadly stream
+and a kill from outside can leave the same trace in each. Nor can a trial in a child process, since memory that the child uses up can still have the anchor killed.
+Never ending a stream would pass the first test, but would let a deadly one crash anchors for ever. For the second test, any count of crashes that ends the stream can also be reached by chance, as the attempt showed.

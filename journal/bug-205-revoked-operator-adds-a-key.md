@@ -20,7 +20,7 @@ The page's settings do not pass through the folders, so they go with the side th
 
 ## What the rule does not cover
 - What the revoked key revokes there stays revoked ([bug 232](bug-232-revoked-operator-revokes-honest-keys.md)).
-- It trusts every ledger that has several voters ([bug 235](bug-235-revoked-operator-on-a-regrown-pilot.md)).
+- It trusted every ledger that has several voters, until their keys were dated ([bug 235](bug-235-revoked-operator-on-a-regrown-pilot.md)).
 
 ## Test
 - `a_key_that_a_revoked_operator_adds_on_a_restored_pilot_does_not_work_on_the_other_servers`, which used to be expected to fail

@@ -28,3 +28,7 @@ A revoked key that works again is not noticed. So the fix was taken out, and no 
 - `a_thief_cannot_bring_a_key_back_by_revoking_the_operator_who_revoked_it_on_a_pilot`
 - `an_old_folder_that_has_retired_an_operator_brings_back_no_key_that_the_operator_revoked`
 - `no_folder_brings_a_revoked_key_back`
+
+## A second independent check
+Dates do not help here, as they did for [bug 235](bug-235-revoked-operator-on-a-regrown-pilot.md). If the thief revokes the operator's key first, and she then revokes his on the pilot, even the order in time is that of this bug.
+The only other way is for every lone anchor to refuse revocations, since none can tell that it is an old copy. That would leave stolen keys in force on pilots that were never restored.

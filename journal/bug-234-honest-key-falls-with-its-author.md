@@ -8,7 +8,8 @@ When a folder that has both is read, the new key gets 401 everywhere. That break
 
 That needs no second cluster. It is enough that `draftmesh secrets revoke` is run on a folder that is older than the key, and that a ledger which lacks the key reads that folder first, as it may after a fresh start.
 
-A key that `draftmesh secrets add` made, or that a grown cluster confirmed, is not affected. Nor is a key whose author is revoked only in ledgers and folders that have the key.
+A key that `draftmesh secrets add` made is not affected. Nor is a key whose author is revoked only in ledgers and folders that have the key. One that a grown cluster confirmed is affected only if a wrong clock
+[dates it after the revocation](bug-235-revoked-operator-on-a-regrown-pilot.md).
 
 ## Cause
 The cluster's seal on the operator key does not list the new key, so the key is taken for one that was added after the revocation.
@@ -18,4 +19,9 @@ The grants are exactly those of bug 205. Only the order in time of the addition 
 so clocks cannot show it either. Any rule therefore keeps the key in both cases or in neither, and a refused key does less harm than a thief's operator key.
 
 ## Test
-`a_key_from_a_pilot_outlasts_its_authors_retirement_by_a_cluster_that_never_had_it` is expected to fail. `a_history_that_never_splits_loses_no_key` searches for other ways to lose a key.
+`a_key_from_a_pilot_outlasts_its_authors_retirement_by_a_cluster_that_never_had_it` and `a_key_that_a_recovery_lost_returns_although_a_slow_clock_dated_its_authors_retirement` are expected to fail.
+`a_history_that_never_splits_loses_no_key` searches for other ways to lose a key.
+
+## Independent check
+The check considered dating a lone anchor's keys too, as it did for bug 235. That would save this key, but a pilot that is resumed from an image of its memory dates a thief's key before the revocation, and bug 205 would be back.
+A later date from a grown ledger that had held the key cannot save it either, since a copy without that date may be merged first, and no revocation is undone.

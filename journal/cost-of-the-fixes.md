@@ -49,7 +49,8 @@ Some costs show only under other loads:
 ## Availability
 - Two sides that may each have committed since they parted now wait for an operator to choose, where one used to erase its disks.
 - So does [a restored pilot](bug-137-restored-pilot-gives-up-its-commits.md) that served a client, or [changed a key on its dashboard](bug-178-restored-pilot-loses-a-revocation.md), before it met the other servers. Their gateways [do not use it](bug-177-gateways-follow-a-restored-pilot.md) meanwhile. Every pilot takes [0.9 s longer to start](bug-144-restored-pilot-serves-within-reach.md).
-- A key that a lone anchor added [is revoked](bug-234-honest-key-falls-with-its-author.md) if a cluster that has never had it revokes its author, even if it was honest.
+- A key that a lone anchor added [is revoked](bug-234-honest-key-falls-with-its-author.md) if a cluster that has never had it revokes its author, even if it was honest. So is one that a grown cluster added, if it is [dated after that revocation](bug-235-revoked-operator-on-a-regrown-pilot.md#cost).
+- After a recovery on an anchor whose clock had jumped forward, or was ahead of another's, [more of the anchors that return wait for an operator](bug-93-wrong-clock-in-a-recovery.md#cost).
 - If every surviving log predates the last change of members, or [most voters have lost their disks](bug-145-two-lost-disks-need-an-operator.md), the anchors wait for `anchors recover`. A disk counts as lost [until its anchor has caught up](bug-172-partial-copy-hides-a-lost-disk.md).
 - If most voters of a recovery must copy the ledger afresh, they [do so in two turns](bug-274-restarts-while-a-recovery-waits.md).
 - If most voters restart while they are still empty, after `anchors found` or `anchors recover` has ended, [the command must be repeated](bug-138-retired-anchors-with-no-record.md).
@@ -61,6 +62,7 @@ Some costs show only under other loads:
 - Two voters that differ [serve nothing](bug-163-two-voters-that-differ-both-serve.md), and a key that keeps up over 145 streams a second [is refused](bug-165-full-records-lose-tombstones.md) unless the storage is raised.
 - The responses of a gateway whose machine is lost [stay in progress](bug-150-lost-gateway-leaves-responses-in-progress.md) until their retention ends.
 - Those of a gateway that hung and then died [stay in progress for one more grace](bug-195-hung-gateway-is-killed.md). A late repeat of a stream whose gateway is silent gets its error a second later, or [503 during a flood of them](bug-315-late-reads-of-many-streams.md).
+  If no anchor can see whether that gateway runs, the repeat [gets its reply instead](bug-228-hung-gateway-dies-unseen.md).
 - After a running gateway has been [copied](bug-229-copy-speaks-for-a-silent-gateway.md), the exit of the process that keeps its id goes unseen. To expose a copy, a gateway sends each anchor ten small messages a second, and gets four.
 - A gateway that has just made all its links again [waits for a second](bug-295-copy-cancels-its-originals-replies.md) before it cancels or erases the stream of a client that has left.
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
