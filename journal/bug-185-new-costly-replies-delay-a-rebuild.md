@@ -1,6 +1,6 @@
 # Bug 185: a key's new costly replies delay its replies that rebuild
 
-This bug is open, for a key with two or more costly schemas. It is what is left of [bug 156](bug-156-extended-replies-delay-others.md).
+This bug is open, for a key with two or more costly schemas, or whose cheap and costly replies share one. It is what is left of [bug 156](bug-156-extended-replies-delay-others.md).
 
 ## How it showed
 One key began 30 replies whose masks take about 2 s. Another reply of that key, which only rebuilds, took 104 s in place of 1.7 s, on a very busy machine.
@@ -27,9 +27,15 @@ The scripts of bugs 15, 16 and 19 were run again, and held.
 
 The cost is that an account's replies with one schema rebuild one at a time while those with another do too. An account can make five calls at once, and not four.
 
+## Fix for the wait for one call
+Since [bug 247](bug-247-one-schema-rebuilds-on-one-thread.md), a grammar has both threads while no other wants one, so a second grammar waited for a call to end. That was a pause of 6.6 s on a busy machine.
+The second grammar now borrows one of the two threads that are kept for ordinary replies. The first gets no further call until it has none running, so the loan lasts for one of its calls at most.
+
+The cost is that the account's ordinary replies have one thread meanwhile. An account makes no more calls at once than before, and no limit has changed. This was tested only on the order of turns, and not on a real anchor.
+
 ## What is left
-Two or more costly schemas still fill both threads. So does one that several patrons or salts use ([bug 248](bug-248-turns-tell-anothers-schema.md)). And a reply still waits for the costly replies that have its own schema,
-or for one call of those that have another.
+Two or more costly schemas still fill both threads. So does one that several patrons or salts use ([bug 248](bug-248-turns-tell-anothers-schema.md)). And a reply still waits for the costly replies that have its own schema.
+In both cases, nothing tells the cheap reply from the others until each has had its first 1.2 s.
 
 Two further orders were built and taken out. Each let a reply go first once it had shown that it only rebuilds: by getting a mask within its first 1.2 s, or else within 0.11 s.
 Beside one schema, the reply still took 31 to 89 s with the first, and 82 s with the second. Costly calls were seen on both threads, so the costly replies had passed as well: their first masks are cheap.
@@ -44,12 +50,14 @@ These were not built.
 ## Test
 - `a_reply_that_only_rebuilds_does_not_wait_for_new_replies_of_one_other_costly_grammar`
 - `one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it`
+- `the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar`, which used to be expected to fail
+- `only_one_thread_is_borrowed_from_ordinary_replies_and_only_until_a_call_ends`
 - `grammars_take_turns_however_many_replies_each_has`
 - `replies_that_have_overrun_have_the_same_cost_only_if_they_have_the_same_grammar`
 - `the_thread_for_extended_calls_makes_no_others`
 
 `a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time` is still expected to fail. Its 30 costly replies now have a grammar each.
-So is `a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar`, and so is `the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar`.
+So is `a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar`.
 
 ## Independent check
 At first a grammar never got both threads, which slowed honest replies that share one schema ([bug 247](bug-247-one-schema-rebuilds-on-one-thread.md)). The table above is from before that was mended.

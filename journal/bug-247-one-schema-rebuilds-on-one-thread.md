@@ -25,9 +25,8 @@ In one run of the 60 replies, the median was then 4.5 s, against 4.3 s before th
 - `replies_that_share_their_accounts_only_costly_grammar_keep_their_places_in_the_queue`
 
 ## Cost
-A reply with another schema may wait for one call to end when it begins to rebuild. Beside 30 replies of one very costly schema, such a reply took 23 s and paused once for 6.6 s, against 11 s and 0.2 s.
-So the test by which it got a thread at once is now expected to fail, as part of bug 185.
-`one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it` bounds the wait.
+A reply with another schema could wait for one call to end when it begins to rebuild. Beside 30 replies of one very costly schema, such a reply took 23 s and paused once for 6.6 s, against 11 s and 0.2 s.
+So the test by which it got a thread at once was expected to fail, until [such a reply could borrow a thread](bug-185-new-costly-replies-delay-a-rebuild.md#fix-for-the-wait-for-one-call).
 
 ## Independent check
 The fix had missed a case. At each turn of a grammar, its other replies went behind all the account's ordinary ones, even if it was the only costly grammar. They now keep their places in that case.

@@ -7,9 +7,9 @@
 //! Within an account, replies that have overrun lately get only some of the threads, those whose time has
 //! been extended get one of their own, and a reply that waits for a worker holds none. Nothing tells
 //! whether a reply that has overrun will need an extension. So such replies take turns by grammar, and one
-//! costly grammar delays another's rebuild by one call at most, however many replies it has.
+//! costly grammar leaves a thread for another's rebuild, however many replies it has.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,8 @@ use super::workers::Reply;
 
 /// The most calls that one account's replies make at once, within the usual limit on time.
 const USUAL_CALLS: usize = 4;
-/// How many of those calls may be for replies that have overrun lately.
+/// How many of those calls may be for replies that have overrun lately. A grammar that had them all to
+/// itself counts once against a second, which thus borrows one more until a call of the first ends.
 const COSTLY_CALLS: usize = 2;
 /// While several grammars want those calls, and for this long afterwards, each gets only one. A reply
 /// leaves the queue between its tokens, and would otherwise wait for a call to end at every token.
@@ -103,12 +104,16 @@ impl State {
     fn has_room_for(&self, cost: Cost) -> bool {
         let count = |cost| self.running.iter().filter(|it| **it == cost).count();
         let usual = self.running.len() - count(Cost::Extended);
-        let costly = usual - count(Cost::Ordinary);
+        let grammars = (self.running.iter())
+            .filter_map(|it| if let Cost::Costly(grammar) = it { Some(grammar) } else { None });
         match cost {
-            Cost::Ordinary => usual < USUAL_CALLS,
-            Cost::Costly(_) if self.last_shared.is_some() && count(cost) > 0 => false,
-            Cost::Costly(_) => usual < USUAL_CALLS && costly < COSTLY_CALLS,
             Cost::Extended => count(cost) < EXTENDED_CALLS,
+            _ if usual >= USUAL_CALLS => false,
+            Cost::Ordinary => true,
+            Cost::Costly(_) if count(cost) == 0 => {
+                BTreeSet::from_iter(grammars).len() < COSTLY_CALLS
+            }
+            Cost::Costly(_) => self.last_shared.is_none() && count(cost) < COSTLY_CALLS,
         }
     }
 }
@@ -308,13 +313,23 @@ mod tests {
 
     /// Bug 185.
     #[test]
-    #[should_panic(expected = "it waits for a call to end")]
     fn the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar() {
         let now = Instant::now();
         let mut state = queued([Extended, Costly(0)].repeat(15), now);
         begin(&mut state, now);
         state.turns.extend(queued([Costly(1)], now).turns);
         assert_eq!(begin(&mut state, now), [Costly(1)], "it waits for a call to end");
+    }
+
+    #[test]
+    fn only_one_thread_is_borrowed_from_ordinary_replies_and_only_until_a_call_ends() {
+        let now = Instant::now();
+        let mut state = queued([Costly(0); 30], now);
+        begin(&mut state, now);
+        state.turns.extend(queued((1..30).map(Costly).chain([Ordinary; 30]), now).turns);
+        assert_eq!(begin(&mut state, now), [Costly(1), Ordinary]);
+        state.running.remove(0);
+        assert_eq!(begin(&mut state, now), [Ordinary]);
     }
 
     #[test]
