@@ -235,7 +235,7 @@ since changed; [a table below](#old-words) translates them.
 - [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
 - [172](bug-172-partial-copy-hides-a-lost-disk.md): a voter that had copied only part of the log hid the loss of its disk, and commits were silently lost.
 - [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
-- [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay long prompts and other slow ones, and that dozens of accounts can still delay short ones.
+- [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay prompts over 128 KiB and other slow ones, and that dozens of new accounts can still delay any.
 - [177](bug-177-gateways-follow-a-restored-pilot.md): the intact servers' gateways followed a restored pilot, and then shut out their own anchors.
 - [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
 - [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
@@ -244,7 +244,7 @@ since changed; [a table below](#old-words) translates them.
 - [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
 - [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
-- [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild. One costly schema now hardly delays the key's other schemas.
+- [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild. One costly schema now leaves a thread for the key's other schemas.
 - [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (open): crashes with another cause can mimic a deadly stream, or hide one.
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.

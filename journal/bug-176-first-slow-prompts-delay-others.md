@@ -1,6 +1,6 @@
 # Bug 176: the first slow prompts of a few accounts delay everyone's tokenizing
 
-This bug is open, for prompts that are long or are themselves slow, and for all prompts beside dozens of hostile accounts.
+This bug is open, for prompts that are over 128 KiB or are themselves slow, and for all prompts beside dozens of hostile accounts that have only just begun.
 
 ## How it showed
 An independent check of [bug 129](bug-129-quick-prompts-hide-slow-ones.md) gave a real anchor a chat template that is slow on some short prompts. As four keys began to send those, another key's `/tokenize` took up to 1.9 s on a
@@ -41,19 +41,51 @@ A slow prompt is begun twice, and an account renders only one at a time.
 More than six accounts can still fill the first queue, but each rendering holds a thread for only 20 ms of CPU time, once its tools have been parsed. Tokenizing can now take 17 of an anchor's threads, and not six.
 The new queue can hold 32 MiB of requests.
 
-## What is left
-A prompt that is itself slow waits if three other accounts have slow ones. A prompt over 32 KiB, however ordinary, waits if two others have long ones that are slow.
-Both break L15. The template need not be odd: deeply nested tools are slow in any that uses `tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md).
+## Second fix, for long prompts and many accounts
+That left an ordinary prompt over 32 KiB behind the slow long prompts of two accounts, and a short one behind the first tries of dozens. The template need not be odd: deeply nested tools are slow in any that uses
+`tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md). Three things have changed, and each decides only where or how long a prompt waits.
 
-A short ordinary prompt waits too if dozens of accounts send nested tools. The limits of a first try do not cover the parsing of its tools, which is not in the sandbox.
-`a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts` is expected to fail.
+- A prompt of 32 to 128 KiB gets a quick first try too, in a queue of its own with four threads and 128 places. An account may take 32 of those places, as many as it had before.
+- Tools, schemas and calls are parsed outside the sandbox, so the limits of a first try did not cover them. A chat that holds over 4,096 JSON values is now taken for slow before any is parsed.
+- Each queue served accounts in the order of their arrival. Every second turn now goes to the account that has lately used that queue's threads least. The other turns keep the old order, so no account is starved.
+
+Two real anchors with SmolLM2 ran side by side, with three or four runnable threads for each core. Every prompt had the same tokens on both. In each run, 30 keys sent nested tools with a long message, from two clients each.
+
+| the run | another key's prompt | before | after |
+|---|---|---|---|
+| 70 s | 40 KB of plain text | 68 served, and 4 got 503 | 853 served, the slowest in 0.10 s |
+| 70 s | 160 KB of plain text | 59 served, and 3 got 503 | 78 served, and the first 3 got 503 |
+| 15 s, with tools of just under 4,096 values | 40 KB of plain text | the slowest in 2.9 s | the slowest in 0.5 s |
+| the same | 160 KB of plain text | the slowest in 3.3 s | some got 503 |
+
+Beside 58 keys' short nested tools, a greeting waited about 0.3 s on both. So these runs did not reproduce its 503, and only the tests show what the last two changes gain.
+The anchor and its workers reached 345 MiB, against 339.
+
+The tests are these. The first used to be expected to fail.
+
+- `an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts`
+- `a_first_try_does_not_parse_much_json_and_the_second_does`
+- `a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn`
+- `ever_new_accounts_do_not_starve_one_that_was_paused_while_it_held_a_permit`
+- `a_waiter_that_gives_up_before_or_after_its_grant_loses_no_permit`
+
+The cost is four more threads, 8 MiB of heap for their renderings, and 16 MiB of queued requests. The attack that reached 1,346 MiB was not repeated. A slow prompt of 32 to 128 KiB is begun twice.
+An account can wait up to twice as long as before behind accounts that have used a queue less, and those include any that have not used it yet. This fix has had no independent check.
+
+## What is left
+A prompt that is itself slow waits if three other accounts have slow ones. A prompt over 128 KiB, however ordinary, waits if two others have long ones that are slow.
+Nothing is known of an account before its first rendering ends. So any prompt can wait for one rendering of each of dozens of accounts that begin together, and get 503.
+And about 64 accounts can take all the places for prompts over 128 KiB, or 128 accounts those for prompts over 32 KiB. All of these break L15.
 
 No fix has been built. Memory allows no thread of 32 MiB for every account. Renderings would have to share a budget as grammars do, and so would the tokenizing of their text, which is not in the sandbox.
-A quick first try for long prompts would help only those up to 128 KiB, and would need a second queue of large requests.
 
-`an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts` and `a_slow_prompt_does_not_wait_for_the_slow_prompts_of_other_accounts` are expected to fail.
+These tests are expected to fail.
 
-## Independent check
+- `a_very_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts`
+- `a_slow_prompt_does_not_wait_for_the_slow_prompts_of_other_accounts`
+- `a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts`
+
+## Independent check of the first fix
 A real anchor was given a template of the usual kind, with `tojson(indent=4)`, on a machine with five or six runnable threads for each core. Every prompt had the same tokens in every queue, under every load,
 and before the fix. Chats of 100 tools or of 301 turns were never refused beside slow prompts, nor when one key sent the first kind from 100 clients. This is another key's longest wait, in seconds.
 

@@ -2,6 +2,7 @@
 
 mod copies;
 mod fair_queue;
+mod fair_semaphore;
 mod request_tokenizer;
 mod window;
 

@@ -8,6 +8,8 @@ use protocol::AccountId;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::fair_semaphore::FairSemaphore;
+
 /// Work that takes this long is costly. An ordinary short prompt takes a few milliseconds.
 const COSTLY: Duration = Duration::from_millis(200);
 /// How long an account is remembered for its costly work.
@@ -15,10 +17,11 @@ const COSTLY_MEMORY: Duration = Duration::from_secs(60);
 
 pub(super) struct FairQueue {
     places: usize,
+    places_per_account: usize,
     width_per_account: usize,
-    threads: Semaphore,
+    threads: FairSemaphore,
     /// The threads that may be used by costly accounts, all together.
-    costly_threads: Semaphore,
+    costly_threads: FairSemaphore,
     occupancy: Mutex<Occupancy>,
 }
 
@@ -57,9 +60,15 @@ struct Place<'a> {
 impl FairQueue {
     /// A queue with room for `places` pieces of work, of which `width` run at once.
     pub(super) fn new(places: usize, width: usize) -> Self {
-        let (threads, occupancy) = (Semaphore::new(width), Mutex::default());
-        let costly_threads = Semaphore::new(width);
-        Self { places, width_per_account: width, threads, costly_threads, occupancy }
+        let (threads, occupancy) = (FairSemaphore::new(width), Mutex::default());
+        let costly_threads = FairSemaphore::new(width);
+        let (places_per_account, width_per_account) = (places, width);
+        Self { places, places_per_account, width_per_account, threads, costly_threads, occupancy }
+    }
+
+    /// Lets one account take only this many `places`, however many are free.
+    pub(super) fn with_places_per_account(self, places: usize) -> Self {
+        Self { places_per_account: places, ..self }
     }
 
     /// Lets one account use only `width` of the threads. That is for work which can take so long that
@@ -71,7 +80,7 @@ impl FairQueue {
     /// Lets the accounts that have had costly work use only `width` of the threads between them. That
     /// is for work whose size does not tell how long it will take.
     pub(super) fn with_width_for_costly(self, width: usize) -> Self {
-        Self { costly_threads: Semaphore::new(width), ..self }
+        Self { costly_threads: FairSemaphore::new(width), ..self }
     }
 
     /// Does `work` when its turn comes. `None` if there is no place for this account.
@@ -84,8 +93,9 @@ impl FairQueue {
         let _turn = place.in_flight.acquire().await.expect("a semaphore is never closed");
         let is_costly =
             self.occupancy().costly.get(&account).is_some_and(|it| it.0 != Standing::Forgiven);
-        let _costly = if is_costly { self.costly_threads.acquire().await.ok() } else { None };
-        let _thread = self.threads.acquire().await.expect("a semaphore is never closed");
+        let _costly =
+            if is_costly { Some(self.costly_threads.acquire(account).await) } else { None };
+        let _thread = self.threads.acquire(account).await;
         let began = Instant::now();
         let outcome = work.await;
         self.note_cost(account, began.elapsed());
@@ -109,7 +119,7 @@ impl FairQueue {
     fn enter(&self, account: AccountId) -> Option<Place<'_>> {
         let mut occupancy = self.occupancy();
         if occupancy.accounts.get(&account).map_or(0, |share| share.taken)
-            >= self.places - occupancy.taken
+            >= self.places_per_account.min(self.places - occupancy.taken)
         {
             return None;
         }

@@ -1,7 +1,7 @@
 //! Tokenizing what callers send, so that no caller's prompt delays another's tokens.
 //!
-//! A template can make even a short prompt slow, and only rendering it tells. So a short prompt is first
-//! given only what an ordinary one takes. If that is too little, it starts again in a queue for slow ones.
+//! A template can make even a short prompt slow, and only rendering it tells. So any prompt but a very long
+//! one is first given only what an ordinary one takes. If that is too little, it starts again in another queue.
 
 #[cfg(test)]
 mod tests;
@@ -21,6 +21,8 @@ use super::fair_queue::FairQueue;
 
 /// A request longer than this waits in a queue of its own. Nearly every real one is shorter.
 const LONG_BYTES: usize = 32 << 10;
+/// A request longer than this gets no quick first try, whose limit on text it would exceed.
+const VERY_LONG_BYTES: usize = 128 << 10;
 /// How many grammars may be tried at once, in all and for one account. Each trial takes a process,
 /// and one of the 512 threads that the runtime has for blocking work.
 const TRIALS: usize = 384;
@@ -50,7 +52,10 @@ pub struct RequestTokenizer {
     context_tokens: usize,
     tokenizing: Tokenizing,
     ordinary: FairQueue,
+    /// For the first tries of long requests.
+    ordinary_long: FairQueue,
     slow: FairQueue,
+    /// For long requests that are slow, and for very long ones.
     long: FairQueue,
     trials: FairQueue,
 }
@@ -75,12 +80,14 @@ impl RequestTokenizer {
         context_tokens: usize,
         tokenizing: Tokenizing,
     ) -> Self {
-        // A rendering may take 2 MiB in the first queue, and 32 MiB in the next two.
+        // A rendering may take 2 MiB in the first two queues, and 32 MiB in the next two.
         let ordinary = FairQueue::new(2048, 12).with_width_per_account(2).with_width_for_costly(1);
+        let ordinary_long =
+            FairQueue::new(128, 4).with_places_per_account(32).with_width_per_account(1);
         let slow = FairQueue::new(1024, 3).with_width_per_account(1);
         let long = FairQueue::new(64, 2).with_width_per_account(1);
         let trials = FairQueue::new(4096, TRIALS).with_width_per_account(TRIALS_PER_ACCOUNT);
-        Self { tokenizer, context_tokens, tokenizing, ordinary, slow, long, trials }
+        Self { tokenizer, context_tokens, tokenizing, ordinary, ordinary_long, slow, long, trials }
     }
 
     pub(super) fn vocabulary(&self) -> &dyn Tokenizer {
@@ -142,9 +149,12 @@ impl RequestTokenizer {
         work: impl Fn(bool) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<T, Refusal> {
         let work = Arc::new(work);
-        let tries: &[_] = match bytes > LONG_BYTES {
-            true => &[(&self.long, false)],
-            false => &[(&self.ordinary, true), (&self.slow, false)],
+        let tries: &[_] = if bytes <= LONG_BYTES {
+            &[(&self.ordinary, true), (&self.slow, false)]
+        } else if bytes <= VERY_LONG_BYTES {
+            &[(&self.ordinary_long, true), (&self.long, false)]
+        } else {
+            &[(&self.long, false)]
         };
         for &(queue, must_be_quick) in tries {
             let work = work.clone();

@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::{Fingerprint, GrammarWorkers, PromptOptions, ReplyFormat, ToolCall, Vocabulary};
+use model::{Fingerprint, GrammarWorkers, PromptOptions, ReplyFormat, Tool, ToolCall, Vocabulary};
 use protocol::{CallerId, StreamId};
 use stand_in::Weights;
 use tokio::time::timeout;
@@ -179,10 +179,19 @@ async fn wait_behind_thirty(queue: &FairQueue, asking: impl Future) -> Duration 
 
 /// Bug 176.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it waited for other accounts' prompts")]
 async fn an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts() {
     let tokenizer = &new_tokenizer(Tokenizing::Inline);
     let asking = async { tokenizer.prepare(long_prompt(CallerId(1))).await.unwrap() };
+    let wait = wait_behind_thirty(&tokenizer.long, asking).await;
+    assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
+}
+
+/// Bug 176.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it waited for other accounts' prompts")]
+async fn a_very_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts() {
+    let tokenizer = &new_tokenizer(Tokenizing::Inline);
+    let asking = tokenizer.in_turn(CallerId(1).into(), VERY_LONG_BYTES + 1, |_| Ok(()));
     let wait = wait_behind_thirty(&tokenizer.long, asking).await;
     assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
 }
@@ -198,7 +207,7 @@ async fn a_slow_prompt_does_not_wait_for_the_slow_prompts_of_other_accounts() {
     assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
 }
 
-/// Bug 176. The limits of a first try do not cover the parsing of its tools, which is not in the sandbox.
+/// Bug 176. A first try is limited in CPU time, so on a busy machine it can hold its thread for long.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it waited for other accounts' prompts")]
 async fn a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts() {
@@ -206,6 +215,66 @@ async fn a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts(
     let asking = async { tokenizer.in_turn(CallerId(1).into(), 0, |_| Ok(())).await.unwrap() };
     let wait = wait_behind_thirty(&tokenizer.ordinary, asking).await;
     assert!(wait.is_zero(), "it waited for other accounts' prompts, for {wait:?}");
+}
+
+/// Bug 176. Caller 1 is marked as costly in the first queue, as a pause of the machine can cause.
+#[tokio::test(start_paused = true)]
+async fn a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn() {
+    let RequestTokenizer { ordinary, ordinary_long, slow, long, .. } =
+        &*new_tokenizer(Tokenizing::Inline);
+    for (queue, millis) in
+        [(ordinary, 150), (ordinary, 500), (ordinary_long, 150), (slow, 500), (long, 500)]
+    {
+        let render = async |caller, millis| {
+            let rendering = async { tokio::time::sleep(Duration::from_millis(millis)).await };
+            queue.run(CallerId(caller).into(), rendering).await.unwrap();
+        };
+        for millis in [700, 1, 700] {
+            render(1, millis).await;
+        }
+        let flood = futures::future::join_all((2..60).map(async |other| {
+            loop {
+                render(other, millis).await;
+            }
+        }));
+        let ask = async {
+            tokio::time::sleep(Duration::from_secs(45)).await;
+            for _ in 0..10 {
+                let began = Instant::now();
+                render(1, 1).await;
+                let wait = began.elapsed();
+                assert!(
+                    wait <= Duration::from_millis(2 * millis + 1),
+                    "{wait:?} beside {millis} ms"
+                );
+                tokio::time::sleep(Duration::from_millis(730)).await;
+            }
+        };
+        tokio::select! { _ = flood => {}, () = ask => {} }
+    }
+}
+
+/// Bug 176.
+#[test]
+fn a_first_try_does_not_parse_much_json_and_the_second_does() {
+    let tokenizer = Weights::built_in().tokenizer();
+    let json = format!(r#"{{"examples": [{}0]}}"#, "[[[[[[[0]]]]]]],".repeat(600));
+    let hello = || Chat::new(vec![Message::new(Role::User, "Hello")]);
+    let [mut with_schema, mut with_tool, mut with_call] = [(); 3].map(|()| hello());
+    let (id, name, description) = (String::new(), String::from("find"), String::new());
+    with_schema.json_schema = Some(json.clone());
+    with_tool.tools.offered.push(Tool {
+        name: name.clone(),
+        description,
+        parameters: json.clone(),
+    });
+    with_call.messages[0].tool_calls.push(ToolCall { id, name, arguments: json });
+    for chat in [with_schema, with_tool, with_call] {
+        chat.prompt(&*tokenizer).unwrap();
+        assert!(
+            Chat { must_be_quick: true, ..chat }.prompt(&*tokenizer).is_err_and(|it| it.is_slow)
+        );
+    }
 }
 
 /// How many are refused, if one account sends `chat` to `/tokenize` once more than it has places for
