@@ -267,7 +267,7 @@ since changed; [a table below](#old-words) translates them.
 - [220](bug-220-liars-slow-one-anchor.md): at peak, peers that drafted far ahead could slow one anchor's replies by over 1.2 times.
 - [223](bug-223-late-resume-restarts-a-stream.md): a resume that came too late could restart a stream that a silent gateway still held.
 - [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
-- [228](bug-228-hung-gateway-dies-unseen.md): a client that waited on a hung gateway was refused until that gateway's exit had been seen.
+- [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
 - [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, if that falls silent as the copy is made.
 - [230](bug-230-late-resume-at-the-same-gateway.md): a late resume could restart a stream if it waited on the gateway that its client had left.
 - [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): where commits take seconds, a stream that no one reads still stops late.

@@ -18,9 +18,9 @@ and no later turn can quote it.
 A dead gateway never answers, so a node on its machine answers for it, once it has [seen that the process has ended](bug-149-live-gateway-taken-for-dead.md).
 
 ## What remains
-A repeat or a resume of a stream whose gateway is silent, and is [seen to run](bug-228-hung-gateway-dies-unseen.md), still gets the error `stream_cancelled`, and the stream still goes on if that gateway returns
+A repeat or a resume of a stream whose gateway is silent still gets the error `stream_cancelled`, and the stream still goes on if that gateway returns
 with another connection that had the same `Idempotency-Key`. The error now says so, and a response gives it in place of the status `cancelled`.
-The ledger cannot tell this from a client that left that gateway long ago, which is owed that error. Making the error final would take the reply from a client that never left.
+The ledger cannot tell this from a client that has left a dead machine, which is owed that error. Making the error final would take the reply from a client that never left.
 
 ## Test
 - In the ledger, `a_stream_that_has_been_read_as_ended_never_goes_on`, which was expected to fail, and `tests/holders.rs`.

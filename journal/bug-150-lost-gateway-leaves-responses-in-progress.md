@@ -6,8 +6,8 @@ It came with the fix for [bug 110](bug-110-cancelled-response-goes-on.md). Befor
 A gateway dies in the middle of a response that is not in the background, its client does not resume within `--grace`, and no node can
 [see that it has exited](bug-149-live-gateway-taken-for-dead.md). That is so if its machine is lost or reboots, if its container is made anew, or if no other node runs there.
 
-The response stops, but reads as `in_progress` until `--retention` ends, and then gets 404. A repeat, a resume or a read of its events
-[revives it](bug-228-hung-gateway-dies-unseen.md). The stream also keeps its storage, so an account that is at its share gets 429.
+The response stops, but reads as `in_progress` until `--retention` ends, and then gets 404. A reader of its events waits all that time, and so can a repeat that shares
+that reader's gateway. Any other repeat or resume gets `stream_cancelled`. The stream also keeps its storage, so an account that is at its share gets 429.
 A change of model waits for it too, while the old model serves.
 Cancelling the response ends it at once and keeps its text.
 

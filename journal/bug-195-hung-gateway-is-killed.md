@@ -15,12 +15,12 @@ The grace was counted from when a gateway last followed the stream, and not from
 The ledger now records when each gateway was last heard, and when it was seen to exit (`state/exits.rs`). If the gateway had been silent for over a second, its exit begins a grace period.
 In that time a repeat, a resume or a read of a response's events revives any stream that the gateway still held. Until it is over, such a response reads as `in_progress`, so one that has been read as `cancelled` never changes.
 
-Nothing else is reopened. A repeat still gets `stream_cancelled` while an anchor can see that the gateway is only silent, once it has released the stream, or after that grace. The exit of a gateway that was heard to the end
+Nothing else is reopened. A repeat still gets `stream_cancelled` while the gateway is only silent, once it has released the stream, or after that grace. The exit of a gateway that was heard to the end
 restarts the grace only of the streams that were followed in its last second.
 
 A client notices the death before any node does. So a request that finds its stream abandoned waits for up to a second for the report of an exit, which may come from the successor of a lone gateway.
 
-No design can also refuse a client that left while the gateway hung, which is [bug 227](bug-227-client-that-left-a-hung-gateway.md). A death that no node sees in time was [bug 228](bug-228-hung-gateway-dies-unseen.md).
+No design can also refuse a client that left while the gateway hung, which is [bug 227](bug-227-client-that-left-a-hung-gateway.md). A death that no node sees in time is [bug 228](bug-228-hung-gateway-dies-unseen.md).
 
 ## Test
 - With whole anchors, `a_client_that_waited_on_a_hung_gateway_can_resume_when_that_is_killed`, which was expected to fail, and the two tests after it.

@@ -6,8 +6,6 @@ It came with the fix for [bug 195](bug-195-hung-gateway-is-killed.md), and is th
 A client leaves, and its gateway is silent from then, or from some time within that client's grace, until it dies. A repeat within `--grace` of the report of that exit gets the whole reply,
 where a client that left for longer than `--grace` is promised `stream_cancelled`. A response reads as `in_progress` for that time.
 
-Since the fix for [bug 228](bug-228-hung-gateway-dies-unseen.md), such a repeat also gets its reply while that gateway is only silent, if no live anchor can see its lock. It may have died a moment ago, with the client still waiting.
-
 A plain crash [is told apart](bug-268-plain-crash-begins-a-grace.md), unless it is seen late and the signs of it are missing or blurred. That is so if no anchor could report that the links closed,
 if a link had just timed out, if a paused anchor reports its link late, or if the gateway's file in `/dev/shm` is out of reach.
 
@@ -20,4 +18,4 @@ An independent check agrees for a gateway that hangs. The argument also covers a
 It does not cover a gateway that is only cut off. That one sees its client leave, and could leave word of each stream on its machine for whoever sees its exit. This has not been tried.
 
 ## Test
-`a_client_that_left_a_hung_gateway_long_before_that_was_killed_cannot_resume` and `a_client_that_left_long_ago_cannot_resume_while_its_gateway_is_silent_and_out_of_sight` are expected to fail.
+`a_client_that_left_a_hung_gateway_long_before_that_was_killed_cannot_resume` is expected to fail.

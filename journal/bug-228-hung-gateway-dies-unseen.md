@@ -1,34 +1,22 @@
-# Bug 228: a client that waited on a hung gateway was refused until that gateway's exit had been seen
+# Bug 228 (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen
 
-It was left from [bug 195](bug-195-hung-gateway-is-killed.md). No token was wrong, but an accepted request failed.
+It is left from [bug 195](bug-195-hung-gateway-is-killed.md). No token is wrong.
 
-## How it showed
+## How it shows
 A gateway is paused or cut off for longer than `--grace`, and then dies where no node sees it: its machine reboots, or no anchor runs there and its successor has not started within about a second.
-A client that had waited there repeated its request through another gateway, and got `stream_cancelled`.
+A client that had waited there repeats its request through another gateway, and gets `stream_cancelled`. If a successor does start, a further repeat within `--grace` gets the whole reply.
 
-## Cause
+## Why it is not fixed
 To the anchors, that gateway is only silent, as in [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md). The repeat looks like that of a client which left a silent gateway long ago, and is owed the error.
-The two cannot be told apart, and both were refused.
+Serving both would let any late repeat restart a stream whose gateway is away, which [the API's description](../docs/api.md) rules out.
 
-## Fix
-Where they cannot be told apart, both are now served. A reply that is lost is worse than one that is given late to the client that asked for it.
+An independent check agrees that the two repeats cannot be told apart, so one of two promises must give way. It is a choice that the promise to the client that never left is the one that does.
 
-Each heartbeat lists the gateways whose locks its anchor can see. A gateway that is on the list of a live anchor has not died, or its exit is about to be reported, so a late repeat is refused as before.
-Any other gateway is *out of sight*. While it holds an abandoned stream, a repeat, a resume or a read of the events through another gateway revives that stream (`state/exits.rs`).
+## What was tried
+The other choice was built. Each heartbeat listed the gateways whose locks its anchor could see, and a repeat through another gateway revived any stream whose holder was on no live anchor's list. This bug's test then passed.
 
-An anchor may be lost together with the gateway. So a request that has waited a second for the report of an exit also waits until that anchor has been heard again or evicted.
+But a client that had left long ago then got its reply too, whenever its gateway was silent and had a machine to itself. That takes one fault, and breaks the rule that only a gateway which still has the client
+may revive a stream. The client that this bug refuses is told so, and can ask again. So the change was taken out.
 
 ## Test
-- With whole anchors, `a_client_that_waited_on_a_hung_gateway_can_resume_when_that_dies_unseen`, which used to be expected to fail.
-- `a_client_can_resume_once_the_anchor_that_would_have_seen_its_gateways_exit_is_lost`
-- `a_gateway_that_is_out_of_sight_reopens_no_stream_that_it_has_released`
-
-The anchors in the ledger's other tests now see their gateways' locks. So do those in the tests of bugs [271](bug-271-late-reads-fill-a-link.md), 315 and 316, whose reads would otherwise not wait.
-
-## Cost
-A client that left long ago gets its reply too, if its gateway is silent and out of sight. That is now part of [bug 227](bug-227-client-that-left-a-hung-gateway.md). A gateway that runs releases its streams within a moment,
-and they then stay cancelled. A heartbeat and the ledger's record of an anchor each have one more field.
-
-## Independent check
-A first check agreed that the two repeats cannot be told apart, and the bug was left open. A second noted that bug 195 had already settled the same doubt in favour of the client that never left, and wrote this fix.
-It has not been tried with real processes on separate machines.
+`a_client_that_waited_on_a_hung_gateway_can_resume_when_that_dies_unseen` is expected to fail.

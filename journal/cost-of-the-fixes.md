@@ -62,7 +62,6 @@ Some costs show only under other loads:
 - Two voters that differ [serve nothing](bug-163-two-voters-that-differ-both-serve.md), and a key that keeps up over 145 streams a second [is refused](bug-165-full-records-lose-tombstones.md) unless the storage is raised.
 - The responses of a gateway whose machine is lost [stay in progress](bug-150-lost-gateway-leaves-responses-in-progress.md) until their retention ends.
 - Those of a gateway that hung and then died [stay in progress for one more grace](bug-195-hung-gateway-is-killed.md). A late repeat of a stream whose gateway is silent gets its error a second later, or [503 during a flood of them](bug-315-late-reads-of-many-streams.md).
-  If no anchor can see whether that gateway runs, the repeat [gets its reply instead](bug-228-hung-gateway-dies-unseen.md).
 - After a running gateway has been [copied](bug-229-copy-speaks-for-a-silent-gateway.md), the exit of the process that keeps its id goes unseen. To expose a copy, a gateway sends each anchor ten small messages a second, and gets four.
 - A gateway that has just made all its links again [waits for a second](bug-295-copy-cancels-its-originals-replies.md) before it cancels or erases the stream of a client that has left.
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
@@ -84,7 +83,7 @@ Some costs show only under other loads:
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).
 
 ## Formats and protocols
-The link's version is 11, the ledger's 17, and the disk's format 7. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.
+The link's version is 12, the ledger's 18, and the disk's format 8. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.
 To upgrade, [start afresh](../docs/runbooks.md#starting-afresh). The peer protocol is unchanged. A secrets folder may have four more files, and older folders still work.
 Each entry of `grants.json` has one more field, so an older program cannot read a folder that this one has written.
 An abandoned stream now keeps its prompt for as long as it may be revived.

@@ -114,10 +114,8 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
 pub(crate) async fn report_exits(ledger: Ledger, links: Links) {
     let mut serving = ledger.serving();
     while serving.wait_for(|&is_serving| is_serving).await.is_ok() {
-        let mut in_sight = ledger.watched_gateways();
-        in_sight.retain(|&it| links.sees_lock_of(it));
-        in_sight.iter().filter_map(|&it| links.exit_of(it)).for_each(|it| ledger.report_exit(it));
-        ledger.report_in_sight(in_sight);
+        let exits = ledger.watched_gateways().into_iter().filter_map(|it| links.exit_of(it));
+        exits.for_each(|exit| ledger.report_exit(exit));
         sleep(REVIEW_HOLDS_EVERY).await;
     }
 }

@@ -196,8 +196,6 @@ pub(crate) struct Heartbeat {
     pub ticks: Vec<((GatewayId, usize), u64)>,
     /// Gateways whose links to this anchor have ended, and how.
     pub unlinked: Vec<(GatewayId, LinkEnd)>,
-    /// All the watched gateways whose locks this anchor can see, so that it would report their exits.
-    pub in_sight: Vec<GatewayId>,
     /// Gateways whose locks a node on their machine has found free.
     pub exited: Vec<Exit>,
     /// Gateways that made a link although their locks were already free, or that run as two processes.

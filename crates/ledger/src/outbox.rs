@@ -41,7 +41,6 @@ struct Contents {
     linked: BTreeSet<GatewayId>,
     ticks: BTreeMap<(GatewayId, usize), u64>,
     unlinked: BTreeSet<(GatewayId, LinkEnd)>,
-    in_sight: Vec<GatewayId>,
     exited: BTreeSet<Exit>,
     copied: BTreeSet<GatewayId>,
     /// How many gateways follow each stream through this anchor.
@@ -96,10 +95,6 @@ impl Outbox {
 
     pub(crate) fn report_link_end(&self, gateway: GatewayId, end: LinkEnd) {
         note(&mut self.contents().unlinked, (gateway, end));
-    }
-
-    pub(crate) fn report_in_sight(&self, gateways: Vec<GatewayId>) {
-        self.contents().in_sight = gateways;
     }
 
     /// If the report is lost, the gateway is still watched, and its exit is seen again.
@@ -177,7 +172,6 @@ impl Outbox {
             linked: take(&mut contents.linked).into_iter().collect(),
             ticks: take(&mut contents.ticks).into_iter().collect(),
             unlinked: take(&mut contents.unlinked).into_iter().collect(),
-            in_sight: contents.in_sight.clone(),
             exited: take(&mut contents.exited).into_iter().collect(),
             copied: take(&mut contents.copied).into_iter().collect(),
             followed: followed.into_iter().collect(),

@@ -138,7 +138,6 @@ impl Cluster {
             session,
             load: Load { report, revision: 0 },
             peers,
-            in_sight: vec![holders::OPENER, holders::OTHER],
             ..Heartbeat::default()
         }
     }

@@ -83,12 +83,6 @@ impl Links {
         self.network.locks().inspect(|locks| locks.witness(gateway));
     }
 
-    /// Whether that gateway's lock shows here that it runs, or that it has exited.
-    pub fn sees_lock_of(&self, gateway: GatewayId) -> bool {
-        let locks = self.network.locks().filter(|it| gateway.machine() == Some(it.machine()));
-        locks.is_some_and(|locks| locks.is_held(gateway) || locks.is_free(gateway))
-    }
-
     /// That gateway's exit, if it ran on this machine and its process has ended.
     pub fn exit_of(&self, gateway: GatewayId) -> Option<Exit> {
         let locks = self.network.locks().filter(|it| gateway.machine() == Some(it.machine()))?;

@@ -22,9 +22,6 @@ pub trait Locks: Send + Sync {
     /// does that too, but its record may be out of reach, as it is between containers.
     fn witness(&self, _gateway: GatewayId) {}
 
-    /// Whether a gateway's lock is held on this machine now.
-    fn is_held(&self, gateway: GatewayId) -> bool;
-
     /// Whether it is certain that a gateway's lock was taken on this machine, and is no longer held.
     fn is_free(&self, gateway: GatewayId) -> bool;
 
@@ -201,13 +198,9 @@ mod linux {
         }
 
         fn witness(&self, gateway: GatewayId) {
-            if self.is_held(gateway) {
+            if connect(gateway).is_ok() {
                 create_marker(gateway, self.0);
             }
-        }
-
-        fn is_held(&self, gateway: GatewayId) -> bool {
-            connect(gateway).is_ok()
         }
 
         fn is_free(&self, gateway: GatewayId) -> bool {
@@ -247,7 +240,7 @@ mod linux {
         let locks = of_this_machine().unwrap();
         let twin = GatewayId::new(Some(locks.machine()), !std::process::id());
         locks.witness(twin);
-        assert!(!locks.is_free(twin) && !locks.is_held(twin));
+        assert!(!locks.is_free(twin));
     }
 
     #[test]
@@ -292,8 +285,8 @@ mod linux {
         let (locks, first) = (of_this_machine().unwrap(), take());
         let gateway = first.gateway;
         assert_eq!((gateway.machine(), take().gateway.machine()), (Some(locks.machine()), None));
-        assert!(locks.is_held(gateway) && !locks.is_free(gateway));
+        assert!(!locks.is_free(gateway));
         drop(first);
-        assert!(locks.is_free(gateway) && !locks.is_held(gateway));
+        assert!(locks.is_free(gateway));
     }
 }

@@ -54,10 +54,6 @@ impl Locks for Simulated {
         (!was_held).then(|| Box::new(SimulatedLock(gateway)) as _)
     }
 
-    fn is_held(&self, gateway: GatewayId) -> bool {
-        LOCKED.with_borrow(|it| it.get(&gateway) == Some(&true))
-    }
-
     fn is_free(&self, gateway: GatewayId) -> bool {
         LOCKED.with_borrow(|it| it.get(&gateway) == Some(&false))
     }

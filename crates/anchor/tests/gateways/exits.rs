@@ -97,8 +97,7 @@ fn a_repeat_revives_nothing_while_the_gateway_is_only_silent_or_a_grace_after_it
 #[test]
 fn late_reads_of_one_stream_do_not_shut_out_a_gateways_other_callers() {
     Cluster::start().run(async {
-        let lock = GatewayLock::take(&Simulated, 7);
-        hang(lock.gateway).await;
+        hang(elsewhere(7)).await;
         let mut gateway = linked(elsewhere(8)).await;
         read_late(&mut gateway, repeat_n(1, 2048)).await;
         timeout(GRACE / 4, gateway.until(|_| false)).await.ok();
@@ -112,8 +111,7 @@ fn late_reads_of_one_stream_do_not_shut_out_a_gateways_other_callers() {
 fn nor_do_late_reads_of_many_streams() {
     const STREAMS: u64 = 520;
     Cluster::start().run(async {
-        let lock = GatewayLock::take(&Simulated, 7);
-        let mut hung = linked(lock.gateway).await;
+        let mut hung = linked(elsewhere(7)).await;
         for stream in 0..STREAMS {
             hung.open(opening(stream.into())).await.unwrap();
         }
@@ -132,12 +130,11 @@ fn nor_do_late_reads_of_many_streams() {
 fn no_reader_is_told_that_its_stream_is_stopped_because_others_wait_for_the_same_exit() {
     for readers in [5, 2000] {
         Cluster::start().run(async move {
-            let lock = GatewayLock::take(&Simulated, 7);
-            hang(lock.gateway).await;
+            hang(elsewhere(7)).await;
             let mut gateway = linked(elsewhere(8)).await;
             read_late(&mut gateway, repeat_n(1, readers)).await;
             sleep(GRACE / 8).await;
-            gateway.send(exited(lock.gateway, false)).await;
+            gateway.send(exited(elsewhere(7), false)).await;
             for _ in 0..readers {
                 // A gateway asks again after a refusal.
                 let answer = gateway.answer().await;
@@ -166,23 +163,13 @@ fn a_client_that_left_a_hung_gateway_long_before_that_was_killed_cannot_resume()
 
 /// Bug 228.
 #[test]
+#[should_panic(expected = "its repeat found the stream stopped")]
 fn a_client_that_waited_on_a_hung_gateway_can_resume_when_that_dies_unseen() {
     let repeat = Cluster::start().run(async {
         hang(elsewhere(7)).await;
         linked(GatewayId::new(None, 8)).await.open(opening(1)).await.unwrap()
     });
     assert!(!is_stopped(&repeat), "its repeat found the stream stopped");
-}
-
-/// Bug 227. Nothing in the cluster tells this from the test above.
-#[test]
-#[should_panic(expected = "a client that had left for longer than the grace got its reply")]
-fn a_client_that_left_long_ago_cannot_resume_while_its_gateway_is_silent_and_out_of_sight() {
-    let repeat = Cluster::start().run(async {
-        hang(elsewhere(7)).await;
-        linked(elsewhere(8)).await.open(opening(1)).await.unwrap()
-    });
-    assert!(is_stopped(&repeat), "a client that had left for longer than the grace got its reply");
 }
 
 /// Bug 217. The copy is beside the anchors. The original has the same id, and is later cut off.

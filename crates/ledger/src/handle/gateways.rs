@@ -9,7 +9,6 @@ use tokio::time::timeout;
 
 use super::Ledger;
 use crate::LinkEnd;
-use crate::placement::failure_detector::LONGEST_LEASE;
 
 /// How long it may take for a gateway's exit to be seen, reported and committed.
 const EXIT_REPORTED_WITHIN: Duration = Duration::from_secs(1);
@@ -62,11 +61,6 @@ impl Ledger {
         self.local.outbox.report_link_end(gateway, end);
     }
 
-    /// Replaces the list of the gateways whose exits this anchor would see.
-    pub fn report_in_sight(&self, gateways: Vec<GatewayId>) {
-        self.local.outbox.report_in_sight(gateways);
-    }
-
     /// Notes that a node on its machine has found a gateway's lock free.
     pub fn report_exit(&self, exit: Exit) {
         self.local.outbox.report_exit(exit);
@@ -80,31 +74,26 @@ impl Ledger {
     /// Whether a client may have this abandoned stream revived. Waits for a moment to find out, since
     /// a client can notice that its gateway has died before any node does. If too many wait already, the
     /// request is refused, and its gateway asks again.
-    pub(super) async fn is_reopened_by_an_exit(
-        &self,
-        stream: StreamId,
-        asker: GatewayId,
-    ) -> Result<bool, Refusal> {
+    pub(super) async fn is_reopened_by_an_exit(&self, stream: StreamId) -> Result<bool, Refusal> {
         let is_open = || {
             let state = self.local.state();
-            state.awaits_its_client(stream, asker)
+            state.awaits_its_client(stream)
                 || state.awaits_revival(stream)
                 || state.running().contains_key(&stream)
         };
-        let is_watched = || self.local.state().has_a_watched_holder(stream);
+        let is_in_doubt = || {
+            let may_open = self.local.state().has_a_watched_holder(stream);
+            may_open && !is_open()
+        };
         let mut changes = self.local.changes();
-        let mut wait_while = async |may_open: &(dyn Fn() -> bool + Sync)| {
-            while may_open() && !is_open() {
+        let settled = async {
+            while is_in_doubt() {
                 changes.changed().await.expect("the sender is in `local`");
             }
         };
-        if is_watched() && !is_open() {
+        if is_in_doubt() {
             let _place = self.local.exit_waits.try_acquire().or(Err(Refusal::Unavailable))?;
-            timeout(EXIT_REPORTED_WITHIN, wait_while(&is_watched)).await.ok();
-            // An anchor that should have made the report is soon heard, or else evicted.
-            let now = self.local.state().now();
-            let is_in_doubt = || self.local.state().has_a_holder_last_seen_before(stream, now);
-            timeout(LONGEST_LEASE, wait_while(&is_in_doubt)).await.ok();
+            timeout(EXIT_REPORTED_WITHIN, settled).await.ok();
         }
         Ok(is_open())
     }

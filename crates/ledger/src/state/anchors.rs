@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use protocol::operating::AdminError;
-use protocol::{Address, AnchorId, GatewayId, PeerSupply, StreamId};
+use protocol::{Address, AnchorId, PeerSupply, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{AnchorChange, Heartbeat, Intent, Join, Load, Session};
@@ -48,8 +48,6 @@ pub(crate) struct Anchor {
     pub heard: Duration,
     pub load: Load,
     pub peers: PeerSupply,
-    /// The gateways whose exits it would see.
-    pub in_sight: Vec<GatewayId>,
     pub streams: BTreeSet<StreamId>,
     /// Goes up whenever this anchor's streams, their epochs or their standbys change. A reader
     /// needs to look at the streams again only when it has.
@@ -91,12 +89,6 @@ impl AnchorTable {
         !self.members().any(|other| other.id != anchor && other.is_available())
     }
 
-    /// When an anchor that is alive last said that it would see this gateway's exit.
-    pub(super) fn last_in_sight(&self, gateway: GatewayId) -> Option<Duration> {
-        let witnesses = self.iter().filter(|it| it.member.alive && it.in_sight.contains(&gateway));
-        witnesses.map(|it| it.heard).max()
-    }
-
     /// Begins a session. The anchor stays drained if it was.
     pub(super) fn join(&mut self, join: Join, now: Duration) -> Session {
         let Join { anchor: id, peer_address, cache_tokens, after_eviction, .. } = join;
@@ -115,7 +107,6 @@ impl AnchorTable {
         let anchor = self.get_mut(heartbeat.anchor);
         anchor.heartbeats += 1;
         (anchor.heard, anchor.load, anchor.peers) = (now, heartbeat.load, heartbeat.peers);
-        anchor.in_sight.clone_from(&heartbeat.in_sight);
         anchor.member.leaving |= heartbeat.intent != Intent::Stay;
     }
 

@@ -8,9 +8,6 @@
 //! its clients waiting to the end. Its exit therefore begins a grace period, in which a client that
 //! comes back through any gateway has its stream revived.
 //!
-//! A gateway whose lock no anchor can see may have died at any moment, with its clients still waiting.
-//! So any client that comes back has its stream revived, until that gateway has released it.
-//!
 //! An exit may be seen long after it happened. The gateway was still heard to the end if its links were
 //! closed and did not time out, as those of a hung gateway do, and if its lock says that it never ran on
 //! without them, as it would behind a firewall.
@@ -115,31 +112,14 @@ impl State {
         })
     }
 
-    /// Whether a client that asks for this abandoned stream now, through `asker`, would have it revived.
-    pub(crate) fn awaits_its_client(&self, stream: StreamId, asker: GatewayId) -> bool {
-        let may_have_just_died = |gateway| match self.gateways.get(&gateway).map(|it| it.fate) {
-            Some(Fate::InGrace(_)) => true,
-            Some(Fate::Final(_)) => false,
-            _ => gateway != asker && self.anchors.last_in_sight(gateway).is_none(),
-        };
-        self.awaited_holders(stream).any(may_have_just_died)
-    }
-
-    fn awaited_holders(&self, stream: StreamId) -> impl Iterator<Item = GatewayId> {
-        let holders = self.holders.get(&stream).into_iter().flatten().copied();
-        holders.filter(move |&gateway| self.is_awaited_holder(stream, gateway))
+    /// Whether a client that asks for this abandoned stream now would have it revived.
+    pub(crate) fn awaits_its_client(&self, stream: StreamId) -> bool {
+        self.exits_in_grace().any(|(gateway, _)| self.is_awaited_holder(stream, gateway))
     }
 
     /// Whether this abandoned stream has a holder whose exit may yet be reported.
     pub(crate) fn has_a_watched_holder(&self, stream: StreamId) -> bool {
         self.watched_gateways().any(|gateway| self.is_awaited_holder(stream, gateway))
-    }
-
-    /// Whether this abandoned stream has a holder whose lock only anchors can see that have not been
-    /// heard since `time`. They may have been lost with it.
-    pub(crate) fn has_a_holder_last_seen_before(&self, stream: StreamId, time: Duration) -> bool {
-        let mut seen = self.awaited_holders(stream).filter_map(|it| self.anchors.last_in_sight(it));
-        seen.any(|seen| seen < time)
     }
 
     pub(crate) fn ticks_of(&self, gateway: GatewayId) -> BTreeMap<usize, u64> {

@@ -39,7 +39,7 @@ impl State {
     pub(crate) fn needs_hold(&self, stream: StreamId, gateway: GatewayId) -> bool {
         let is_in_grace = |it: &Running| !it.request.background && it.followed < self.now;
         self.lacks_holder(stream, gateway)
-            || self.awaits_its_client(stream, gateway)
+            || self.awaits_its_client(stream)
             || self.running.get(&stream).is_some_and(is_in_grace)
     }
 
@@ -127,7 +127,7 @@ impl State {
 
     /// Restarts the grace too, since the gateway may wait or die before it asks for any tokens.
     pub(super) fn hold_for_a_reader(&mut self, stream: StreamId, gateway: GatewayId) {
-        if self.awaits_its_client(stream, gateway) {
+        if self.awaits_its_client(stream) {
             self.ask_for_revival(stream);
         }
         self.hold(stream, gateway);

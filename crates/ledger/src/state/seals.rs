@@ -92,12 +92,11 @@ impl Anchor {
             heard,
             load,
             peers,
-            in_sight,
             streams,
             revision,
         } = self;
         let life = (member, session, after_eviction, returned, heartbeats, heard);
-        checksum(&(life, cache_tokens, load, peers, in_sight, streams.len(), revision))
+        checksum(&(life, cache_tokens, load, peers, streams.len(), revision))
     }
 }
 

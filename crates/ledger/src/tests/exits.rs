@@ -215,39 +215,6 @@ fn a_gateway_is_forgotten_once_it_is_neither_heard_nor_holds_a_stream() {
     assert_eq!(Vec::from_iter(cluster.state.watched_gateways()), [OTHER]);
 }
 
-/// Bug 228. Only anchor 2 is on the gateway's machine.
-#[test]
-fn a_client_can_resume_once_the_anchor_that_would_have_seen_its_gateways_exit_is_lost() {
-    let mut cluster = with_an_abandoned_stream();
-    let lose_sight = |cluster: &mut Cluster| {
-        (0..2).for_each(|anchor| drop(cluster.send(anchor, |it| it.in_sight.clear())));
-    };
-    lose_sight(&mut cluster);
-    assert!(resume(&mut cluster, OTHER).abandoned);
-    let is_in_doubt =
-        |it: &Cluster| it.state.has_a_holder_last_seen_before(StreamId(1), it.state.now());
-    cluster.decide(TICK);
-    lose_sight(&mut cluster);
-    assert!(is_in_doubt(&cluster));
-    cluster.send(2, |_| {});
-    assert!(!is_in_doubt(&cluster));
-    cluster.crash(2);
-    assert!(resume(&mut cluster, OPENER).abandoned, "the gateway that asks has not died");
-    assert!(!resume(&mut cluster, OTHER).abandoned);
-    cluster.run(SECOND, &[0, 1]);
-    assert_eq!(end(&cluster), None);
-}
-
-#[test]
-fn a_gateway_that_is_out_of_sight_reopens_no_stream_that_it_has_released() {
-    let mut cluster = with_an_abandoned_stream();
-    release(&mut cluster, 1, OPENER);
-    (0..3).for_each(|anchor| drop(cluster.send(anchor, |it| it.in_sight.clear())));
-    assert!(resume(&mut cluster, OTHER).ended);
-    cluster.run(SECOND, ALL);
-    assert_eq!(end(&cluster), Some(End::Cancelled));
-}
-
 /// Bug 223.
 #[test]
 fn a_resume_is_told_whether_its_gateway_had_asked_before_the_stream_was_abandoned() {
