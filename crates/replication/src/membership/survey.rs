@@ -2,11 +2,12 @@
 //! from them. `rejoin` explains why.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::{join_all, join3};
 use protocol::AnchorId;
 use protocol::cluster::{Awaited, MembershipId};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::clock::WallTime;
@@ -20,6 +21,9 @@ use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
+
+/// How long a voter that must copy the ledger afresh lets another go first.
+const TURN: Duration = Duration::from_secs(2);
 
 /// The ballot and the floor with which a replica may take part.
 pub(super) struct Admission {
@@ -43,6 +47,8 @@ pub(super) struct Survey<'a> {
     best: LogSummary,
     /// Whether this replica's log has been moved to that branch.
     is_following: bool,
+    /// When this voter could first have set its log aside, if it had not allowed for others.
+    ready_since: Option<Instant>,
     /// The replicas that answered the latest round with a log that is a rival of `best`.
     rivals: BTreeSet<AnchorId>,
     successors: Successors,
@@ -66,6 +72,7 @@ impl<'a> Survey<'a> {
             node,
             best,
             is_following: true,
+            ready_since: None,
             rivals: BTreeSet::new(),
             successors: Successors::default(),
             reports,
@@ -147,26 +154,41 @@ impl<'a> Survey<'a> {
         self.unchanged = boots(&reports) == boots(&self.reports);
         (self.reports, self.learners) = (reports, learners);
         self.check_version()?;
-        let can_copy = is_served || self.may_elect_with_empty_log();
+        let can_copy = is_served || self.takes_its_turn();
         self.is_following = follow(node, &self.best, can_copy).await?;
         self.stuck = self.awaited().is_some();
         Ok(())
     }
 
-    /// Whether this voter could help to elect a leader of the newest log, if it set its own log aside.
+    /// Whether this voter should set its log aside now, although no leader of the newest log serves.
     ///
-    /// It would then count as empty, and voters that are mostly empty elect no one. So it allows for
-    /// every voter with a lower id that may be about to do the same. The rest copy once those serve.
-    fn may_elect_with_empty_log(&self) -> bool {
+    /// Voters that are mostly empty elect no one, so it allows for every voter with a lower id that
+    /// may be about to do the same. The rest copy once those serve. But such a voter may be unable
+    /// to, so after each [`TURN`] one more of them is passed over.
+    fn takes_its_turn(&mut self) -> bool {
+        let is_ready = self.may_elect_with_empty_logs(&[]);
+        let since = self.ready_since.filter(|_| !self.is_following);
+        self.ready_since = since.or(is_ready.then(Instant::now));
+        let passed_over = since.map_or(0, |it| it.elapsed().div_duration_f32(TURN) as usize);
+        let must_move = |log: &LogSummary| {
+            log.last.is_some() && log.branch() != self.best.branch() && log.yields_to(&self.best)
+        };
+        let lower = self.best.members.voter_ids().filter(|id| *id < self.node.settings.id);
+        let ahead =
+            lower.filter(|id| self.reports.get(id).is_some_and(|it| must_move(&it.summary)));
+        is_ready && self.may_elect_with_empty_logs(&Vec::from_iter(ahead.skip(passed_over)))
+    }
+
+    /// Whether this voter could help to elect a leader of the newest log, if it and the `others` set
+    /// their own logs aside.
+    fn may_elect_with_empty_logs(&self, others: &[AnchorId]) -> bool {
         let (own, mut witnesses) = (self.node.settings.id, self.witnesses());
-        let is_voter = |id| self.best.members.voter_ids().any(|voter| voter == id);
-        for Report { id, summary, is_enlisted, .. } in &mut witnesses.reports {
-            let must_move = summary.branch() != self.best.branch() && summary.yields_to(&self.best);
-            if *id == own || (*id < own && is_voter(*id) && must_move && summary.last.is_some()) {
-                (*summary, *is_enlisted) = (LogSummary::default(), false);
+        for Report { id, summary, is_enlisted, has_aside, .. } in &mut witnesses.reports {
+            if *id == own || others.contains(id) {
+                (*summary, *is_enlisted, *has_aside) = (LogSummary::default(), false, true);
             }
         }
-        is_voter(own)
+        self.best.members.voter_ids().any(|voter| voter == own)
             && self.is_unopposed()
             && !self.is_outnumbered()
             && self.awaited_among(&witnesses).is_none()

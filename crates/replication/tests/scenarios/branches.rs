@@ -239,7 +239,10 @@ fn a_recovery_waits_for_a_survivor_to_take_back_the_log_that_it_has_set_aside() 
 /// The source has been recovered alone, and has taken a second order that makes the others its voters.
 /// They are still cut off from it, and their snapshots lie beyond the first fork.
 pub(crate) fn ordered_beside_voters_that_must_copy(size: usize, seed: u64) -> (Cluster, usize) {
-    let mut cluster = Cluster::serving(size, seed);
+    order_beside_voters_that_must_copy(Cluster::serving(size, seed))
+}
+
+fn order_beside_voters_that_must_copy(mut cluster: Cluster) -> (Cluster, usize) {
     let [leader, source] = cluster.roles();
     keep(&mut cluster, source, "on every disk");
     cluster.allow_splits();
@@ -271,6 +274,45 @@ fn a_recovery_completes_although_most_of_its_voters_must_copy_the_ledger_afresh(
         restarts.sort_by_key(|(anchor, _)| *anchor);
         assert_eq!(restarts, Vec::from_iter(cluster.others(source).map(|it| (it, Error::Forked))));
     }
+}
+
+#[test]
+fn a_recovery_completes_although_the_voter_that_should_copy_first_is_cut_off_from_the_source() {
+    for size in [3, 5] {
+        let (mut cluster, source) = ordered_beside_voters_that_must_copy(size, 12);
+        let others = Vec::from_iter(cluster.others(source));
+        cluster.heal();
+        cluster.cut(source, others[0]);
+        cluster.cut(others[0], source);
+        cluster.commits_through(&[source, others[1]]);
+        cluster.heal();
+        cluster.commits_through(&others);
+        assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["on every disk", "alone"]));
+        assert!(cluster.take_restarts().iter().all(|(_, why)| *why == Error::Forked));
+    }
+}
+
+/// The source's snapshot is from before the fork, and the entries that follow it are slow to arrive.
+#[test]
+fn a_voter_goes_on_copying_the_ledger_although_one_that_waits_has_more_of_the_old_branch() {
+    let mut cluster = Cluster::serving(3, 14);
+    let [_, source] = cluster.roles();
+    cluster.run(COMPACT_EVERY);
+    cluster.configure(source, |settings| settings.compact_every = ms(600_000));
+    cluster.restart_after(source, |_| {});
+    cluster.recovers();
+    cluster.tell(source, Action::Propose(Command::Ignore(vec![0; 300_000])));
+    let (mut cluster, source) = order_beside_voters_that_must_copy(cluster);
+    let others = Vec::from_iter(cluster.others(source));
+    cluster.set_firewall(source, Firewall::SentOver(200_000));
+    cluster.heal();
+    cluster.until(|cluster| cluster.status(others[0]).leader.is_some());
+    cluster.run(ms(1_500));
+    assert!(!cluster.status(source).serving);
+    assert_eq!(cluster.take_restarts(), [(others[0], Error::Forked)]);
+    cluster.set_firewall(source, Firewall::Open);
+    cluster.commits_through(&others);
+    assert_eq!(cluster.take_restarts(), [(others[1], Error::Forked)]);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use protocol::Address;
 
 use super::{Log, Memory};
 use crate::clock::{LEAST_STEP, WallTime, is_plausible};
-use crate::lineage::{Branch, Lineage};
+use crate::lineage::{Branch, Lineage, LogSummary};
 use crate::lock;
 use crate::raft::LogId;
 use crate::storage::log_file::{Contents, Header};
@@ -100,6 +100,14 @@ impl Log {
         let memory = lock(&self.0.memory);
         let pending = memory.header.lineage.as_ref().filter(|lineage| lineage.is_pending())?;
         pending.forks.last().map(|fork| fork.kept)
+    }
+
+    /// Whether the branch that this replica follows has left that of `other` by a completed recovery.
+    pub(crate) fn has_left(&self, other: &LogSummary) -> bool {
+        let memory = lock(&self.0.memory);
+        let lineages = memory.header.lineage.as_ref().zip(other.lineage.as_ref());
+        lineages
+            .is_some_and(|(own, its)| own.shared_forks(its).is_some_and(|it| own.completed > it))
     }
 
     /// Records that the recoveries which this log has in common with `other` are completed, as far
