@@ -316,6 +316,8 @@ since changed; [a table below](#old-words) translates them.
 - [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
 - [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.
 - [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.
+- [328](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md): a recovery waited for ever for a voter that could not copy the ledger.
+- [329](bug-329-waiting-voter-interrupts-a-copy.md): a voter that waited to copy the ledger kept interrupting the one that was copying it.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

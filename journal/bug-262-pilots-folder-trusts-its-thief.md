@@ -32,9 +32,11 @@ A pilot can no longer run the plain command, even on its own server. Its operato
 `secrets rotate` without `--revoke-old` is as it was. No format has changed.
 
 ## Independent check
-The present fix has not been checked yet. What follows is the check of the first fix.
+A check of the present fix followed the guides with real processes, and found no fault in the command. On a pilot the plain command was refused, also after a revocation, and the refusal named the anchor's address, `secrets fingerprint` and the form of `--recipients`.
+The guide's command then worked: the pilot served on, and refused a copy of its old folder. With two servers of which one was stolen, the runbook's steps left the other serving alone. The stolen one could not be removed without a replacement, which the runbook
+did not say. That is corrected, as are three passages that showed or promised the plain command where it is refused.
 
-It ran a release build of 7f62e5f as real processes, and **found a way round the fix**. It did not run the test above, with the fix or without it.
+The check of the first fix ran a release build of 7f62e5f as real processes, and **found a way round the fix**. It did not run the test above, with the fix or without it.
 
 - **The first case** is refused now. The thief got nothing, and both honest anchors served on.
 - **Other paths to the copy** were refused too: `.`, two other relative paths, a symlink, and a copy beside the second server's own folders, where the command finds that server's key.

@@ -16,7 +16,7 @@ A new order did not help either. Empty voters carry one out only if the command 
 
 ## Fix
 Unless the other branch serves already, a voter sets its log aside only if its survey would admit it with an empty log (`membership/survey.rs`). It also counts as empty every voter with a lower id that has yet to move to that branch.
-So only as many voters as an election needs are empty at once, and the rest copy once those serve. If the survey would wait for the operator anyway, the voter keeps its log in place, and the command is accepted.
+So only as many voters as an election needs are empty at once, and the rest copy once those serve, or [once those have let their turn pass](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md). If the survey would wait for the operator anyway, the voter keeps its log in place, and the command is accepted.
 
 The rules for admission, and for which log yields to which, are unchanged. A log is set aside in fewer cases than before, and in no new one.
 
@@ -35,4 +35,9 @@ The second new search failed 19 of 200 new seeds without the fix. With it, those
 If most voters must copy the ledger, they do so in two turns. Until the second ends, the cluster serves with no voter to spare.
 
 ## Independent check
-There has been none yet.
+It **found two ways in which the recovery still did not complete**, and both are fixed: [bug 328](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md), which this fix had caused, and [bug 329](bug-329-waiting-voter-interrupts-a-copy.md). It found no lost commit and no split.
+
+- With the old rule put back, the second search failed 5 of 100 new seeds. One of those failed at the operator's step, and was traced. It was this bug, whose restarts fell outside the 2 s that the search watches.
+- Four servers ran the case as real processes, with the fourth down. The voters copied in two turns, and all three served 2.5 s after the order. A key that the source had added alone worked on each. With the old rule both voters took their logs back twice, and served only by chance, after 14 s.
+- Another search used two to six anchors, recorded memberships, trusted, emptied and rolled-back disks, links that were cut one way, pauses and restarts. It passed 120 seeds, with an early form of the fix of bug 328.
+- With both new fixes, the four searches that order recoveries passed 265 seeds in all, beyond their usual ones. Those fixes have run together only in simulated time.

@@ -20,4 +20,8 @@ No case is known in which the survey finds a log that lists no voters, so no tes
 None. No format has changed.
 
 ## Independent check
-The fix has not been checked yet.
+It found no case in which a newcomer is led to do harm, and changed nothing. All but the last of these ran in simulated time.
+
+- A newcomer that starts after two of three voters have died names the three voters and advises a recovery.
+- If it has been registered and has no log when they die, it says that it waits for the leader, though there is none. The voter that is left advises the recovery, which then brings back both. If all three have died, there is nothing to recover from, and the command says so.
+- In a healthy cluster a newcomer's status still named the voters and advised a recovery for about 0.4 s, until it was registered. That is too short to be logged, and a real newcomer's log had no such line.
