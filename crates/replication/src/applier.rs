@@ -219,6 +219,12 @@ impl RaftStateMachine<Types> for Applier {
         let SnapshotData::Received(snapshot, digest) = snapshot else {
             unreachable!("a replica's own snapshot is never ahead of its machine");
         };
+        // The machine's readers act on a state as soon as it is restored, long before it is stored.
+        let received = snapshot.clone();
+        if self.io_mode.run(move || blake3::hash(&received) != digest).await {
+            let index = meta.last_log_id.map_or(0, |last| last.index);
+            return Err(self.fatal.raise(Error::Damaged { index }));
+        }
         self.restore(meta.clone(), snapshot.clone())
             .await
             .map_err(|error| self.fatal.raise(error))?;

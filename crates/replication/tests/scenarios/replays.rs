@@ -7,6 +7,7 @@ use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::divergence::recovers_from;
 use crate::notes::Command;
 use crate::random_faults::for_seeds;
+use crate::sockets::Firewall;
 
 #[test]
 fn a_leader_that_goes_bad_while_both_followers_are_away_damages_no_disk() {
@@ -130,6 +131,21 @@ fn a_command_that_goes_bad_in_the_leaders_log_after_it_was_sent_reaches_no_state
         assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["text"]), "it has spread");
         assert!(matches!(restarts[..], [(it, Error::Damaged { .. })] if it == leader));
     });
+}
+
+#[test]
+fn a_snapshot_that_goes_bad_on_its_way_to_a_follower_never_becomes_its_state() {
+    let mut cluster = Cluster::serving(3, 0);
+    let [leader, behind] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.tell(leader, Action::Propose(Command::Keep("sound".into())));
+    cluster.run(2 * COMPACT_EVERY);
+    cluster.set_firewall(behind, Firewall::Garbling("sound"));
+    cluster.heal();
+    cluster.always(ms(2_000), |cluster| cluster.state(behind).kept.iter().all(|it| it == "sound"));
+    cluster.recovers();
+    assert_eq!(cluster.stored(behind).kept, ["sound"]);
+    assert!(matches!(cluster.take_restarts()[..], [(it, Error::Damaged { .. })] if it == behind));
 }
 
 #[test]

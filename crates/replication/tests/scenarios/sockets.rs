@@ -39,6 +39,8 @@ pub(crate) enum Firewall {
     AllData,
     SentOver(usize),
     ReceivedOver(usize),
+    /// None, but a bit of this text is flipped whenever it is received, as in a faulty buffer.
+    Garbling(&'static str),
 }
 
 impl Sockets {
@@ -103,12 +105,20 @@ impl Socket {
 
     fn drops(&self, sent: usize, received: usize) -> bool {
         match self.sockets.0.lock().unwrap().firewall {
-            Firewall::Open => false,
+            Firewall::Open | Firewall::Garbling(_) => false,
             Firewall::InboundPort => self.inbound,
             Firewall::OutboundPort => !self.inbound,
             Firewall::AllData => true,
             Firewall::SentOver(bytes) => sent > bytes,
             Firewall::ReceivedOver(bytes) => received > bytes,
+        }
+    }
+
+    fn garble(&self, received: &mut [u8]) {
+        if let Firewall::Garbling(text) = self.sockets.0.lock().unwrap().firewall
+            && let Some(at) = received.windows(text.len()).position(|it| it == text.as_bytes())
+        {
+            received[at] ^= 1;
         }
     }
 }
@@ -130,6 +140,7 @@ impl AsyncRead for Socket {
         if !self.reads_stuck {
             ready!(self.with(|io| io.poll_read(context, into)))?;
             self.reads_stuck = self.drops(0, into.filled().len() - before);
+            self.garble(&mut into.filled_mut()[before..]);
         }
         if self.reads_stuck {
             into.set_filled(before);
