@@ -256,3 +256,75 @@ impl RaftSnapshotBuilder<Types> for Builder {
         Ok(Snapshot { meta, snapshot: SnapshotData::Live })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use openraft::storage::{IOFlushed, RaftLogStorage};
+    use prometheus_client::metrics::histogram::Histogram;
+    use protocol::{AnchorId, encode};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::clock::Clock;
+    use crate::raft::{Ballot, Command};
+    use crate::storage::{Log, Recovered, recover};
+    use crate::{Disk, Machine, MemoryDisk};
+
+    struct Sum(u64);
+
+    impl Machine for Sum {
+        type Command = u64;
+        type Outcome = ();
+        type Snapshot = u64;
+
+        fn apply(&mut self, term: u64) {
+            self.0 += term;
+        }
+
+        fn snapshot(&self) -> u64 {
+            self.0
+        }
+
+        fn restore(&mut self, sum: u64) {
+            self.0 = sum;
+        }
+
+        fn twin(&self) -> impl Machine<Command = u64, Snapshot = u64> {
+            Self(0)
+        }
+    }
+
+    async fn commit(log: &mut Log, applier: &Applier) {
+        let log_id = LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, applier.count());
+        let entry = Entry { log_id, payload: EntryPayload::Normal(Command::new(encode(&1_u64))) };
+        log.append([entry.clone()], IOFlushed::noop()).await.unwrap();
+        applier.apply_one(entry).unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sound_state_is_still_confirmed_after_a_check_has_overtaken_a_slow_snapshot() {
+        let disk = MemoryDisk::new();
+        let Recovered { mut log, writer, snapshots, .. } =
+            recover(Arc::new(disk.clone()), Clock::new(UNIX_EPOCH, None)).await.unwrap();
+        tokio::spawn(writer.run(false, Histogram::new([1.0])));
+        let inline = IoMode::Inline(Duration::ZERO);
+        let mut applier = Applier::new(Box::new(Sum(0)), snapshots, inline, FatalError::default());
+        commit(&mut log, &applier).await;
+        applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
+        disk.open("snapshot-1").unwrap().write(0, b"?").unwrap();
+
+        commit(&mut log, &applier).await;
+        disk.set_delay(Duration::from_secs(15));
+        let mut builder = applier.get_snapshot_builder().await;
+        let storing = tokio::spawn(async move { builder.build_snapshot().await.map(drop) });
+        sleep(Duration::from_secs(1)).await;
+        disk.set_delay(Duration::ZERO);
+        commit(&mut log, &applier).await;
+        assert!(applier.check_against_disk().await.unwrap() == Provenance::Replayed);
+        storing.await.unwrap().unwrap();
+        let found = applier.check_against_disk().await.unwrap();
+        assert!(found == Provenance::Replayed, "no follower can copy this state");
+    }
+}

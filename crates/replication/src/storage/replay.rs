@@ -41,6 +41,17 @@ impl Baseline {
         self.advance(Kept { end: meta.last_log_id, digest: None, state });
     }
 
+    /// A baseline at the same state, which a replay can use up or advance without changing this one.
+    pub(super) fn copy(&self, machine: &dyn ErasedMachine) -> Self {
+        let (mut kept, mut twin, copy) = (lock(&self.0), machine.twin(), Self::default());
+        if let Some(Kept { end, digest, state }) = kept.take() {
+            twin.set_state(state);
+            *kept = Some(Kept { end, digest, state: twin.state() });
+            copy.advance(Kept { end, digest, state: twin.state() });
+        }
+        copy
+    }
+
     fn take(&self) -> Option<Kept> {
         lock(&self.0).take()
     }
