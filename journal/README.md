@@ -318,6 +318,8 @@ since changed; [a table below](#old-words) translates them.
 - [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.
 - [328](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md): a recovery waited for ever for a voter that could not copy the ledger.
 - [329](bug-329-waiting-voter-interrupts-a-copy.md): a voter that waited to copy the ledger kept interrupting the one that was copying it.
+- [337](bug-337-snapshot-is-used-before-it-is-verified.md): a follower acted on a leader's snapshot before it had verified it.
+- [338](bug-338-check-overtakes-a-slow-snapshot.md): a sound leader with a slow, damaged disk could refuse to be copied.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -35,7 +35,8 @@ and the node is sound when it has restarted, even if it is a lone anchor.
 What remains is memory that is being worked on: a field between its check and its use, a request or a round of decisions before it is encoded, the leader's own settings and estimates of load, the pass loop's copy of a stream,
 a gateway's copy of a reply, the KV cache in use and the model's weights. The ledger's indexes have no checksums either, but damage to one can only delay a stream or an expiry.
 
-No check that a node makes by itself can close this. Whatever it checks last, it must then read or compute the answer from the same memory, and damage at that moment looks like a sound result. The test that is expected to fail
+More checksums could narrow this, for what stays in memory for long, such as the weights, the KV cache and a gateway's copy of a reply. None has been tried.
+But no check that a node makes by itself can close it. Whatever it checks last, it must then read or compute the answer from the same memory, and damage at that moment looks like a sound result. The test that is expected to fail
 changes a state that no one is reading, and asks that its replica stop at once. Having two replicas agree
 on every answer would cover the ledger, but then a lost link would [pause replies](bug-77-lost-link-pauses-replies.md), which is promised not to happen.
 To cover the tokens too, two anchors would have to compute each one.
@@ -93,3 +94,6 @@ subnormal numbers, repeated biases, schemas and tools raised no false alarm, bef
 finished elsewhere, and it came back sound. A gateway exited at its next chat. Two faults were found and fixed: [placement caught the panic](bug-241-placement-hides-damage.md) that should stop an anchor,
 and [each request copied and hashed the whole page](bug-242-requests-copy-the-page.md). The random histories had stopped checking that replies only grow during a cancellation or an erasure, and now exempt only
 the erased stream. An anchor's memory was not measured with every kind of record full.
+
+A third was of the seals on the clock, the anchors' table and the placements. In the code, the state changes only as a command is applied or a snapshot is decoded, and both seal it again. The runs on real processes for
+[bug 236](bug-236-damage-that-a-replay-repeats.md) raised no false alarm. The seal also covers the terminals' counts and the streams that await revival, so it costs more than was measured when there are many of those.

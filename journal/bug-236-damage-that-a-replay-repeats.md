@@ -18,20 +18,22 @@ keeps its state, and a dispute begins once it has its vote again. The cost is th
 
 Each command now has a checksum, which its proposer makes and which goes with it over every link and onto every disk. It is verified whenever the command is applied, replayed, encoded or decoded.
 A replica whose command has gone bad in memory restarts from its disk. Damage just after one check is found by the replay, which checks again before any state is stored or copied. A leader likewise sends the digest of a snapshot,
-and the follower compares it with what it has restored and written, before that replaces its log.
+and the follower compares it with what it is [about to restore](bug-337-snapshot-is-used-before-it-is-verified.md), and with what it has written before that replaces its log.
 
 A copy is never installed until a voter has compared its state with the leader's, or a replay has confirmed it. The replay no longer waits for a disk that hangs, since it needs only the last checked state and the log, which are in memory.
 It needs the stored snapshot only if that state has gone bad too. If the snapshot then cannot be read, the copy waits. The replica still stores a new snapshot, so that erased text leaves and a lone anchor loses nothing.
 But its disk records that nothing has checked that snapshot, and no replay from it confirms a copy until the voters have agreed.
 
-## Why the rest has no fix
+## What is left
 A replica that computes the same wrong state every time holds exactly what a sound one holds, as far as any check of its own can tell. Only another replica that has applied the same commands can contradict it.
-The sound state is the absent voter's old state with all later commands applied. So once the others have compacted those commands away, no anchor can compute it, whatever the returning voter does. That leaves four ways out, and each breaks a promise:
+The sound state is the absent voter's old state with all later commands applied. So once the others have compacted those commands away, no anchor can compute it, whatever the returning voter does. Three ways out each break a promise:
 
 - The others could commit nothing until the voter returns. But they hold exactly what they would hold with a sound leader, so they would also stop whenever one anchor is down and another has been briefly behind.
 - They could keep the log. It holds erased text, which must leave within two compactions, and a voter can stay away for longer than any such limit.
-- The copy could compute its state from the log, and so be a second witness. It needs a copy only because that log is gone. Keeping it longer would spare a follower that was briefly behind, but never one that has lost its disk.
 - The returning voter could refuse the snapshot, or set its old state aside. It cannot tell this snapshot from a sound one, so it would have to do so after every absence. Its old state lacks what was confirmed since, and holds erased text.
+
+One way has not been tried. The follower that needs a copy could be the second witness, even if it has lost its disk. The leader would keep the last state on which a voter agreed with it, and the commands since, and the follower would apply those itself.
+They span only the 2 to 10 s between two comparisons, since nothing commits once both followers are away. That would cover the test that is expected to fail. It changes how every copy is made, and it would not survive the leader's restart unless the disk kept that state too.
 
 Putting compaction off was built, as a wait of one more interval while a third member has no vote, and was taken out again. It removes no cause, and only lengthens the absence that the bug needs: the test that is expected to fail still failed.
 And it kept erased text for too long. A follower that catches up from the log gets that text, and keeps it until its own next compaction, so the two compactions that are allowed are both in use already.
@@ -60,4 +62,8 @@ If a leader's memory and its stored snapshot have both gone bad, no follower can
 The first test failed with the fix switched off. A damaged follower that had lost its vote was brought back in about 40 simulated runs, with the fix and without it. No single fault paused the service, and three together stop it, which is [bug 238](bug-238-damaged-voter-returns-to-a-copy.md).
 
 The argument holds for a faulty release, if the absence outlasts the limit on erased text. It shows only that the sound state cannot be computed afterwards, and not that the other causes cannot be prevented.
-The checksums and the rule against unchecked copies came after that check.
+
+A second check was of the checksums and the rule against unchecked copies. The three unit tests failed with their fixes switched off. The changed test is stricter than the old one, which required the damaged copy to be made:
+it fails if an unchecked state is copied, and still fails if such a state becomes the baseline. Every replay in the crate's scenarios was traced, and none was left unchecked unless its test had damaged both the memory and the stored snapshot.
+On real processes, over 6,000 streams went through 75 faults, among them forced recoveries, emptied disks and replaced anchors, with a retention of 20 or 30 s. No promise broke, no checksum raised a false alarm, and no replay was left unchecked.
+Two faults were found and fixed, which are bugs [337](bug-337-snapshot-is-used-before-it-is-verified.md) and [338](bug-338-check-overtakes-a-slow-snapshot.md). The claim that no fix is possible was found to be too strong.
