@@ -26,4 +26,7 @@ The cause had been found by reading. The check confirmed it with real processes 
 and the test above failed in one run of 32, with the same message. With the fix, neither happened in 32 runs. The two tests with whole anchors fail without it.
 
 The first fix kept only the addresses that were on the list already, so a folder that `init` had not made could still omit a founder. The check showed that with the last test, and added the rule for `--anchors`.
-That rule has had no check by anyone else.
+
+A second check found nothing wrong with that rule, and the last test fails without it. The list never has an address that the membership lacks. With real processes, one of four anchors was removed, and `--anchors` still named it everywhere.
+The others were restarted in turn and together, from an old disk and from an empty one with no list, and then started afresh. Their lists were read every 3 ms, and none named the removed anchor again, or any anchor twice.
+What a revocation and a gateway do with the list was only read.

@@ -19,4 +19,5 @@ That of [bug 315](bug-315-late-reads-of-many-streams.md). A request that may not
 That of bug 315.
 
 ## Independent check
-There has been none.
+The test fails if a request that may not wait is answered at once. With real processes, a hung gateway was killed during one key's flood of late repeats. Another key repeated its request 0.3 s later,
+and its reply began again within a second. The check found no way for a flood to cause `stream_cancelled`, but found [bug 342](bug-342-one-key-takes-every-wait.md).

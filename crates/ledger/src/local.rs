@@ -8,11 +8,11 @@ use protocol::AnchorId;
 use protocol::integrity::Checked;
 use protocol::keys::Grants;
 use protocol::page::Page;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::command::{Command, LoadedModel, ModelRefusal, Outcome, Session};
-use crate::handle::MOST_EXIT_WAITS;
+use crate::handle::ExitWaits;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -28,8 +28,7 @@ pub(crate) struct Local {
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
     pub is_stalled: AtomicBool,
     pub outbox: Outbox,
-    /// A permit for each request that waits for the report of a gateway's exit.
-    pub exit_waits: Semaphore,
+    pub exit_waits: ExitWaits,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
     /// See [`Ledger::full`](crate::Ledger::full).
@@ -67,7 +66,7 @@ impl Local {
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
             outbox,
-            exit_waits: Semaphore::new(MOST_EXIT_WAITS),
+            exit_waits: ExitWaits::default(),
             metrics,
             draining,
             full: watch::Sender::default(),

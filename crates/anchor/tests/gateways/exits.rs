@@ -3,8 +3,8 @@
 use std::iter::repeat_n;
 
 use link::{GatewayLock, Simulated};
-use protocol::serving::{End, FromGateway, Opened, StreamAction};
-use protocol::{GatewayId, Position, StreamId};
+use protocol::serving::{End, FromGateway, OpenStream, Opened, StreamAction};
+use protocol::{CallerId, GatewayId, Position, StreamId};
 use tokio::time::{sleep, timeout};
 
 use crate::abandonment::{
@@ -145,6 +145,25 @@ fn no_reader_is_told_that_its_stream_is_stopped_because_others_wait_for_the_same
             }
         });
     }
+}
+
+/// Bug 342. The gateway has woken from a pause. It has the stream revived for a client that waited
+/// there, but only once it is told that it holds that stream.
+#[test]
+fn one_accounts_late_repeats_do_not_keep_another_from_its_answer() {
+    let own = || OpenStream::new(StreamId(2), CallerId(2), opening(2).chat);
+    Cluster::start().run(async move {
+        let mut gateway = holding_a_stream(elsewhere(7)).await;
+        gateway.open(own()).await.unwrap();
+        gateway.until(|it| it.abandoned.len() == 2).await;
+        for request_id in 1..=2048 {
+            gateway.send(FromGateway::Open { request_id, opening: opening(1) }).await;
+        }
+        timeout(GRACE / 4, gateway.until(|_| false)).await.ok();
+        gateway.forget_answer();
+        let answer = gateway.open(own()).await.expect("another account was refused");
+        assert!(answer.held_by_asker);
+    });
 }
 
 /// Bug 227. The client hangs up as its gateway falls silent, which nothing in the cluster observes.

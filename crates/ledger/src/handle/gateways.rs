@@ -1,10 +1,11 @@
 //! Which gateways hold each stream, and which have exited.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use protocol::serving::{Exit, Refusal};
-use protocol::{Epoch, GatewayId, StreamId};
+use protocol::{AccountId, Epoch, GatewayId, StreamId};
 use tokio::time::timeout;
 
 use super::Ledger;
@@ -14,7 +15,24 @@ use crate::LinkEnd;
 const EXIT_REPORTED_WITHIN: Duration = Duration::from_secs(1);
 /// How many requests may wait for that at once. Each takes one of the 2,048 places that all of a
 /// gateway's callers share, and keeps it although its client hangs up.
-pub(crate) const MOST_EXIT_WAITS: usize = 1024;
+const MOST_EXIT_WAITS: usize = 1024;
+
+/// The requests that wait for the report of an exit. Each has a clone of its account's entry.
+#[derive(Default)]
+pub(crate) struct ExitWaits(Mutex<BTreeMap<AccountId, Arc<()>>>);
+
+impl ExitWaits {
+    /// A place to wait, until the result is dropped. An account gets one only while it has fewer than
+    /// are free, so it cannot take them all.
+    fn enter(&self, account: AccountId) -> Option<Arc<()>> {
+        let waiting = |entry: &Arc<()>| Arc::strong_count(entry) - 1;
+        let mut accounts = self.0.lock().expect("nothing panics while it holds the waits");
+        accounts.retain(|_, entry| waiting(entry) > 0);
+        let free = MOST_EXIT_WAITS - accounts.values().map(waiting).sum::<usize>();
+        let entry = accounts.entry(account.group()).or_default();
+        (waiting(entry) < free).then(|| entry.clone())
+    }
+}
 
 impl Ledger {
     /// Notes that `gateway` has clients for these streams, so that none of them is given up before
@@ -74,7 +92,11 @@ impl Ledger {
     /// Whether a client may have this abandoned stream revived. Waits for a moment to find out, since
     /// a client can notice that its gateway has died before any node does. If too many wait already, the
     /// request is refused, and its gateway asks again.
-    pub(super) async fn is_reopened_by_an_exit(&self, stream: StreamId) -> Result<bool, Refusal> {
+    pub(super) async fn is_reopened_by_an_exit(
+        &self,
+        stream: StreamId,
+        account: AccountId,
+    ) -> Result<bool, Refusal> {
         let is_open = || {
             let state = self.local.state();
             state.awaits_its_client(stream)
@@ -92,7 +114,7 @@ impl Ledger {
             }
         };
         if is_in_doubt() {
-            let _place = self.local.exit_waits.try_acquire().or(Err(Refusal::Unavailable))?;
+            let _place = self.local.exit_waits.enter(account).ok_or(Refusal::Unavailable)?;
             timeout(EXIT_REPORTED_WITHIN, settled).await.ok();
         }
         Ok(is_open())

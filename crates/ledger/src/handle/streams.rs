@@ -37,7 +37,9 @@ impl Ledger {
             }
             let resume = || Command::Resume(request.stream, request.account, request.gateway);
             let opened = self.ask(resume()).await?;
-            if opened.abandoned && self.is_reopened_by_an_exit(request.stream).await? {
+            if opened.abandoned
+                && self.is_reopened_by_an_exit(request.stream, request.account).await?
+            {
                 return self.ask(resume()).await.map(Some);
             }
             Ok(Some(opened))
@@ -128,7 +130,8 @@ impl Ledger {
                 };
                 let opened = describe()?;
                 let StreamAction::Hold(gateway) = action else { return Ok(opened) };
-                let is_reopened = opened.abandoned && self.is_reopened_by_an_exit(stream).await?;
+                let is_reopened = opened.abandoned
+                    && self.is_reopened_by_an_exit(stream, account.unwrap_or_default()).await?;
                 if !is_reopened && !self.local.state().needs_hold(stream, gateway) {
                     return describe();
                 }
