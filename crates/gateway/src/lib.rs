@@ -146,12 +146,14 @@ pub fn run<Stop: Future<Output = ()>>(
             let _entered = settings.links_runtime.as_ref().map(Handle::enter);
             upstream.connect(&Links::new(network, identity), &settings)
         };
-        let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
+        let (gateway, mut monitor) =
+            (Gateway::new(upstream.clone(), &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
         let router = routes::router(gateway, metrics.clone(), &settings.allowed_origins);
-        server::serve(listener, tls, router, &settings, &metrics, stop).await;
+        let wind_up = upstream.finish_departures();
+        server::serve(listener, tls, router, &settings, &metrics, stop, wind_up).await;
         Ok(())
     }
 }

@@ -17,7 +17,7 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use link::{Acceptor, Io, Listener};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::CancellationToken;
 
@@ -49,7 +49,8 @@ struct Server {
     closed: CancellationToken,
 }
 
-/// Serves `router` until `stop` resolves, then lets running requests finish for a while.
+/// Serves `router` until `stop` resolves, then lets running requests finish for a while. What is left of
+/// that while goes to `wind_up`.
 pub(crate) async fn serve(
     mut listener: Box<dyn Listener>,
     tls: Acceptor,
@@ -57,6 +58,7 @@ pub(crate) async fn serve(
     settings: &Settings,
     metrics: &Metrics,
     stop: impl Future<Output = ()>,
+    wind_up: impl Future<Output = ()>,
 ) {
     let (limits, closed) = (ConnectionLimits::new(settings), CancellationToken::new());
     let server =
@@ -87,8 +89,11 @@ pub(crate) async fn serve(
     }
     drop(listener);
     server.closed.cancel();
+    let began = Instant::now();
     if timeout(settings.drain, shutdown.shutdown()).await.is_err() {
         tracing::warn!("stopping with replies unfinished; raise --drain to wait longer");
+    } else if timeout(settings.drain.saturating_sub(began.elapsed()), wind_up).await.is_err() {
+        tracing::warn!("stopping with responses not erased; raise --drain to wait longer");
     }
 }
 

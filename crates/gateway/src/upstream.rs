@@ -35,6 +35,7 @@ use protocol::{AccountId, CallerId, Position, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::TaskTracker;
 
 pub(crate) use openings::Opening;
 pub(crate) use page::KnownPage;
@@ -80,6 +81,8 @@ pub(crate) struct Upstream {
     /// Every reply keeps the gateway's lock alive in this, and so keeps it from being taken for dead.
     /// Whoever needs the router too must take this first.
     ids: Mutex<Ids>,
+    /// The openings and erasures, which go on when their clients have left.
+    outliving_clients: TaskTracker,
     requests_sent: AtomicUsize,
     pub(crate) metrics: Arc<Metrics>,
     /// The most messages that may wait for one anchor.
@@ -93,6 +96,7 @@ impl Upstream {
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
             ids: Mutex::new(Ids::new(settings.seed, network)),
+            outliving_clients: TaskTracker::new(),
             requests_sent: AtomicUsize::new(0),
             metrics,
             outbox_capacity: SPARE_MESSAGES
@@ -193,7 +197,7 @@ impl Upstream {
         let (upstream, asked) = (self.clone(), Instant::now());
         // Run in a separate task, which finishes even if the client leaves meanwhile. Its `Reply`
         // is then dropped, and that cancels the stream.
-        let task = tokio::spawn(async move {
+        let task = self.outliving_clients.spawn(async move {
             let _opening = Opening::new(upstream.clone(), opening.stream);
             let opened = upstream.start_or_find(&opening, reading, asked).await?;
             let paid = pay(opened.committed).await;

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use protocol::StreamId;
 use protocol::serving::FromGateway;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::connection::ConnectionId;
 use super::router::{AnchorRouter, serving};
+use super::{SWEEP_EVERY, Upstream};
 
 /// An anchor that has served on a link for this long has exposed a copy, if it can.
 const EXPOSED_WITHIN: Duration = Duration::from_secs(1);
@@ -24,9 +25,31 @@ pub(super) struct Departures {
     parted: Option<Instant>,
     /// The streams to cancel, and when their clients arrived.
     waiting: Vec<(StreamId, Instant)>,
+    /// When a cancellation was last given to a link.
+    last_sent: Option<Instant>,
+}
+
+impl Upstream {
+    /// Waits until the anchors have been told of the clients that have left. Once this process has ended,
+    /// nothing would erase an unstored response before its retention does.
+    pub(crate) async fn finish_departures(&self) {
+        self.outliving_clients.close();
+        self.outliving_clients.wait().await;
+        while self.router().is_cancelling() {
+            sleep(SWEEP_EVERY).await;
+        }
+    }
 }
 
 impl AnchorRouter {
+    /// Whether a cancellation is about to go, or may not have left its link's queue. One that has no link
+    /// is not worth waiting for, since the grace ends its stream too.
+    fn is_cancelling(&self) -> bool {
+        let Departures { waiting, last_sent, .. } = &self.departures;
+        self.anchors_serving() > 0
+            && (!waiting.is_empty() || last_sent.is_some_and(|it| it.elapsed() < SWEEP_EVERY))
+    }
+
     pub(super) fn note_new_id(&mut self) {
         self.departures.parted = Some(Instant::now());
     }
@@ -49,6 +72,7 @@ impl AnchorRouter {
             .find(|&connection| self.may_report_departure(connection, arrived));
         if let Some(connection) = connection {
             self.send(connection, FromGateway::Cancel(stream));
+            self.departures.last_sent = Some(Instant::now());
         } else if !self.may_share_client(arrived) && self.departures.waiting.len() < MOST_WAITING {
             self.departures.waiting.push((stream, arrived));
         }

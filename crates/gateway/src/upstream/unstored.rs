@@ -28,7 +28,8 @@ impl Receipt {
         arrived: Instant,
     ) -> Self {
         let (sender, was_sent) = watch::channel(false);
-        tokio::spawn(erase_after_reading(upstream, stream, repeatable, arrived, was_sent));
+        let erasure = erase_after_reading(upstream.clone(), stream, repeatable, arrived, was_sent);
+        upstream.outliving_clients.spawn(erasure);
         Self(sender)
     }
 

@@ -1,15 +1,41 @@
-//! Clients that seem to leave after every link has been lost, as they do in a copy of a virtual machine.
+//! Clients that leave as their gateway stops, or that seem to leave after every link has been lost, as they
+//! do in a copy of a virtual machine.
 
 use std::time::Duration;
 
+use protocol::StreamId;
 use protocol::serving::{FromGateway, Refusal, StreamAction, ToGateway};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::abandonment::{abandoned_response, holder};
-use crate::rig::{Health, OWNER, Rig, opened};
+use crate::rig::{FINISHED, Health, OWNER, Response, Rig};
 
 const SECOND: Duration = Duration::from_secs(1);
+
+async fn begin_response(rig: &mut Rig, is_stored: bool) -> (StreamId, Response) {
+    let body = json!({"model": "default", "input": "Hello", "stream": true, "store": is_stored});
+    let client = rig.send("POST /v1/responses", &[], body.to_string().into_bytes());
+    (rig.admit().await, client.await.unwrap())
+}
+
+async fn remake_links(rig: &Rig, lost: &[usize]) {
+    lost.iter().for_each(|&anchor| rig.set_health(anchor, Health::Paused));
+    sleep(SECOND).await;
+    lost.iter().for_each(|&anchor| rig.set_health(anchor, Health::Up));
+    sleep(SECOND / 4).await;
+}
+
+/// Waits for a request to erase a stream, and refuses it for this reason.
+async fn answer_erasure(rig: &mut Rig, refusal: Refusal) {
+    loop {
+        if let (anchor, FromGateway::Act { request_id, action: StreamAction::Erase, .. }) =
+            rig.hear().await
+        {
+            return rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(refusal) });
+        }
+    }
+}
 
 /// What a gateway says within 3 s to end a stream, if its client leaves once the links to the `lost`
 /// anchors have been made again. A copy is told that it is one a quarter of a second later.
@@ -17,15 +43,8 @@ async fn ends(is_stored: bool, lost: &[usize], is_copy: bool) -> Vec<Duration> {
     let mut rig = Rig::start().await;
     let (response, ..) = abandoned_response(&mut rig).await;
     let gateway = holder(&mut rig, &response).await;
-    let body = json!({"model": "default", "input": "Hello", "stream": true, "store": is_stored});
-    let client = rig.send("POST /v1/responses", &[], body.to_string().into_bytes());
-    let asked = rig.hear_open().await;
-    rig.answer(&asked, Ok(opened()));
-    let client = client.await.unwrap();
-    lost.iter().for_each(|&anchor| rig.set_health(anchor, Health::Paused));
-    sleep(SECOND).await;
-    lost.iter().for_each(|&anchor| rig.set_health(anchor, Health::Up));
-    sleep(SECOND / 4).await;
+    let (_, client) = begin_response(&mut rig, is_stored).await;
+    remake_links(&rig, lost).await;
     drop(client);
 
     let (left, mut ends) = (Instant::now(), Vec::new());
@@ -69,4 +88,63 @@ async fn a_gateway_that_has_only_lost_its_links_does_both_about_a_second_later()
 async fn a_gateway_that_has_kept_one_link_does_both_at_once() {
     let ends = ends(false, &[0, 1], false).await;
     assert!(ends.len() == 2 && ends.iter().all(|&it| it < SECOND / 4), "{ends:?}");
+}
+
+/// Bug 332.
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_has_its_last_unstored_response_erased_before_it_exits() {
+    for lost in [&[][..], &[0, 1, 2]] {
+        let mut rig = Rig::start().await;
+        let (stream, mut client) = begin_response(&mut rig, false).await;
+        remake_links(&rig, lost).await;
+        rig.stop();
+        rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+        client.events().await;
+        answer_erasure(&mut rig, Refusal::Unavailable).await;
+        answer_erasure(&mut rig, Refusal::Erased).await;
+        timeout(SECOND, rig.gateway).await.unwrap().unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_cancels_the_stream_of_its_last_client_before_it_exits() {
+    for lost in [&[][..], &[0, 1, 2]] {
+        let mut rig = Rig::start().await;
+        let (stream, client) = begin_response(&mut rig, true).await;
+        remake_links(&rig, lost).await;
+        rig.stop();
+        drop(client);
+        while rig.hear().await.1 != FromGateway::Cancel(stream) {}
+        timeout(SECOND, rig.gateway).await.unwrap().unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_that_is_cut_off_waits_only_for_an_erasure_and_only_for_the_drain() {
+    for (is_stored, seconds) in [(true, 0), (false, 10)] {
+        let mut rig = Rig::with(|settings| settings.drain = 10 * SECOND).await;
+        let (_, client) = begin_response(&mut rig, is_stored).await;
+        (0..3).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+        sleep(SECOND).await;
+        rig.stop();
+        drop(client);
+        let stopped = Instant::now();
+        rig.gateway.await.unwrap().unwrap();
+        assert_eq!(stopped.elapsed().as_secs(), seconds);
+    }
+}
+
+/// Bug 333. The client is this process's own, since it came on links that have lasted.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the response was not erased")]
+async fn an_unstored_response_is_erased_although_its_gateway_took_a_new_id_while_sending_it() {
+    let mut rig = Rig::start().await;
+    let (response, ..) = abandoned_response(&mut rig).await;
+    let gateway = holder(&mut rig, &response).await;
+    let (stream, mut client) = begin_response(&mut rig, false).await;
+    rig.say(OWNER, ToGateway::Copied { gateway, nonce: 1 });
+    rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+    client.events().await;
+    let erasure = timeout(60 * SECOND, answer_erasure(&mut rig, Refusal::Erased));
+    erasure.await.expect("the response was not erased");
 }
