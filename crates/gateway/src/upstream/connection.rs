@@ -97,6 +97,11 @@ impl AnchorConnection {
         }
     }
 
+    /// Whether its queue is less than half full.
+    pub(super) fn has_room(&self) -> bool {
+        self.outbox.as_ref().is_some_and(|it| it.capacity() > it.max_capacity() / 2)
+    }
+
     /// Queues a message without waiting. If the queue is full the link is closed, and its requests
     /// are sent again to another anchor.
     pub(super) fn send(&mut self, message: FromGateway) {

@@ -206,6 +206,7 @@ impl AnchorRouter {
             answers.send((connection, news)).ok();
         }
         self.surveys.retain(|_, (asked, _)| *asked != connection);
+        self.take_back_cancellations(connection);
         for follow in self.follows.values_mut() {
             follow.via.take_if(|via| *via == connection);
             follow.backup.lose(connection);

@@ -148,3 +148,36 @@ async fn an_unstored_response_is_erased_although_its_gateway_took_a_new_id_while
     let erasure = timeout(60 * SECOND, answer_erasure(&mut rig, Refusal::Erased));
     erasure.await.expect("the response was not erased");
 }
+
+/// Bug 334.
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_that_was_given_to_a_dead_link_is_sent_again_once() {
+    let mut rig = Rig::start().await;
+    let (stream, client) = begin_response(&mut rig, true).await;
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Paused));
+    drop(client);
+    for expected in [1, 0] {
+        remake_links(&rig, &[0, 1, 2]).await;
+        sleep(10 * SECOND).await;
+        let heard = rig.all_heard().await;
+        let cancellations = heard.iter().filter(|(_, it)| *it == FromGateway::Cancel(stream));
+        assert_eq!(cancellations.count(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cancellations_of_a_long_outage_all_arrive_although_they_exceed_a_links_queue() {
+    let mut rig = Rig::with(|settings| settings.max_connections = 16).await;
+    let (rounds, at_once) = (1500, 4);
+    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+    for _ in 0..rounds {
+        for refused in Vec::from_iter((0..at_once).map(|_| rig.ask(&[], json!({})))) {
+            refused.await.unwrap();
+        }
+    }
+    remake_links(&rig, &[0, 1, 2]).await;
+    sleep(10 * SECOND).await;
+    let heard = rig.all_heard().await;
+    let cancellations = heard.iter().filter(|(_, it)| matches!(it, FromGateway::Cancel(_)));
+    assert_eq!(cancellations.count(), rounds * at_once);
+}
