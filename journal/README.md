@@ -318,6 +318,9 @@ since changed; [a table below](#old-words) translates them.
 - [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.
 - [328](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md): a recovery waited for ever for a voter that could not copy the ledger.
 - [329](bug-329-waiting-voter-interrupts-a-copy.md): a voter that waited to copy the ledger kept interrupting the one that was copying it.
+- [332](bug-332-stopping-gateway-erases-nothing.md): a stopping gateway did not have its last unstored response erased.
+- [333](bug-333-new-id-keeps-unstored-responses.md) (open): a copied gateway that takes a new id does not erase the unstored responses that it was sending.
+- [334](bug-334-cancellation-lost-on-a-dead-link.md): a cancellation was lost if its link was already dead.
 - [337](bug-337-snapshot-is-used-before-it-is-verified.md): a follower acted on a leader's snapshot before it had verified it.
 - [338](bug-338-check-overtakes-a-slow-snapshot.md): a sound leader with a slow, damaged disk could refuse to be copied.
 - [342](bug-342-one-key-takes-every-wait.md): one key's late repeats could get another account's client a 503.

@@ -66,7 +66,7 @@ They were paused, cut off, killed and restored from old disks, and their links l
 No gateway was copied in those runs.
 
 Another check then copied one. Two real gateways had one seed, and each had the lock and a `/dev/shm` of its own, as on two machines. The grace was 3 s, and the original was paused for at least 12 s during a reply of 600 tokens.
-The count did expose a copy to an anchor that had heard both. The check's author then added the ledger's counts, so no one else has checked the last column.
+The count did expose a copy to an anchor that had heard both. The check's author then added the ledger's counts.
 
 | the copy | tokens, with counts only in the anchors | tokens, with counts in the ledger |
 |---|---|---|
@@ -78,6 +78,21 @@ The count did expose a copy to an anchor that had heard both. The check's author
 
 With no copy, a gateway kept its id and its reply through the pause and a restart of every anchor.
 
+A further check, by someone who wrote none of this, repeated the last column with the same results. It then looked for harm to gateways that are never copied, and found none in the counts.
+Ten real gateways were killed 0 to 3 s after a pause of their own, a pause or crash of every anchor, a crash of one, or no fault. Each exit was believed, and the stream ended within 4.5 s with a grace of 3 s.
+None of those gateways took a new id, nor did ten more under the same faults. By reading, the ledger keeps one count for each place in a gateway's list of connections, places are reused, and the counts are forgotten with their gateway.
+A forced recovery was not run. By reading, it can only lower the ledger's counts, which harms no gateway that has not been copied.
+
 ## A wrong check in the simulation
 The new messages changed the timing of every seed, and seed 23 then failed `NoOverbooking`. An anchor had joined and been removed within 150 ms, between two of the checker's reads, so the streams that were admitted meanwhile seemed to have had no room.
-The checker now also counts the listed anchors every 10 ms between its reads. Its rule is the same, seed 23 passes, and four other seeds were replayed and kept their digests. This change has had no independent check.
+The checker now also counts the listed anchors every 10 ms between its reads. Its rule is the same, seed 23 passes, and four other seeds were replayed and kept their digests.
+
+An independent check found that the old checker was wrong, and that the new one is as strict. It logged every admission of seed 23, and ran both checkers side by side.
+
+- The stream that took the reservations past the room of two anchors was admitted at 5696 ms. Three anchors were listed then, and 656 of 1184 tokens were reserved with it. The third was removed at 5750 ms,
+  and nothing was admitted until 5962 ms, when the reservations fitted on two again.
+- The new checker counts only anchors that the replica really listed between its two reads, as the old one did at those reads. In 51 seeds with no planted bug it allowed more than the old one only in seed 23.
+- With the planted bug `admit-everyone`, the old checker objected in 15 of 20 seeds. The new one failed 13 of them, and in the other two it allowed no more than the old one, but another rule had failed first.
+- With a planted bug that goes on counting a removed anchor's room, both objected in the same 4 of 53 seeds.
+
+It can still raise a false alarm, if a replica applies a join and its removal within 10 ms or during a read.

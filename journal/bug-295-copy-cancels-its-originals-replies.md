@@ -22,7 +22,9 @@ The process that keeps the old id still reports them. That is the copy only if t
 
 ## Cost
 If a gateway has made all its links again since a client arrived, the cancellation or erasure waits until one of them is a second old. A cancellation now also waits while there is no link, where it used to be dropped.
-If it is the original that takes the new id, the streams that it had then are not cancelled when their clients leave, and are erased only when their retention ends.
+If it is the original that takes the new id, the streams that it had then are not cancelled when their clients leave, and are erased only when their retention ends. That is the open [bug 333](bug-333-new-id-keeps-unstored-responses.md).
 
 ## Independent check
-None yet. With the fix, the reply in the case above came whole.
+The reply in the case above came whole again. Real gateways that were never copied then lost a client after a pause or crash of every anchor, a crash of one, or a pause of their own.
+Each unstored response was erased. Each stream was cancelled within 1.3 s of the anchors' answering, except once after a pause of the gateway, which was [bug 334](bug-334-cancellation-lost-on-a-dead-link.md).
+The wait also made certain what had been nearly so, that a stopping gateway did not erase its last response, which was [bug 332](bug-332-stopping-gateway-erases-nothing.md). Both are older than this fix, and are fixed.

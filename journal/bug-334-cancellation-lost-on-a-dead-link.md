@@ -1,0 +1,24 @@
+# Bug 334: a cancellation was lost if its link was already dead
+
+It was found by the independent check of [bug 295](bug-295-copy-cancels-its-originals-replies.md), and is older than that fix.
+
+## How it showed
+A real gateway was paused for 1.2 s, and a client with no `Idempotency-Key` hung up meanwhile. Its stream should have been cancelled at once, but ran on for `--grace`.
+That happened in 15 of 15 tries before the fix of bug 295, and in 15 of 16 after it.
+
+## Cause
+The anchors had closed the silent gateway's links. When it woke, it gave the cancellation to one of them before it had found that out. A cancellation gets no answer, and was never repeated.
+
+## Fix
+The gateway remembers each cancellation for 5 s of its own running time. If that link breaks meanwhile, the cancellation waits for another, under the rule of bug 295. That also covers an anchor which dies just after it has been told.
+
+Cancellations are given only to a link whose queue is less than half full. With a small `--max-connections`, those that had waited through a long outage could overflow the queue, which closes the link.
+
+## Test
+`a_cancellation_that_was_given_to_a_dead_link_is_sent_again_once` and the test after it. With real processes, all of 46 such streams were cancelled within the 8 s that the check allowed, against a grace of 30 s.
+
+## Cost
+An anchor may be told twice to cancel a stream, which changes nothing. A cancellation is still lost if its anchor keeps it uncommitted for over 5 s and then dies, and the grace then ends the stream.
+
+## Independent check
+None yet.
