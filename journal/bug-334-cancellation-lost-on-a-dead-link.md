@@ -15,7 +15,8 @@ The gateway remembers each cancellation for 5 s of its own running time. If that
 Cancellations are given only to a link whose queue is less than half full. With a small `--max-connections`, those that had waited through a long outage could overflow the queue, which closes the link.
 
 ## Test
-`a_cancellation_that_was_given_to_a_dead_link_is_sent_again_once` and the test after it. With real processes, all of 46 such streams were cancelled within the 8 s that the check allowed, against a grace of 30 s.
+`a_cancellation_that_was_given_to_a_dead_link_is_sent_again_once` fails without the fix. With real processes, all of 46 such streams were cancelled within the 8 s that the check allowed, against a grace of 30 s.
+The test after it shows that the cancellations of a long outage all arrive. It passes without the limit of half a queue too, probably because three links share them, so that limit rests on reading alone.
 
 ## Cost
 An anchor may be told twice to cancel a stream, which changes nothing. A cancellation is still lost if its anchor keeps it uncommitted for over 5 s and then dies, and the grace then ends the stream.
