@@ -20,7 +20,7 @@ use crate::divergence::PendingCopy;
 use crate::error::FatalError;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
-use crate::membership::{branches, controller, rejoin, silence};
+use crate::membership::{branches, controller, rejoin, silence, skew};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::preview::Stored;
@@ -177,6 +177,7 @@ async fn take_part(
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
         never = silence::listen(node, raft) => Ok(never),
+        never = skew::compare_clocks(node) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),

@@ -5,7 +5,7 @@
 //! begins a ledger, and `branches` moves a replica from one ledger to another. `successors` keeps
 //! it from starting beside a later one, and `witnesses` from serving again after it was retired and
 //! erased. `requests` answers those who ask to join or to leave, and `silence` decides when a voter
-//! is gone.
+//! is gone. `skew` compares the voters' clocks.
 
 pub(crate) mod bootstrap;
 pub(crate) mod branches;
@@ -15,6 +15,7 @@ pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod requests;
 pub(crate) mod silence;
+pub(crate) mod skew;
 mod successors;
 mod survey;
 mod witnesses;

@@ -222,6 +222,7 @@ impl<'a> Survey<'a> {
     fn choose_best(&mut self, answers: &[&Report], taken: WallTime) {
         let node = self.node;
         answers.iter().flat_map(|it| &it.summary.lineage).for_each(|its| node.log.learn_from(its));
+        answers.iter().for_each(|report| node.log.hear_time(report.summary.taken));
         let own = LogSummary { taken, ..node.log.summary() };
         let candidates = answers.iter().copied().filter(|report| may_interrupt(node, report));
         let latest = best_of(&own, candidates).map_or(&own, |report| &report.summary);

@@ -47,6 +47,8 @@ struct Shared {
 
 struct Memory {
     clock: Clock,
+    /// The clock has jumped forward since it was last compared with every voter's.
+    has_clock_jumped: bool,
     header: Header,
     /// The id of the last entry before `entries`. It can be earlier than the snapshot, while a
     /// follower still needs older entries.
@@ -134,6 +136,7 @@ impl Log {
         let (purged, entries) = (header.snapshot_end(), entries.into());
         let memory = Mutex::new(Memory {
             clock,
+            has_clock_jumped: false,
             header,
             purged,
             entries,

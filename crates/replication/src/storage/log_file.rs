@@ -38,7 +38,7 @@ pub(super) struct Header {
     /// No command has been added to the log after this time.
     pub(super) commands_until: WallTime,
     /// How fast this machine's clock may be: how far it was ahead of the slowest voter's when they
-    /// were last compared, plus its jumps forward since.
+    /// were last compared.
     pub(super) clock_ahead_by: Duration,
     /// Where a ledger was found that this one yields to. It is kept until the log has caught up.
     pub(super) lead: Option<Address>,

@@ -242,7 +242,14 @@ pub(crate) fn ordered_beside_voters_that_must_copy(size: usize, seed: u64) -> (C
     order_beside_voters_that_must_copy(Cluster::serving(size, seed))
 }
 
-fn order_beside_voters_that_must_copy(mut cluster: Cluster) -> (Cluster, usize) {
+fn order_beside_voters_that_must_copy(cluster: Cluster) -> (Cluster, usize) {
+    let all = Vec::from_iter(cluster.anchors());
+    let (mut cluster, source) = recover_beside_voters_that_must_copy(cluster);
+    order_again(&mut cluster, all);
+    (cluster, source)
+}
+
+fn recover_beside_voters_that_must_copy(mut cluster: Cluster) -> (Cluster, usize) {
     let [leader, source] = cluster.roles();
     keep(&mut cluster, source, "on every disk");
     cluster.allow_splits();
@@ -252,12 +259,28 @@ fn order_beside_voters_that_must_copy(mut cluster: Cluster) -> (Cluster, usize) 
     cluster.others(source).for_each(|anchor| cluster.kill(anchor));
     force_recovery(&mut cluster);
     keep(&mut cluster, source, "alone");
-    cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    (cluster, source)
+}
+
+fn order_again(cluster: &mut Cluster, survivors: Vec<usize>) {
+    survivors.into_iter().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
     cluster.run(ms(500));
-    order_recovery(&mut cluster);
+    order_recovery(cluster);
     cluster.run(ms(100));
     cluster.take_restarts();
-    (cluster, source)
+}
+
+/// Only one disk has been lost.
+#[test]
+fn a_recovery_on_two_voters_of_which_one_must_copy_completes_beside_an_empty_learner() {
+    let (mut cluster, source) = recover_beside_voters_that_must_copy(Cluster::serving(3, 12));
+    let others = Vec::from_iter(cluster.others(source));
+    order_again(&mut cluster, vec![source, others[0]]);
+    cluster.restart_after(others[1], MemoryDisk::wipe);
+    cluster.heal();
+    cluster.commits_through(&[0, 1, 2]);
+    assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["on every disk", "alone"]));
+    cluster.take_restarts();
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::branches::{force_recovery, keep};
 use crate::cluster::{Cluster, ms};
 use crate::recovery::{id, trusting};
 
-const HOUR: Duration = Duration::from_hours(1);
+pub(crate) const HOUR: Duration = Duration::from_hours(1);
 
 /// Anchor 0 is recovered alone, while the other two go on and commit a text.
 pub(crate) fn part(cluster: &mut Cluster) {

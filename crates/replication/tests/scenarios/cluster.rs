@@ -45,8 +45,6 @@ struct Host {
     replica: Option<Replica<Notes>>,
     failure: Option<Error>,
     killed: bool,
-    /// How far behind its clock will be from its next start.
-    next_lag: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -141,7 +139,6 @@ impl Cluster {
                 replica: None,
                 failure: None,
                 killed: false,
-                next_lag: None,
             };
             world.borrow_mut().hosts.push(host);
             let world = world.clone();
@@ -232,11 +229,6 @@ impl Cluster {
     /// Sets an anchor's clock to `lag` before the true time.
     pub(crate) fn set_clock_behind(&self, anchor: usize, lag: Duration) {
         CLOCK_LAGS.with_borrow_mut(|lags| lags[anchor] = lag);
-    }
-
-    /// The same, but only while that anchor next restarts, so that it sees no jump.
-    pub(crate) fn set_clock_behind_unseen(&self, anchor: usize, lag: Duration) {
-        self.world.borrow_mut().hosts[anchor].next_lag = Some(lag);
     }
 
     pub(crate) fn set_idle(&self, idle: bool) {
@@ -462,9 +454,6 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         let World { hosts, agreed, acknowledged, .. } = &mut *world.borrow_mut();
         let host = &mut hosts[anchor];
         host.settings.seed += 1;
-        if let Some(lag) = host.next_lag.take() {
-            CLOCK_LAGS.with_borrow_mut(|lags| lags[anchor] = lag);
-        }
         host.settings.started = CLOCKS[anchor]();
         host.settings.system_clock = Some(CLOCKS[anchor]);
         // The operator repeats the founding until the cluster has worked.

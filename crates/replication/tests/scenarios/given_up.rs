@@ -87,12 +87,11 @@ fn meet_the_grown_cluster(cluster: &mut Cluster) {
     assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
 }
 
-/// Anchors 1 and 2 commit a text after the order, while the source's clock is fast. It goes wrong
-/// and is put right while the source is stopped and cut off. When the sides meet, every clock agrees, and
-/// every disk reads as if the text had come before the order.
+/// Anchors 1 and 2 commit a text after the order, while the source's clock is fast. When the sides
+/// meet, every clock agrees, and every disk reads as if the text had come before the order.
 fn misled_by_a_clock(compact_every: Duration) -> Cluster {
     let mut cluster = with_a_fast_source(compact_every, |cluster| {
-        cluster.set_clock_behind_unseen(0, Duration::ZERO);
+        cluster.set_clock_behind(0, Duration::ZERO);
     });
     cluster.commits_through(&[0, 1, 2]);
     cluster.take_restarts();
@@ -260,10 +259,13 @@ fn voters_that_were_cut_back_for_a_recovery_do_not_resume_the_old_branch_without
     }
 }
 
-/// Bug 93. The source sees its clock jump, or else starts with it and hears the others' clocks.
+/// Bug 93. The source's clock jumps, or it starts with a fast one. Then it hears the others' clocks.
 #[test]
 fn commits_from_after_the_order_stay_in_the_log_if_the_source_could_tell_that_its_clock_was_fast() {
-    let jump: fn(&mut Cluster) = |cluster| cluster.set_clock_behind(0, Duration::ZERO);
+    let jump: fn(&mut Cluster) = |cluster| {
+        cluster.set_clock_behind(0, Duration::ZERO);
+        cluster.run(ms(1_500));
+    };
     let restart = |cluster: &mut Cluster| {
         cluster.kill(0);
         cluster.set_clock_behind(0, Duration::ZERO);

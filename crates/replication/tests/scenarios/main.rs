@@ -3,6 +3,7 @@
 mod branches;
 mod clocks;
 mod cluster;
+mod corrected_clocks;
 mod dead_voters;
 mod disks;
 mod divergence;

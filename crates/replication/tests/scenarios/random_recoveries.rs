@@ -199,7 +199,7 @@ fn after_a_wrong_clock(seed: u64) -> Search {
     cluster.allow_splits();
     cluster.isolate(0);
     cluster.hide_from_operators(&Vec::from_iter(cluster.others(0)));
-    cluster.set_clock_behind_unseen(0, Duration::ZERO);
+    cluster.set_clock_behind(0, Duration::ZERO);
     force_recovery(cluster);
     cluster.run(ms(random.random_range(0..3_000)));
     cluster.anchors().for_each(|anchor| cluster.kill(anchor));

@@ -28,11 +28,6 @@ impl Memory {
         }
     }
 
-    fn set_clock_ahead_by(&mut self, ahead_by: Duration) {
-        self.unwritten.header |= self.header.clock_ahead_by != ahead_by;
-        self.header.clock_ahead_by = ahead_by;
-    }
-
     /// Records that an entry has been committed beyond each fork before `entry`.
     pub(super) fn complete_forks_before(&mut self, entry: LogId) {
         let pending = self.header.lineage.as_mut().filter(|lineage| lineage.is_pending());
@@ -50,15 +45,11 @@ impl Memory {
 
 impl Log {
     /// The time of day. If the machine's clock has jumped forward, it may have been slow at the last
-    /// command, so the time of that moves with it. Or it may be fast now, which is recorded too.
+    /// command, so the time of that moves with it.
     pub(crate) fn now(&self) -> WallTime {
         let mut memory = lock(&self.0.memory);
-        let (before, step) = (memory.clock.now(), memory.clock.follow_system());
-        if !step.is_zero() && is_plausible(before) {
-            let ahead_by = memory.header.clock_ahead_by + step;
-            memory.set_clock_ahead_by(ahead_by);
-            self.0.changed.notify_one();
-        }
+        let step = memory.clock.follow_system();
+        memory.has_clock_jumped |= !step.is_zero();
         if !step.is_zero() && !memory.header.commands_until.is_zero() {
             let latest = memory.clock.latest() + RECORD_AHEAD;
             let until = &mut memory.header.commands_until;
@@ -69,17 +60,30 @@ impl Log {
         memory.clock.now()
     }
 
+    /// See [`Clock::hear`](crate::clock::Clock::hear).
+    pub(crate) fn hear_time(&self, time: WallTime) {
+        lock(&self.0.memory).clock.hear(time);
+    }
+
+    /// Whether the clock was ahead of another at the last comparison, or has jumped since. A jump
+    /// does not itself date an order, since most only end a suspension or put a slow clock right.
+    pub(crate) fn may_clock_be_ahead(&self) -> bool {
+        let memory = lock(&self.0.memory);
+        memory.has_clock_jumped || memory.header.clock_ahead_by > LEAST_STEP
+    }
+
     /// Takes in what other replicas' clocks showed in answer to a question that was asked at `asked`.
     /// Earlier differences are forgotten only if `times` has that of every other voter.
     pub(crate) fn compare_clocks(&self, asked: WallTime, times: &[WallTime], is_complete: bool) {
         let slowest = times.iter().copied().filter(|&time| is_plausible(time)).min();
         let ahead_by = asked.saturating_sub(slowest.unwrap_or(asked));
         self.change(|memory| {
-            times.iter().for_each(|&time| memory.clock.hear(time));
+            memory.has_clock_jumped &= !is_complete;
             let known = if is_complete { Duration::ZERO } else { memory.header.clock_ahead_by };
             // Rounds come often, and each measures a slightly different value.
             if ahead_by.max(known).abs_diff(memory.header.clock_ahead_by) > LEAST_STEP {
-                memory.set_clock_ahead_by(ahead_by.max(known));
+                memory.header.clock_ahead_by = ahead_by.max(known);
+                memory.unwritten.header = true;
             }
         });
     }
