@@ -324,6 +324,7 @@ since changed; [a table below](#old-words) translates them.
 - [337](bug-337-snapshot-is-used-before-it-is-verified.md): a follower acted on a leader's snapshot before it had verified it.
 - [338](bug-338-check-overtakes-a-slow-snapshot.md): a sound leader with a slow, damaged disk could refuse to be copied.
 - [342](bug-342-one-key-takes-every-wait.md): one key's late repeats could get another account's client a 503.
+- [350](bug-350-corrected-clock-keeps-anchors-out.md): after a suspension or a corrected clock, the anchors that a recovery left out did not rejoin.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

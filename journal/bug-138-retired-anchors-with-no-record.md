@@ -83,3 +83,6 @@ They lost nothing, and found only [bug 274](bug-274-restarts-while-a-recovery-wa
 
 A fifth found that the test of the first row did not match its argument: its third anchor was not dead, but answered with an empty disk. That is two lost disks, so the check added the rule for two voters, and gave the row a test in which the third stays off.
 In the rows as they now stand, the only sign of doubt is an empty voter beside a silent learner. Waiting then would stop every live cluster that replaces one disk while one anchor is dead, which A10 and D4 promise.
+
+A sixth saw the test of two voters fail without that rule, and looked for clusters that it makes wait. It found none in 32 simulated runs: an empty learner while both voters restart, an empty voter beside a learner that returns,
+and recoveries with one or two empty anchors. It added `a_recovery_on_two_voters_of_which_one_must_copy_completes_beside_an_empty_learner`. The wait under Cost needs two empty disks at once, which is bug 145.

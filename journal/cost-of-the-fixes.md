@@ -50,7 +50,7 @@ Some costs show only under other loads:
 - Two sides that may each have committed since they parted now wait for an operator to choose, where one used to erase its disks.
 - So does [a restored pilot](bug-137-restored-pilot-gives-up-its-commits.md) that served a client, or [changed a key on its dashboard](bug-178-restored-pilot-loses-a-revocation.md), before it met the other servers. Their gateways [do not use it](bug-177-gateways-follow-a-restored-pilot.md) meanwhile. Every pilot takes [0.9 s longer to start](bug-144-restored-pilot-serves-within-reach.md).
 - A key that a lone anchor added [is revoked](bug-234-honest-key-falls-with-its-author.md) if a cluster that has never had it revokes its author, even if it was honest. So is one that a grown cluster added, if it is [dated after that revocation](bug-235-revoked-operator-on-a-regrown-pilot.md#cost).
-- After a recovery on an anchor whose clock had jumped forward, or was ahead of another's, [more of the anchors that return wait for an operator](bug-93-wrong-clock-in-a-recovery.md#cost).
+- After a recovery on an anchor whose clock was ahead of another's when they were last compared, [more of the anchors that return wait for an operator](bug-93-wrong-clock-in-a-recovery.md#cost).
 - If every surviving log predates the last change of members, or [most voters have lost their disks](bug-145-two-lost-disks-need-an-operator.md), the anchors wait for `anchors recover`. A disk counts as lost [until its anchor has caught up](bug-172-partial-copy-hides-a-lost-disk.md).
 - If most voters of a recovery must copy the ledger afresh, they [do so in two turns](bug-274-restarts-while-a-recovery-waits.md). Each that cannot take its turn [delays the recovery by 2 s](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md).
 - If most voters restart while they are still empty, after `anchors found` or `anchors recover` has ended, [the command must be repeated](bug-138-retired-anchors-with-no-record.md).

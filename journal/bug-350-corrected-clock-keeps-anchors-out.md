@@ -1,0 +1,30 @@
+# Bug 350: after a suspension or a corrected clock, the anchors that a recovery left out did not rejoin
+
+This came with the dating of orders for [bug 93](bug-93-wrong-clock-in-a-recovery.md), and was never released.
+
+## How it showed
+An independent check forced an ordinary recovery in simulated time. One anchor fell behind, the other two died, and they returned after the order. Every clock was right at the order.
+The two reported a split and waited for the operator, and the source served with no standby, if any of these had happened:
+
+- The source's machine had been suspended, at any time since that anchor started.
+- The source had booted with a slow clock, which was then put right.
+- Another anchor's clock had been slow when the source started, and had since been put right.
+
+Before orders were dated in that way, the two rejoined by themselves.
+
+## Cause
+The source took every jump forward for a clock that had become fast, and dated its order earlier by that much. And it measured the difference between the clocks only in a survey, which an anchor with a leader does not make.
+So an hour's difference stood for as long as the anchor ran.
+
+## Fix
+A jump no longer dates an order. Only a measured difference does. After a jump, and for as long as its clock is ahead of another's, an anchor asks the voters for the time once a second (`membership/skew.rs`).
+
+## Test
+`replication/tests/scenarios/corrected_clocks.rs` has one test for each case above. All three fail without the fix.
+
+## Cost
+A clock that wrongly jumps forward while its anchor is cut off can mislead a recovery again, which is part of bug 93. That needs a quorum of the missing anchors to serve after the order, while the cases above need no mistake by anyone.
+While clocks differ by over 100 ms, the faster anchors send one more request a second to each voter.
+
+## Independent check
+There has been none yet.
