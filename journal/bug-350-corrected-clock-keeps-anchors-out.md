@@ -9,18 +9,20 @@ The two reported a split and waited for the operator, and the source served with
 - The source's machine had been suspended, at any time since that anchor started.
 - The source had booted with a slow clock, which was then put right.
 - Another anchor's clock had been slow when the source started, and had since been put right.
+- The source's fast clock, or another survivor's slow one, was put right after the missing anchors had died.
 
 Before orders were dated in that way, the two rejoined by themselves.
 
 ## Cause
 The source took every jump forward for a clock that had become fast, and dated its order earlier by that much. And it measured the difference between the clocks only in a survey, which an anchor with a leader does not make.
-So an hour's difference stood for as long as the anchor ran.
+So an hour's difference stood for as long as the anchor ran. Nor was it lowered while any voter was missing.
 
 ## Fix
 A jump no longer dates an order. Only a measured difference does. After a jump, and for as long as its clock is ahead of another's, an anchor asks the voters for the time once a second (`membership/skew.rs`).
+The difference is kept for each anchor, so that anchor's next answer replaces it. It also shrinks when the anchor sees its own clock set back.
 
 ## Test
-`replication/tests/scenarios/corrected_clocks.rs` has one test for each case above. All three fail without the fix.
+`replication/tests/scenarios/corrected_clocks.rs` has five tests, for the cases above. Real anchors whose clocks jumped by ten minutes, before or after two of them died, also rejoined.
 
 ## Cost
 A clock that wrongly jumps forward while its anchor is cut off can mislead a recovery again, which is part of bug 93. That needs a quorum of the missing anchors to serve after the order, while the cases above need no mistake by anyone.

@@ -12,7 +12,7 @@ kept an error for its whole run, however soon the machine was put right. And it 
 - A replica follows the machine's clock. When that jumps forward, the recorded time of the last command moves with it.
 - A command is dated by the fastest clock that the replica knows of: its own, its own before it was set back, or that of any anchor that answered its surveys.
 - The recorded time of the last command never moves back, except under a clock that was plainly never set.
-- An order is dated by the slowest clock that its source knows of. The log's header records how far the source's clock was ahead of another's. That is measured in every survey, and once a second after a jump or while the clock is ahead. It is lowered only when every voter answers.
+- An order is dated by the slowest clock that its source knows of. The log's header records how far the source's clock was ahead of each other one. That is measured in every survey, and once a second after a jump or while the clock is ahead. An anchor that does not answer keeps its last value until every voter does.
 - An order whose time lies in the future of the anchor that reports it gives up nothing yet.
 - Whatever the clocks say, no command beyond a fork is dropped before the disk has [a copy of the log](bug-137-restored-pilot-gives-up-its-commits.md#fix), which an operator can put back.
 

@@ -1,6 +1,7 @@
-//! Keeps up to date how far this replica's clock is ahead of the slowest voter's, by which it would
+//! Keeps up to date how far this replica's clock is ahead of the other voters', by which it would
 //! date the order for a recovery. Surveys measure that too, but a replica that has a leader makes none.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -26,12 +27,12 @@ pub(crate) async fn compare_clocks(node: &Node) -> Infallible {
         let calls = others.map(async |(id, member)| {
             let connection = node.connections.get(*id, member);
             match timeout(LEASE, connection.control.call(Request::Report)).await {
-                Ok(Ok(Reply::Report(report))) => Some(report.summary.taken),
+                Ok(Ok(Reply::Report(report))) => Some((*id, report.summary.taken)),
                 _ => None,
             }
         });
         let answers = join_all(calls).await;
-        let times = Vec::from_iter(answers.iter().flatten().copied());
+        let times = BTreeMap::from_iter(answers.iter().flatten().copied());
         node.log.compare_clocks(asked, &times, !times.is_empty() && times.len() == answers.len());
     }
 }

@@ -143,7 +143,7 @@ impl<'a> Survey<'a> {
         let is_served =
             answers.iter().any(|it| it.serving && it.summary.branch() == self.best.branch());
         let voters = self.voters();
-        let times = Vec::from_iter(answers.iter().map(|report| report.summary.taken));
+        let times = BTreeMap::from_iter(answers.iter().map(|it| (it.id, it.summary.taken)));
         let others = Vec::from_iter(voters.keys().filter(|id| **id != node.settings.id));
         let is_complete = !others.is_empty() && others.iter().all(|id| reports.contains_key(id));
         node.log.compare_clocks(taken, &times, is_complete);

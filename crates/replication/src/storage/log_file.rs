@@ -1,6 +1,6 @@
 //! The log on disk: a redb database of a header and the entries that follow the snapshot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -37,9 +37,8 @@ pub(super) struct Header {
     pub(super) lineage: Option<Lineage>,
     /// No command has been added to the log after this time.
     pub(super) commands_until: WallTime,
-    /// How fast this machine's clock may be: how far it was ahead of the slowest voter's when they
-    /// were last compared.
-    pub(super) clock_ahead_by: Duration,
+    /// How far this machine's clock was ahead of each slower one when the two were last compared.
+    pub(super) clock_ahead_by: BTreeMap<AnchorId, Duration>,
     /// Where a ledger was found that this one yields to. It is kept until the log has caught up.
     pub(super) lead: Option<Address>,
     /// The log has reached a floor since it was last empty, and has lost nothing since.

@@ -60,3 +60,33 @@ fn anchors_rejoin_a_source_that_once_heard_a_slow_clock_which_has_since_been_put
     cluster.run(ms(5_000));
     the_missing_rejoin(cluster, |_| {});
 }
+
+#[test]
+fn anchors_rejoin_a_source_whose_fast_clock_was_put_right_after_they_died() {
+    let mut cluster = Cluster::new(3, 4);
+    cluster.anchors().for_each(|anchor| cluster.set_clock_behind(anchor, HOUR));
+    cluster.recovers();
+    cluster.set_clock_behind(0, Duration::ZERO);
+    cluster.run(ms(1_500));
+    the_missing_rejoin(cluster, |cluster| cluster.set_clock_behind(0, HOUR));
+}
+
+#[test]
+fn an_anchor_rejoins_two_survivors_of_which_one_booted_with_a_slow_clock_and_had_it_put_right() {
+    let mut cluster = Cluster::serving(3, 5);
+    let [leader, source, slow] = cluster.roles();
+    cluster.kill(slow);
+    cluster.run(ms(100));
+    cluster.isolate(leader);
+    cluster.run(ms(100));
+    cluster.kill(leader);
+    cluster.heal();
+    cluster.set_clock_behind(slow, HOUR);
+    [source, slow].into_iter().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    cluster.run(ms(1_000));
+    cluster.set_clock_behind(slow, Duration::ZERO);
+    force_recovery(&mut cluster);
+    cluster.start(leader);
+    cluster.recovers();
+    cluster.take_restarts();
+}

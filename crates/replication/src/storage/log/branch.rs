@@ -1,11 +1,12 @@
 //! Which branch of the cluster's history the log follows, and how it moves to another. A log never
 //! moves while Raft is running, unless it is empty.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
-use protocol::Address;
+use protocol::{Address, AnchorId};
 
 use super::{Log, Memory};
 use crate::clock::{LEAST_STEP, WallTime, is_plausible};
@@ -28,6 +29,12 @@ impl Memory {
         }
     }
 
+    fn set_clock_ahead_by(&mut self, mut ahead_by: BTreeMap<AnchorId, Duration>) {
+        ahead_by.retain(|_, by| *by > LEAST_STEP);
+        self.unwritten.header |= self.header.clock_ahead_by != ahead_by;
+        self.header.clock_ahead_by = ahead_by;
+    }
+
     /// Records that an entry has been committed beyond each fork before `entry`.
     pub(super) fn complete_forks_before(&mut self, entry: LogId) {
         let pending = self.header.lineage.as_mut().filter(|lineage| lineage.is_pending());
@@ -48,7 +55,14 @@ impl Log {
     /// command, so the time of that moves with it.
     pub(crate) fn now(&self) -> WallTime {
         let mut memory = lock(&self.0.memory);
-        let step = memory.clock.follow_system();
+        let (before, step) = (memory.clock.now(), memory.clock.follow_system());
+        let set_back_by = before.saturating_sub(memory.clock.now());
+        if !set_back_by.is_zero() {
+            let mut ahead_by = memory.header.clock_ahead_by.clone();
+            ahead_by.values_mut().for_each(|by| *by = by.saturating_sub(set_back_by));
+            memory.set_clock_ahead_by(ahead_by);
+            self.0.changed.notify_one();
+        }
         memory.has_clock_jumped |= !step.is_zero();
         if !step.is_zero() && !memory.header.commands_until.is_zero() {
             let latest = memory.clock.latest() + RECORD_AHEAD;
@@ -69,29 +83,38 @@ impl Log {
     /// does not itself date an order, since most only end a suspension or put a slow clock right.
     pub(crate) fn may_clock_be_ahead(&self) -> bool {
         let memory = lock(&self.0.memory);
-        memory.has_clock_jumped || memory.header.clock_ahead_by > LEAST_STEP
+        memory.has_clock_jumped || !memory.header.clock_ahead_by.is_empty()
     }
 
     /// Takes in what other replicas' clocks showed in answer to a question that was asked at `asked`.
-    /// Earlier differences are forgotten only if `times` has that of every other voter.
-    pub(crate) fn compare_clocks(&self, asked: WallTime, times: &[WallTime], is_complete: bool) {
-        let slowest = times.iter().copied().filter(|&time| is_plausible(time)).min();
-        let ahead_by = asked.saturating_sub(slowest.unwrap_or(asked));
+    /// The clocks of the rest are forgotten only if `times` has that of every other voter.
+    pub(crate) fn compare_clocks(
+        &self,
+        asked: WallTime,
+        times: &BTreeMap<AnchorId, WallTime>,
+        is_complete: bool,
+    ) {
         self.change(|memory| {
             memory.has_clock_jumped &= !is_complete;
-            let known = if is_complete { Duration::ZERO } else { memory.header.clock_ahead_by };
-            // Rounds come often, and each measures a slightly different value.
-            if ahead_by.max(known).abs_diff(memory.header.clock_ahead_by) > LEAST_STEP {
-                memory.header.clock_ahead_by = ahead_by.max(known);
-                memory.unwritten.header = true;
+            let mut ahead_by = memory.header.clock_ahead_by.clone();
+            ahead_by.retain(|id, _| !is_complete || times.contains_key(id));
+            for (&id, &time) in times.iter().filter(|(_, time)| is_plausible(**time)) {
+                let (known, measured) =
+                    (ahead_by.entry(id).or_default(), asked.saturating_sub(time));
+                // Rounds come often, and each measures a slightly different value.
+                if measured.abs_diff(*known) > LEAST_STEP {
+                    *known = measured;
+                }
             }
+            memory.set_clock_ahead_by(ahead_by);
         });
     }
 
     /// What the slowest clock that this replica knows of showed when its own showed `time`. An order
     /// is dated by it, since one that is dated too late would give up later commands.
     pub(crate) fn by_slowest_clock(&self, time: WallTime) -> WallTime {
-        time.saturating_sub(lock(&self.0.memory).header.clock_ahead_by)
+        let ahead_by = lock(&self.0.memory).header.clock_ahead_by.values().copied().max();
+        time.saturating_sub(ahead_by.unwrap_or_default())
     }
 
     /// The branch that this replica follows, whether or not its log has reached it.
