@@ -22,7 +22,7 @@ A jump no longer dates an order. Only a measured difference does. After a jump, 
 The difference is kept for each anchor, so that anchor's next answer replaces it. It also shrinks when the anchor sees its own clock set back.
 
 ## Test
-`replication/tests/scenarios/corrected_clocks.rs` has five tests, for the cases above. Real anchors whose clocks jumped by ten minutes, before or after two of them died, also rejoined.
+`replication/tests/scenarios/corrected_clocks.rs` has five tests for the cases above, and each fails without its part of the fix. Real anchors whose clocks jumped by ten minutes, before or after two of them died, also rejoined.
 
 ## Cost
 A clock that wrongly jumps forward while its anchor is cut off can mislead a recovery again, which is part of bug 93. That needs a quorum of the missing anchors to serve after the order, while the cases above need no mistake by anyone.
