@@ -312,4 +312,19 @@ proptest! {
             prop_assert_eq!(names(&reading(reading(ledger, &folders), &[last])), names(last));
         }
     }
+
+    /// A ledger with several voters is recovered from old copies again and again, and every clock is right.
+    #[test]
+    fn only_a_key_that_was_added_after_its_authors_revocation_falls_with_it(steps in any_steps()) {
+        let copies = copies(steps.into_iter().map(|step| Step { voters: several(), ..step }));
+        let is_revoked = |copies: &[Grants], key: CallerId| {
+            copies.iter().any(|copy| copy.is_revoked(key.into()))
+        };
+        let all = reading(Grants::default(), &Vec::from_iter(&copies));
+        for fallen in all.iter().filter(|it| !it.is_in_force() && !is_revoked(&copies, it.caller())) {
+            let author = fallen.provenance.added_by.unwrap();
+            let earlier = &copies[..fallen.name.parse().unwrap()];
+            prop_assert!(reading(Grants::default(), &Vec::from_iter(earlier)).is_revoked(author.into()));
+        }
+    }
 }
