@@ -1,6 +1,6 @@
 # Bug 176: the first slow prompts of a few accounts delay everyone's tokenizing
 
-This bug is open, for prompts that are over 128 KiB or are themselves slow, and for all prompts beside dozens of hostile accounts that have only just begun.
+This bug is open, for prompts that are over 128 KiB or are themselves slow, and for all prompts beside dozens of hostile accounts.
 
 ## How it showed
 An independent check of [bug 129](bug-129-quick-prompts-hide-slow-ones.md) gave a real anchor a chat template that is slow on some short prompts. As four keys began to send those, another key's `/tokenize` took up to 1.9 s on a
@@ -43,11 +43,13 @@ The new queue can hold 32 MiB of requests.
 
 ## Second fix, for long prompts and many accounts
 That left an ordinary prompt over 32 KiB behind the slow long prompts of two accounts, and a short one behind the first tries of dozens. The template need not be odd: deeply nested tools are slow in any that uses
-`tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md). Three things have changed, and each decides only where or how long a prompt waits.
+`tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md). Two things have changed, and each decides only where or how long a prompt waits.
 
 - A prompt of 32 to 128 KiB gets a quick first try too, in a queue of its own with four threads and 128 places. An account may take 32 of those places, as many as it had before.
-- Tools, schemas and calls are parsed outside the sandbox, so the limits of a first try did not cover them. A chat that holds over 4,096 JSON values is now taken for slow before any is parsed.
-- Each queue served accounts in the order of their arrival. Every second turn now goes to the account that has lately used that queue's threads least. The other turns keep the old order, so no account is starved.
+- Each queue served accounts in the order of their arrival. Every second turn now goes to the account whose turns in that queue have lately been shortest. The other turns keep the old order, so no account is starved.
+
+At first, that turn went to the account that had used the queue least ([bug 359](bug-359-new-accounts-pass-a-quick-one.md)), and a chat with over 4,096 JSON values got no first try ([bug 360](bug-360-long-list-taken-for-slow.md)).
+The table below is from then.
 
 Two real anchors with SmolLM2 ran side by side, with three or four runnable threads for each core. Every prompt had the same tokens on both. In each run, 30 keys sent nested tools with a long message, from two clients each.
 
@@ -58,23 +60,23 @@ Two real anchors with SmolLM2 ran side by side, with three or four runnable thre
 | 15 s, with tools of just under 4,096 values | 40 KB of plain text | the slowest in 2.9 s | the slowest in 0.5 s |
 | the same | 160 KB of plain text | the slowest in 3.3 s | some got 503 |
 
-Beside 58 keys' short nested tools, a greeting waited about 0.3 s on both. So these runs did not reproduce its 503, and only the tests show what the last two changes gain.
+Beside 58 keys' short nested tools, a greeting waited about 0.3 s on both. So these runs did not reproduce its 503, and only the tests show what the order of turns gains.
 The anchor and its workers reached 345 MiB, against 339.
 
 The tests are these. The first used to be expected to fail.
 
 - `an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts`
-- `a_first_try_does_not_parse_much_json_and_the_second_does`
 - `a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn`
 - `ever_new_accounts_do_not_starve_one_that_was_paused_while_it_held_a_permit`
 - `a_waiter_that_gives_up_before_or_after_its_grant_loses_no_permit`
 
 The cost is four more threads, 8 MiB of heap for their renderings, and 16 MiB of queued requests. The attack that reached 1,346 MiB was not repeated. A slow prompt of 32 to 128 KiB is begun twice.
-An account can wait up to twice as long as before behind accounts that have used a queue less, and those include any that have not used it yet. This fix has had no independent check.
+An account whose prompt has lately taken over 50 ms can wait up to twice as long as before, behind quicker accounts and new ones.
 
 ## What is left
 A prompt that is itself slow waits if three other accounts have slow ones. A prompt over 128 KiB, however ordinary, waits if two others have long ones that are slow.
 Nothing is known of an account before its first rendering ends. So any prompt can wait for one rendering of each of dozens of accounts that begin together, and get 503.
+The limits of a first try do not cover the parsing of its tools, which is not in the sandbox.
 And about 64 accounts can take all the places for prompts over 128 KiB, or 128 accounts those for prompts over 32 KiB. All of these break L15.
 
 No fix has been built. Memory allows no thread of 32 MiB for every account. Renderings would have to share a budget as grammars do, and so would the tokenizing of their text, which is not in the sandbox.
@@ -104,3 +106,9 @@ Both versions gave it 503 beside four or more keys' slow long prompts. Both also
 
 The attack that reached 1,346 MiB was not repeated exactly. It uses the stand-in, which has no template, so none of its prompts can enter the new queue.
 Eight keys that sent costly grammars, stored replies and new prompts for four minutes took an anchor and its workers to 757 MiB, but did not fill its storage.
+
+## Independent check of the second fix
+The check found [bug 359](bug-359-new-accounts-pass-a-quick-one.md) and [bug 360](bug-360-long-list-taken-for-slow.md). With both mended, a debug build ran beside a release build from before the fix, with about four runnable threads for each core.
+Beside 30 keys' slow long prompts, plain text of 40 and 119 KB was always served, within 2.6 s, where it had got 503. Plain text of 160 KB got 503 from both.
+Beside 56 keys' nested tools, a chat of 100 ordinary tools got 503 once in ten tries, and never from the release build. The cause was not found.
+Every prompt had the same tokens on both, and the anchor and its workers reached 307 MiB, against 320.

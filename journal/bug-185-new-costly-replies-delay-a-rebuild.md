@@ -32,6 +32,7 @@ Since [bug 247](bug-247-one-schema-rebuilds-on-one-thread.md), a grammar has bot
 The second grammar now borrows one of the two threads that are kept for ordinary replies. The first gets no further call until it has none running, so the loan lasts for one of its calls at most.
 
 The cost is that the account's ordinary replies have one thread meanwhile. An account makes no more calls at once than before, and no limit has changed. This was tested only on the order of turns, and not on a real anchor.
+An independent check read it and ran those tests. It found no order in which a second thread is borrowed, or in which the loan outlasts the first grammar's calls.
 
 ## What is left
 Two or more costly schemas still fill both threads. So does one that several patrons or salts use ([bug 248](bug-248-turns-tell-anothers-schema.md)). And a reply still waits for the costly replies that have its own schema.

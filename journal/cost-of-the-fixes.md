@@ -49,7 +49,7 @@ Some costs show only under other loads:
 ## Availability
 - Two sides that may each have committed since they parted now wait for an operator to choose, where one used to erase its disks.
 - So does [a restored pilot](bug-137-restored-pilot-gives-up-its-commits.md) that served a client, or [changed a key on its dashboard](bug-178-restored-pilot-loses-a-revocation.md), before it met the other servers. Their gateways [do not use it](bug-177-gateways-follow-a-restored-pilot.md) meanwhile. Every pilot takes [0.9 s longer to start](bug-144-restored-pilot-serves-within-reach.md).
-- A key that a lone anchor added [is revoked](bug-234-honest-key-falls-with-its-author.md) if a cluster that has never had it revokes its author, even if it was honest. So is one that a grown cluster added, if it is [dated after that revocation](bug-235-revoked-operator-on-a-regrown-pilot.md#cost).
+- A key that a lone anchor added [is revoked](bug-234-honest-key-falls-with-its-author.md) if a cluster that has never had it revokes its author, even if it was honest. So is one that a grown cluster added, if it is [dated after that revocation](bug-235-revoked-operator-on-a-regrown-pilot.md#cost), as when an operator goes on using a key whose retirement a recovery lost.
 - After a recovery on an anchor whose clock was ahead of another's when they were last compared, [more of the anchors that return wait for an operator](bug-93-wrong-clock-in-a-recovery.md#cost).
 - If every surviving log predates the last change of members, or [most voters have lost their disks](bug-145-two-lost-disks-need-an-operator.md), the anchors wait for `anchors recover`. A disk counts as lost [until its anchor has caught up](bug-172-partial-copy-hides-a-lost-disk.md).
 - If most voters of a recovery must copy the ledger afresh, they [do so in two turns](bug-274-restarts-while-a-recovery-waits.md). Each that cannot take its turn [delays the recovery by 2 s](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md).
@@ -79,7 +79,7 @@ Some costs show only under other loads:
 - In an outage, `invite`, `model` and `secrets rotate` [take 10 s longer to fail](bug-257-commands-give-up-at-a-stall.md). Beside a single voter, the last dead member [can be removed](bug-258-pilot-yields-to-a-removed-newcomer.md) only once its replacement has caught up.
 - A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal, or [once half of the servers have been removed](bug-261-thief-removes-the-other-anchors.md). So does that of [a lone anchor, even on a pilot's own server](bug-262-pilots-folder-trusts-its-thief.md).
 - A gateway serves about 5,400 requests at once, down from 7,168.
-- A prompt that [takes over 20 ms to render](bug-176-first-slow-prompts-delay-others.md) is begun twice, and an account renders one such at a time. So is one with over 4,096 JSON values. An account can wait twice as long at the tokenizer, behind accounts that have used it less. The queue for the first tries of long prompts takes four threads, and 16 MiB of requests. While an account's replies with several schemas have overrun, those of each [rebuild one at a time](bug-185-new-costly-replies-delay-a-rebuild.md), and not two. When a second schema begins to rebuild, the account's ordinary replies have one thread in place of two until a call of the first ends.
+- A prompt that [takes over 20 ms to render](bug-176-first-slow-prompts-delay-others.md) is begun twice, and an account renders one such at a time. An account whose prompt has lately taken over 50 ms can wait twice as long at the tokenizer, behind new and quicker accounts. The queue for the first tries of long prompts takes four threads, and 16 MiB of requests. While an account's replies with several schemas have overrun, those of each [rebuild one at a time](bug-185-new-costly-replies-delay-a-rebuild.md), and not two. When a second schema begins to rebuild, the account's ordinary replies have one thread in place of two until a call of the first ends.
   `/tokenize` takes a chat of [over about 400 messages](bug-249-empty-messages-fill-the-tokenizers-queue.md) as a long prompt, as a completion does. For both, [each tool call](bug-250-empty-calls-fill-the-tokenizers-queue.md) counts as 72 bytes more.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).
 

@@ -1,6 +1,6 @@
 //! A chat as the variables that a template reads.
 
-use model::{Message, PromptOptions, Role, Tool, ToolCall, count_json_values};
+use model::{Message, PromptOptions, Role, Tool, ToolCall};
 use serde_json::{Value, json};
 
 use crate::control_tokens::without_marks;
@@ -70,10 +70,24 @@ impl ChatTemplate {
 /// Refuses a chat whose calls' arguments would take too much memory to parse.
 pub(crate) fn check_arguments(messages: &[Message]) -> Result<(), Error> {
     let calls = messages.iter().flat_map(|message| &message.tool_calls);
-    if calls.map(|call| count_json_values(&call.arguments)).sum::<usize>() > MAX_ARGUMENT_VALUES {
+    if calls.map(|call| count_values(&call.arguments)).sum::<usize>() > MAX_ARGUMENT_VALUES {
         return Err(Error::Refused("the arguments of its calls hold too many values".into()));
     }
     Ok(())
+}
+
+/// About how many values a JSON text holds, judging by the brackets and commas outside its strings.
+fn count_values(json: &str) -> usize {
+    let (mut bytes, mut is_in_string, mut values) = (json.bytes(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b'[' | b'{' | b',' if !is_in_string => values += 1,
+            _ => {}
+        }
+    }
+    values
 }
 
 fn role(role: Role) -> &'static str {

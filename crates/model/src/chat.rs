@@ -4,14 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     LogitProcessors, Message, PromptDate, PromptOptions, ReplyFormat, Sampler, Sampling, Token,
-    Tokenizer, ToolChoice, Tools, count_json_values, grammar, noise,
+    Tokenizer, ToolChoice, Tools, grammar, noise,
 };
 
 /// The longest reply to a chat that sets no limit of its own.
 pub const DEFAULT_MAX_TOKENS: u32 = 1024;
-/// The most JSON values in the schemas and calls of a chat that must be quick. They are parsed outside
-/// the sandbox, where nothing can stop that. An ordinary tool has about twenty.
-const QUICK_JSON_VALUES: usize = 4 << 10;
 
 /// A conversation and how to continue it, as the caller put it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,10 +130,6 @@ impl Chat {
         tokenizer: &dyn Tokenizer,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         grammar::source::check_length(self.json_schema.as_deref(), &self.tools)?;
-        if self.must_be_quick && self.json_values() > QUICK_JSON_VALUES {
-            let error = Unservable::new("messages", "The chat holds too much JSON to be quick.");
-            return Err(Unservable { is_slow: true, ..error });
-        }
         if !self.raw {
             let options = PromptOptions {
                 tools: &self.tools.offered,
@@ -155,13 +148,6 @@ impl Chat {
             }
             prompt => Ok((prompt, ReplyFormat::default())),
         }
-    }
-
-    fn json_values(&self) -> usize {
-        let schemas =
-            self.tools.offered.iter().map(|tool| &tool.parameters).chain(&self.json_schema);
-        let calls = self.messages.iter().flat_map(|message| &message.tool_calls);
-        schemas.chain(calls.map(|call| &call.arguments)).map(|json| count_json_values(json)).sum()
     }
 
     fn check_settings(&self, tokenizer: &dyn Tokenizer) -> Result<(), Unservable> {

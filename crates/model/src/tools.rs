@@ -106,20 +106,6 @@ pub fn tools_as_text(messages: &[Message], tools: &[Tool]) -> Vec<Message> {
     turns
 }
 
-/// About how many values a JSON text holds, judging by the brackets and commas outside its strings.
-pub fn count_json_values(json: &str) -> usize {
-    let (mut bytes, mut is_in_string, mut values) = (json.bytes(), false, 0);
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'\\' => _ = bytes.next(),
-            b'"' => is_in_string = !is_in_string,
-            b'[' | b'{' | b',' if !is_in_string => values += 1,
-            _ => {}
-        }
-    }
-    values
-}
-
 fn lines(texts: impl Iterator<Item = String>) -> String {
     texts.collect::<Vec<_>>().join("\n")
 }

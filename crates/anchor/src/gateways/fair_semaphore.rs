@@ -1,9 +1,9 @@
-//! A semaphore whose permits go in turn to the oldest waiter and to the account that has lately held
-//! them least.
+//! A semaphore whose permits go in turn to the oldest waiter and to the account whose work has lately
+//! been quickest.
 //!
-//! So an account whose work is quick gets one of the next two permits, however many accounts with slow work
-//! are waiting. And an account that only seems slow, because the machine paused, is never starved: at most
-//! one other goes ahead of it for each that came before it, and one more.
+//! So an account whose work is quick passes those with slow work, and is never passed itself, even by
+//! accounts of which nothing is known. And an account that only seems slow, because the machine paused, is
+//! never starved: at most one other goes ahead of it for each that came before it, and one more.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
@@ -13,10 +13,10 @@ use protocol::AccountId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// The time for which an account has held permits counts half as much after this long.
+/// The longest time for which an account has held a permit counts half as much after this long.
 const HALF_LIFE: Duration = Duration::from_secs(10);
-/// An account is forgotten once its time counts for less than this.
-const NEGLIGIBLE: Duration = Duration::from_millis(1);
+/// Accounts whose times count for less than this are all alike, and are not remembered.
+const QUICK: Duration = Duration::from_millis(50);
 
 pub(super) struct FairSemaphore(Mutex<State>);
 
@@ -27,7 +27,7 @@ struct State {
     waiting: BTreeMap<u64, (AccountId, oneshot::Sender<()>)>,
     /// When each holder got its permit.
     holding: BTreeMap<u64, Instant>,
-    usage: BTreeMap<AccountId, Duration>,
+    longest: BTreeMap<AccountId, Duration>,
     last_halved: Option<Instant>,
     is_turn_of_oldest: bool,
 }
@@ -69,7 +69,11 @@ impl State {
         self.waiting.remove(&ticket);
         let Some(began) = self.holding.remove(&ticket) else { return };
         self.decay();
-        *self.usage.entry(account).or_default() += began.elapsed();
+        let held = began.elapsed();
+        if held >= QUICK {
+            let longest = self.longest.entry(account).or_default();
+            *longest = held.max(*longest);
+        }
         self.grant_next();
     }
 
@@ -78,9 +82,9 @@ impl State {
         let halvings = last_halved.elapsed().div_duration_f64(HALF_LIFE);
         if halvings >= 1.0 {
             *last_halved = Instant::now();
-            self.usage.retain(|_, usage| {
-                *usage = usage.mul_f64(0.5_f64.powf(halvings));
-                *usage >= NEGLIGIBLE
+            self.longest.retain(|_, longest| {
+                *longest = longest.mul_f64(0.5_f64.powf(halvings));
+                *longest >= QUICK
             });
         }
     }
@@ -92,7 +96,7 @@ impl State {
         let mut waiters = self.waiting.iter().map(|(ticket, (account, _))| (*ticket, account));
         let next = match self.is_turn_of_oldest {
             true => waiters.next(),
-            false => waiters.min_by_key(|(_, account)| self.usage.get(account)),
+            false => waiters.min_by_key(|(_, account)| self.longest.get(account)),
         };
         let Some((ticket, _)) = next else { return };
         let (_, grant) = self.waiting.remove(&ticket).expect("it has just been found");
@@ -158,6 +162,20 @@ mod tests {
         assert!(wait <= Duration::from_millis(7 * 20), "{wait:?}");
         sleep(20 * HALF_LIFE).await;
         hold(semaphore, 1, 1).await;
-        assert_eq!(semaphore.state().usage.len(), 1);
+        assert!(semaphore.state().longest.is_empty());
+    }
+
+    /// Bug 359.
+    #[tokio::test(start_paused = true)]
+    async fn new_accounts_do_not_pass_one_whose_work_is_quick_however_much_it_has_had() {
+        for earlier_requests in [1, 500] {
+            let semaphore = &FairSemaphore::new(1);
+            for _ in 0..earlier_requests {
+                hold(semaphore, 11, 20).await;
+            }
+            let millis = |caller| if caller == 11 { 20 } else { 300 };
+            let waits = join_all((1..=30).map(|it| hold(semaphore, it, millis(it)))).await;
+            assert_eq!(waits[10], Duration::from_millis(10 * 300));
+        }
     }
 }

@@ -254,11 +254,11 @@ async fn a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_
     }
 }
 
-/// Bug 176.
+/// Bug 360.
 #[test]
-fn a_first_try_does_not_parse_much_json_and_the_second_does() {
+fn a_chat_is_not_taken_for_slow_because_it_holds_a_long_list() {
     let tokenizer = Weights::built_in().tokenizer();
-    let json = format!(r#"{{"examples": [{}0]}}"#, "[[[[[[[0]]]]]]],".repeat(600));
+    let json = format!(r#"{{"examples": [{}0]}}"#, "7,".repeat(5000));
     let hello = || Chat::new(vec![Message::new(Role::User, "Hello")]);
     let [mut with_schema, mut with_tool, mut with_call] = [(); 3].map(|()| hello());
     let (id, name, description) = (String::new(), String::from("find"), String::new());
@@ -270,10 +270,8 @@ fn a_first_try_does_not_parse_much_json_and_the_second_does() {
     });
     with_call.messages[0].tool_calls.push(ToolCall { id, name, arguments: json });
     for chat in [with_schema, with_tool, with_call] {
-        chat.prompt(&*tokenizer).unwrap();
-        assert!(
-            Chat { must_be_quick: true, ..chat }.prompt(&*tokenizer).is_err_and(|it| it.is_slow)
-        );
+        let prompt = chat.prompt(&*tokenizer).unwrap();
+        assert_eq!(Chat { must_be_quick: true, ..chat }.prompt(&*tokenizer), Ok(prompt));
     }
 }
 
