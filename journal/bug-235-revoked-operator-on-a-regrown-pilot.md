@@ -47,4 +47,4 @@ A second check used real processes. It restored a pilot, grew it again with two 
 Two honest keys that the restored copy lacked still worked, whichever side had retired their author. So did keys whose author was revoked in a stopped server's folder before it added them, and those added just before a retirement.
 All three servers agreed, also after a fresh start. A `grants.json` from before the fix is read as it was, but an older program cannot read a new one.
 
-The check added the search in the last test, and the second item under Cost. Wrong clocks were tried only in the searches of the grants alone.
+Without the fix, the first two tests fail. Without the dates, the other three do. The check added the search in the last test, and the second item under Cost. Wrong clocks were tried only in the searches of the grants alone.
