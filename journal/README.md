@@ -269,7 +269,7 @@ since changed; [a table below](#old-words) translates them.
 - [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
 - [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
 - [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, if that falls silent as the copy is made.
-- [230](bug-230-late-resume-at-the-same-gateway.md): a late resume could restart a stream if it waited on the gateway that its client had left.
+- [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
 - [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): where commits take seconds, a stream that no one reads still stops late.
 - [232](bug-232-revoked-operator-revokes-honest-keys.md) (open): a revoked operator key can revoke honest keys through a restored pilot.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
@@ -308,7 +308,6 @@ since changed; [a table below](#old-words) translates them.
 - [274](bug-274-restarts-while-a-recovery-waits.md): voters that had to copy the ledger afresh kept restarting, and no recovery could be ordered.
 - [284](bug-284-new-anchor-stays-ignored.md): a gateway could go on ignoring a new anchor that had been a moment behind.
 - [295](bug-295-copy-cancels-its-originals-replies.md): the copy of a running gateway cancelled the replies that its original was sending.
-- [299](bug-299-late-resume-during-an-outage.md) (open): a late resume can restart a stream if an outage or a pause hides how late it is.
 - [300](bug-300-pause-between-the-choices-of-a-resume.md): a resume with several choices lost its reply if its gateway was paused before it had asked for them all.
 - [301](bug-301-pause-before-a-read-of-events.md): a client that resumed a response's events lost them if its gateway was paused before the answer.
 - [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
@@ -324,6 +323,8 @@ since changed; [a table below](#old-words) translates them.
 - [337](bug-337-snapshot-is-used-before-it-is-verified.md): a follower acted on a leader's snapshot before it had verified it.
 - [338](bug-338-check-overtakes-a-slow-snapshot.md): a sound leader with a slow, damaged disk could refuse to be copied.
 - [342](bug-342-one-key-takes-every-wait.md): one key's late repeats could get another account's client a 503.
+- [345](bug-345-timely-resume-taken-for-late.md): a fix for bug 230 refused some clients that had come back in time, and was undone.
+- [346](bug-346-long-grace-slows-every-round.md): with a very long grace, the fix of bug 231 made every round of the ledger slower and slower.
 - [350](bug-350-corrected-clock-keeps-anchors-out.md): after a suspension or a corrected clock, the anchors that a recovery left out did not rejoin.
 - [359](bug-359-new-accounts-pass-a-quick-one.md): new accounts' slow prompts went ahead of a quick one that had come first.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.

@@ -16,7 +16,7 @@ The gateway could not tell whether the stream was abandoned before its request a
 
 ## Fix
 The answer to a request now says whether its gateway holds the stream, which it does only if the ledger heard from it before the stream was abandoned. A gateway that was paused or cut off
-while it waited revives the stream only then. A late resume at the silent gateway itself could still pass for an early one, which was [bug 230](bug-230-late-resume-at-the-same-gateway.md).
+while it waited revives the stream only then. A late resume at the silent gateway itself can still pass for an early one, which is [bug 230](bug-230-late-resume-at-the-same-gateway.md).
 
 ## Test
 `a_late_repeat_revives_nothing_although_its_gateway_is_cut_off_for_a_whole_grace`, which was expected to fail, and `a_resume_is_told_whether_its_gateway_had_asked_before_the_stream_was_abandoned` in the ledger.

@@ -36,4 +36,6 @@ can date that only to within a round, and needs a further commit to stop the str
 Each round in the log holds one more duration, and the state holds four notes for each second of the grace.
 
 ## Independent check
-There has been none yet, and the fix was not tried with real processes.
+No stream was found to stop early. The search with stalls, elections and restarts was run for 3,000 seeds, with the state also replaced by its own snapshot at random.
+By reading, a forced recovery takes the notes and the streams' dates from the same copy, so they still agree. Neither that nor slow disks were tried with real processes.
+The check found that the notes' checksum made rounds slow under a very long grace, which was [bug 346](bug-346-long-grace-slows-every-round.md).

@@ -69,7 +69,7 @@ Some costs show only under other loads:
 - Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader, or did so [in the last 5 minutes](bug-238-damaged-voter-returns-to-a-copy.md) while the third had no vote. It [goes on](bug-181-sound-replica-is-overwritten.md) while a voter that differs is stopped. A follower installs a snapshot only after one more comparison, which takes a commit and a digest.
 - Each snapshot is [checked by a replay of the disk](bug-181-sound-replica-is-overwritten.md), and so is a copy that no third voter can vouch for. With full storage that adds [about 120 MiB](bug-237-a-replay-doubles-the-memory.md) to an anchor's memory, and seconds to such a copy.
 - A request under which two anchors have crashed [gets its 503 after 4 s](bug-189-short-stall-refuses-requests.md), and no longer at once.
-- A gateway [remembers when the clients of up to 16,384 streams left](bug-230-late-resume-at-the-same-gateway.md), and the ledger holds [four notes of the time](bug-231-grace-ends-late-on-very-slow-disks.md) for each second of the grace.
+- The ledger holds [four notes of the time](bug-231-grace-ends-late-on-very-slow-disks.md) for each second of the grace.
 - With a `--grace` of under 4 s, a repeat that comes too late [may get its reply after all](bug-213-short-grace-cancels-an-opening.md), if it waits for a whole grace while a link breaks.
 - After a change to a model of another family, peers [take up to a minute](bug-252-peers-exit-for-the-anchors-mistake.md) to ask for the new draft model.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.

@@ -2,7 +2,6 @@
 //! Nothing here knows of HTTP.
 
 mod abandonment;
-mod absences;
 mod backup;
 mod catch_up;
 mod connection;
@@ -133,7 +132,6 @@ impl Upstream {
                 upstream.router().repair_gaps();
                 upstream.router().sweep_requests();
                 upstream.router().send_waiting_cancellations();
-                upstream.router().absences.note_sweep();
                 let is_linked = upstream.anchors_serving() > 0;
                 let mut ids = upstream.ids();
                 ids.note_linked(is_linked);

@@ -384,8 +384,6 @@ pub struct Opened {
     pub abandoned: bool,
     /// It is abandoned, and the gateway whose `Open` or `Hold` this answers had asked for it before that.
     pub held_by_asker: bool,
-    /// If so, it has been abandoned for at least this long. Outages are not counted.
-    pub abandoned_for_ms: u32,
     /// The level that the ledger applied. It is stricter than the request's if an earlier turn of
     /// the chat was.
     pub privacy: Privacy,

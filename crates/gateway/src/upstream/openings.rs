@@ -2,8 +2,8 @@
 //!
 //! After a pause or a broken link, a stream may have been found and abandoned while its client waited
 //! here. So it counts as running if the ledger had heard from this gateway by then. That may have been
-//! for an earlier connection, but a request is refused as late only if this gateway and the ledger both
-//! find it so, each by its own clock, since a mistake would lose the reply.
+//! for an earlier connection, and the request may be late. It is served all the same, since the gateway
+//! cannot tell it from one that came in time, whose reply a refusal would lose.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,15 +42,7 @@ pub(super) struct Wait {
     began: Instant,
     /// The router's count when it began.
     links_broken: u64,
-    /// It began over a grace after the last client had left this gateway.
-    is_overdue: bool,
     was_paused: bool,
-}
-
-impl Wait {
-    fn came_late(self, opened: &Opened) -> bool {
-        self.is_overdue && self.began.elapsed().as_millis() < opened.abandoned_for_ms.into()
-    }
 }
 
 impl Upstream {
@@ -80,12 +72,8 @@ impl Upstream {
 
 impl AnchorRouter {
     fn begin_opening(&mut self, completion: StreamId) {
-        let is_overdue = self.absences.is_overdue(completion);
-        if !is_overdue {
-            self.absences.forget(completion);
-        }
         let (began, links_broken) = (Instant::now(), self.links_broken());
-        let wait = Wait { openings: 0, began, links_broken, is_overdue, was_paused: false };
+        let wait = Wait { openings: 0, began, links_broken, was_paused: false };
         self.openings.entry(completion).or_insert(wait).openings += 1;
     }
 
@@ -108,6 +96,6 @@ impl AnchorRouter {
         let was_cut_off =
             self.links_broken() > wait.links_broken && self.is_beyond_grace(wait.began.elapsed());
         let was_away = was_paused || wait.was_paused || was_cut_off;
-        opened.held_by_asker && was_away && !wait.came_late(opened)
+        opened.held_by_asker && was_away
     }
 }

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use super::KnownPage;
 use super::abandonment::IfAbandoned;
-use super::absences::Absences;
 use super::backup::Backup;
 use super::connection::{AnchorConnection, ConnectionId};
 use super::departures::Departures;
@@ -59,7 +58,6 @@ pub(super) struct AnchorRouter {
     /// The clients that wait for streams to be opened, by [`StreamId::completion`].
     pub(super) openings: BTreeMap<StreamId, Wait>,
     pub(super) departures: Departures,
-    pub(super) absences: Absences,
     /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its
     /// connection goes down.
     unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
@@ -109,7 +107,6 @@ impl AnchorRouter {
             follows: BTreeMap::new(),
             openings: BTreeMap::new(),
             departures: Departures::default(),
-            absences: Absences::default(),
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
@@ -353,9 +350,6 @@ impl AnchorRouter {
         unresumable_since: Option<Instant>,
         if_abandoned: IfAbandoned,
     ) -> watch::Receiver<Transcript> {
-        if if_abandoned == IfAbandoned::Revive {
-            self.absences.forget(stream);
-        }
         let follow = self.follows.entry(stream).or_insert_with(|| Follow {
             transcript: watch::Sender::default(),
             readers: 0,
@@ -386,9 +380,6 @@ impl AnchorRouter {
         follow.readers -= 1;
         if follow.readers == 0 {
             let unresumable_since = follow.unresumable_since;
-            if unresumable_since.is_none() && follow.may_revive() {
-                self.absences.add(stream);
-            }
             self.unfollow(stream);
             if let Some(arrived) = unresumable_since {
                 self.cancel(stream, arrived);

@@ -136,7 +136,7 @@ async fn a_read_of_a_responses_events_survives_a_pause_of_its_gateway_before_the
     let (anchor, FromGateway::Act { request_id, .. }) = rig.hear().await else {
         panic!("no lookup")
     };
-    let outcome = Ok(Opened { held_by_asker: true, abandoned_for_ms: 39_000, ..opened });
+    let outcome = Ok(Opened { held_by_asker: true, ..opened });
     rig.say(anchor, ToGateway::Answer { request_id, outcome });
     let (anchor, FromGateway::Follow { .. }) = rig.hear().await else { panic!("no follow") };
     rig.deliver(anchor, stream, 0, &["a"], Some(End::Abandoned));

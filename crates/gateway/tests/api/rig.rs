@@ -261,7 +261,6 @@ pub(crate) fn opened() -> Opened {
         ended: false,
         abandoned: false,
         held_by_asker: false,
-        abandoned_for_ms: 0,
         privacy: Default::default(),
         format: Default::default(),
         label: Default::default(),

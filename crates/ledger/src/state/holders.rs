@@ -118,11 +118,7 @@ impl State {
         gateway: GatewayId,
     ) -> Result<Opened, Refusal> {
         let held_by_asker = self.is_awaited_holder(stream, gateway);
-        // A record's time is only ever moved forward, so its age is never overstated.
-        let abandoned = self.ended.written(stream).filter(|_| held_by_asker);
-        let age = abandoned.map_or(Duration::ZERO, |it| self.retention_now().saturating_sub(it));
-        let abandoned_for_ms = age.as_millis().try_into().unwrap_or(u32::MAX);
-        Ok(Opened { held_by_asker, abandoned_for_ms, ..self.describe(stream)? })
+        Ok(Opened { held_by_asker, ..self.describe(stream)? })
     }
 
     /// Restarts the grace too, since the gateway may wait or die before it asks for any tokens.

@@ -296,7 +296,6 @@ fn describe(request: &StreamRequest, owner: AnchorId, reply: &[Token]) -> Opened
         ended: false,
         abandoned: false,
         held_by_asker: false,
-        abandoned_for_ms: 0,
         privacy: request.privacy,
         format: generation.format.clone(),
         label: request.label.clone(),

@@ -222,18 +222,3 @@ fn a_resume_is_told_whether_its_gateway_had_asked_before_the_stream_was_abandone
     let is_held = |gateway| resume(&mut cluster, gateway).held_by_asker;
     assert_eq!([OPENER, OTHER, OTHER].map(is_held), [true, false, false]);
 }
-
-/// Bug 230.
-#[test]
-fn a_resume_is_told_for_how_long_at_least_the_stream_has_been_abandoned() {
-    let mut cluster = Cluster::new();
-    cluster.open(&opening(1)).unwrap();
-    while cluster.progress(1).unwrap().1.is_none() {
-        assert_eq!(cluster.state.describe(StreamId(1)).unwrap().abandoned_for_ms, 0);
-        cluster.run(TICK, ALL);
-    }
-    for seconds in 0..3 {
-        assert_eq!(resume(&mut cluster, OPENER).abandoned_for_ms, 1000 * seconds);
-        cluster.run(SECOND, ALL);
-    }
-}

@@ -10,7 +10,6 @@ use super::{AnchorRouter, ConnectionId};
 
 impl AnchorRouter {
     pub(super) fn handle_status(&mut self, connection: ConnectionId, status: Status) {
-        self.absences.note_grace(status.grace);
         let is_newest = |its: &LedgerId| self.ledger.is_none_or(|ours| its.supersedes(ours));
         if let Some(newer) = status.ledger.filter(|its| status.serving && is_newest(its)) {
             // A forced recovery may have brought back anchors that were removed.

@@ -1,0 +1,18 @@
+# Bug 346: with a very long grace, every round of the ledger got slower and slower
+
+The fix of [bug 231](bug-231-grace-ends-late-on-very-slow-disks.md) caused it, and an independent check of that fix found it.
+
+## How it showed
+`--grace` has no upper limit. With a grace of a day, @@
+
+## Cause
+The state keeps four notes of the time for each second of the grace. They had one checksum, so every anchor read all of them twice in each round, while it held the state's lock.
+
+## Fix
+Each note has a checksum of its own (`dated_notes.rs`), and a round verifies only the few that it reads. No format changes.
+
+## Test
+`rounds_do_not_get_slower_as_the_notes_of_a_long_grace_pile_up`, in the ledger, fails without the fix.
+
+## Independent check
+There has been none.
