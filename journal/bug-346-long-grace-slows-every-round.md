@@ -3,7 +3,7 @@
 The fix of [bug 231](bug-231-grace-ends-late-on-very-slow-disks.md) caused it, and an independent check of that fix found it.
 
 ## How it showed
-`--grace` has no upper limit. With a grace of a day, @@
+`--grace` has no upper limit. With a grace of a day, planning and applying a round took 9 µs at first and 830 µs after an hour, and its time would have grown so for the whole day.
 
 ## Cause
 The state keeps four notes of the time for each second of the grace. They had one checksum, so every anchor read all of them twice in each round, while it held the state's lock.

@@ -87,7 +87,7 @@ pub(crate) struct State {
     /// For each overrun of a round, in tenths of a second, the retention clock's reading after the
     /// latest such round. A new leader needs these as much as the one that timed them.
     overruns: BTreeMap<u32, Duration>,
-    grace_backstop: Checked<GraceBackstop>,
+    grace_backstop: GraceBackstop,
     /// The term and the leader of the latest decisions.
     leader: Option<(u64, AnchorId)>,
     anchors: AnchorTable,
@@ -167,7 +167,7 @@ impl State {
     }
 
     pub(crate) fn grace_backstop(&self) -> &GraceBackstop {
-        self.grace_backstop.verified()
+        &self.grace_backstop
     }
 
     fn advance_clocks(&mut self, elapsed: Duration, overrun: Duration) {

@@ -13,9 +13,7 @@ impl State {
     pub(super) fn decide(&mut self, round: Decisions, events: &mut Vec<Event>) -> Outcome {
         if self.leader.is_none_or(|(term, _)| term <= round.term) {
             self.leader = Some((round.term, round.leader));
-            let mut backstop = self.grace_backstop().clone();
-            backstop.count(&round, self.now);
-            self.grace_backstop = Checked::new(backstop);
+            self.grace_backstop.count(&round, self.now);
             self.advance_clocks(round.elapsed, round.overrun);
             if !self.anchors.members().any(|member| member.is_available()) {
                 self.last_outage = self.now;

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use protocol::integrity::Checked;
 use serde::{Deserialize, Serialize};
 
 use crate::dated_notes::DatedNotes;
@@ -20,7 +21,7 @@ const BETWEEN_NOTES: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct GraceBackstop {
     /// The total length of the rounds that have been counted.
-    counted: Duration,
+    counted: Checked<Duration>,
     /// Times that the ledger's clock had reached, dated by `counted`.
     notes: DatedNotes,
 }
@@ -30,17 +31,19 @@ impl GraceBackstop {
     pub(super) fn count(&mut self, round: &Decisions, previous: Duration) {
         // No client can come back during an outage, so no part of one is counted.
         let length = round.elapsed + round.overrun;
+        let mut counted = *self.counted.verified();
         if length < LONGEST_ROUND {
-            self.counted += length;
+            counted += length;
         }
+        self.counted = Checked::new(counted);
         // A round is timed only by the next one, so what was just counted may have come before the
         // previous time, and must not add to its age.
-        self.notes.add(self.counted, previous, BETWEEN_NOTES);
-        self.notes.forget_beyond(self.counted, round.grace + ALLOWANCE);
+        self.notes.add(counted, previous, BETWEEN_NOTES);
+        self.notes.forget_beyond(counted, round.grace + ALLOWANCE);
     }
 
     /// Every grace period that began before this time, by the ledger's clock, is over.
     pub(crate) fn overdue_before(&self, grace: Duration) -> Duration {
-        self.notes.reading_before(self.counted, grace + ALLOWANCE).unwrap_or_default()
+        self.notes.reading_before(*self.counted.verified(), grace + ALLOWANCE).unwrap_or_default()
     }
 }

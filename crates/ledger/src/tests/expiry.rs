@@ -328,6 +328,22 @@ fn a_leader_with_a_longer_grace_does_not_go_by_the_notes_of_a_shorter_one() {
     assert_eq!(cluster.progress(1), Some((0, None)));
 }
 
+/// Bug 346. Only the fastest rounds are compared, since a busy machine may slow any other.
+#[test]
+fn rounds_do_not_get_slower_as_the_notes_of_a_long_grace_pile_up() {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.grace = 24 * 3600 * SECOND);
+    let mut fastest_of = |rounds| {
+        let times = (0..rounds).map(|_| {
+            let began = std::time::Instant::now();
+            slow_round(&mut cluster, SECOND / 4);
+            began.elapsed()
+        });
+        times.min().unwrap()
+    };
+    let [early, _, late] = [1000, 15_000, 1000].map(&mut fastest_of);
+    assert!(late < 10 * early, "a round took {early:?} at first, and {late:?} after an hour");
+}
+
 #[test]
 fn a_stall_before_a_client_leaves_uses_up_none_of_its_grace() {
     let mut cluster = Cluster::new();
