@@ -19,6 +19,7 @@ The fix of bug 230 was undone. A lost reply is worse than a reply that a late cl
 ## Test
 `a_client_that_returns_in_time_from_another_gateway_gets_its_reply_after_two_pauses` and `a_client_that_returns_in_time_from_another_gateway_and_gets_503_is_not_late_afterwards`, in the gateway, both failed with that fix in place.
 Their scripted anchors then also gave the stream's true age, which the answer no longer has. The tests of bugs 81, 213, 223 and 230 again ask just what they did before it.
+The tests that came with that fix went with it, since they told their cases apart only by that age and by the gateway's record of who had left.
 
 ## Cost
 Bug 230 is open again.
