@@ -14,7 +14,8 @@ That of bug 121, which nearly mends this load with no change to the scheduler. T
 The slowest of a run's 1,500 replies took 1.03 to 1.19 times as long as the slowest with no drafts. Those are different replies among different neighbours, so that figure does not isolate what drafts cost.
 
 ## Test
-`short_replies_beside_private_chats_stay_within_their_slack`. The same test `..._with_another_seed_too` passes since the fix of bug 244, but only just. `..._with_a_third_seed_too` is expected to fail.
+`short_replies_beside_private_chats_stay_within_their_slack`. The same test `..._with_another_seed_too` passes since the fix of bug 244, but only just. `..._with_a_third_seed_too` passes since the fix of bug 311, at 1.127.
+`..._among_96_clients` is expected to fail.
 
 ## Cost
 That of bug 121.
@@ -26,6 +27,7 @@ so it cannot guarantee the lower figure.
 ## What was tried since
 The later fixes of bugs 121 and 220 concern the anchors' own drafts, which are off in this load, so they change nothing here.
 That of [bug 244](bug-244-anchor-takes-up-drafting-too-late.md) does not reach the cause either. Eight seeds averaged 1.09 before it and after it. The seed that had given 1.143 now gives 1.138, but one seed of 79 gives 1.144.
+Nor does that of [bug 311](bug-311-slower-anchor-is-crowded.md). With 96 clients, three seeds of 14 give over 1.14, and the worst gives 1.159.
 
 Placement's allowance for extra prefill was cut from 5% to 2%. Six seeds that gave 1.06 to 1.143 at p99 then gave 1.02 to 1.09, and the median was up to 5% slower. But four of placement's tests failed,
 because an anchor with no peers or with private streams was no longer spared. One is `the_anchor_with_the_private_streams_runs_fewer_streams_and_gives_up_its_peers`. The change was taken out.

@@ -1,7 +1,7 @@
 # Bug 244: after very good peers, an anchor took up its own drafting too late
 
-No token was wrong. The slowest replies took over 1.2 times as long as on the same anchor with no peers, which broke promise 4. The first load below can still break it, rarely and for
-another reason, which is [bug 311](bug-311-slower-anchor-is-crowded.md).
+No token was wrong. The slowest replies took over 1.2 times as long as on the same anchor with no peers, which broke promise 4. The first load below could still break it, rarely and for
+another reason, which was [bug 311](bug-311-slower-anchor-is-crowded.md).
 
 ## How it showed
 An independent check of bugs [220](bug-220-liars-slow-one-anchor.md) and [121](bug-121-a-few-private-chats-crowd-other-anchors.md) rehearsed anchors that draft for themselves.
@@ -66,4 +66,8 @@ which is when [bug 245](bug-245-own-drafts-that-turn-costly.md) has its smaller 
 - `streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified`, which now also has a case in which drafting took long
 
 ## Independent check
-None has been made yet.
+It looked for a load in which `selective` peers could abuse the catching up, with fresh seeds and with the fix switched on and off. It tried long prompts, 200 clients, private chats, schemas, a fast model and one that pays for every token.
+Only long prompts with short replies gave over 1.2 at p99, and they did so more often with the fix off. That is [bug 355](bug-355-short-replies-to-long-prompts.md).
+Single seeds moved both ways: with the `trace` lengths, one went from 0.52 to 1.198, and another from 1.27 to 0.50. Most other loads were run with one seed, and drafts that suddenly turn costly were not tried.
+
+The change to bug 111's tests is sound. Seed 502 kept its load and its limit and now has to pass, and a further seed showed that the bug was still open.

@@ -119,10 +119,10 @@ fn peers_that_rush_short_replies_hardly_slow_the_others_beside_private_chats() {
 }
 
 /// The scheduler's own limit of 1.14 is stricter than promise 4.
-fn assert_within_slack_beside_private_chats(seed: u64) {
+fn assert_within_slack_beside_private_chats(load: Rehearsal, seed: u64) {
     let requests =
         Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
-    let plain = Rehearsal { requests, seed, ..alone(36, 1_500) };
+    let plain = Rehearsal { requests, seed, ..load };
     let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
     let [_, p99] = speed_ups(&plain.run(), &attacked.run());
     assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
@@ -130,19 +130,24 @@ fn assert_within_slack_beside_private_chats(seed: u64) {
 
 #[test]
 fn short_replies_beside_private_chats_stay_within_their_slack() {
-    assert_within_slack_beside_private_chats(81_020);
+    assert_within_slack_beside_private_chats(alone(36, 1_500), 81_020);
 }
 
 #[test]
 fn short_replies_beside_private_chats_stay_within_their_slack_with_another_seed_too() {
-    assert_within_slack_beside_private_chats(502);
+    assert_within_slack_beside_private_chats(alone(36, 1_500), 502);
+}
+
+#[test]
+fn short_replies_beside_private_chats_stay_within_their_slack_with_a_third_seed_too() {
+    assert_within_slack_beside_private_chats(alone(36, 1_500), 562);
 }
 
 /// Bug 111, which is still open for a few seeds.
 #[test]
 #[should_panic(expected = "slower than the slack allows")]
-fn short_replies_beside_private_chats_stay_within_their_slack_with_a_third_seed_too() {
-    assert_within_slack_beside_private_chats(562);
+fn short_replies_beside_private_chats_stay_within_their_slack_among_96_clients() {
+    assert_within_slack_beside_private_chats(alone(96, 600), 9_006);
 }
 
 #[test]
@@ -222,14 +227,27 @@ fn a_quiet_anchor_drafts_at_once_when_very_good_peers_fail_a_stream() {
     assert_drafts_in_time(&plain, fleet("attacks/selective"));
 }
 
-/// Bug 311, which is still open.
 #[test]
-#[should_panic(expected = "one anchor fell behind the others")]
 fn an_anchor_that_gains_less_from_very_good_peers_is_not_crowded() {
     let requests = Requests { max_reply_tokens: Some(48), ..Requests::default() };
     let plain = Rehearsal { requests, policy: Policy::default(), seed: 7_322, ..alone(96, 800) };
     let [_, p99] = speed_ups(&plain.run(), &with_fleet("nasty", &plain).run());
     assert!(p99 >= 1.0 / 1.2, "at {:.3} times, one anchor fell behind the others", 1.0 / p99);
+}
+
+/// Bug 355, which is still open.
+#[test]
+#[should_panic(expected = "long prompts slowed the streams that peers failed")]
+fn peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others() {
+    let dataset = Some(Dataset::Around { prompt: 1_000, reply: 48 });
+    let requests = Requests { dataset, ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed: 9_002, ..alone(24, 400) };
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+    let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
+    assert!(
+        slowdown <= 1.2,
+        "at {slowdown:.3} times, long prompts slowed the streams that peers failed"
+    );
 }
 
 #[test]

@@ -73,6 +73,8 @@ impl Plan<'_> {
                 prefill,
                 tpot: self.tpot(anchor, holding, all_prefill),
                 pass: self.plain_pass(holding, all_prefill),
+                streams: holding.streams,
+                speed_up: anchor.report.speed_up,
             })
         });
         best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref()).ok_or(FULL)

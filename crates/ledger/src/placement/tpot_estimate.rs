@@ -27,6 +27,11 @@ const GREATEST_HANDICAP: f64 = 1.2;
 /// there. A stream's slack does not see that, since it compares with the same anchor. This is what
 /// promise 4 leaves beyond the default slack.
 const GREATEST_EXTRA_PREFILL: f64 = 1.2 / 1.14 - 1.0;
+/// An anchor has fallen behind if it runs this many times the mean number of streams, and a few more, while
+/// its measured speed-up is under this share of the mean. All three were chosen in rehearsals.
+const BEHIND_STREAMS: f64 = 1.1;
+const BEHIND_EXTRA_STREAMS: f64 = 3.0;
+const BEHIND_SPEED_UP: f64 = 0.9;
 
 /// What a new stream would find on one anchor.
 pub(super) struct Offer {
@@ -35,6 +40,9 @@ pub(super) struct Offer {
     pub prefill: u64,
     pub tpot: f64,
     pub pass: PlainPass,
+    pub streams: u32,
+    /// What the anchor has lately measured.
+    pub speed_up: SpeedUp,
 }
 
 /// What a pass costs with no drafts, and how much of that is prefill.
@@ -44,20 +52,35 @@ pub(super) struct PlainPass {
     prefill: f64,
 }
 
+impl Offer {
+    fn measured_speed_up(&self) -> f64 {
+        let SpeedUp { without_drafts, taken } = self.speed_up;
+        if taken > 0.0 { f64::from(without_drafts / taken).max(1.0) } else { 1.0 }
+    }
+}
+
 /// The anchor with the lowest estimate, and what it must prefill. A private stream prefers its `hosts`.
 /// Any other avoids an anchor that is busier than the rest with prompts, however good its peers look.
+///
+/// Above all it avoids one that has fallen behind. The others' quick replies bring more prompts than there
+/// would be with no peers, and the estimate would give an even share of them to an anchor that gains little.
 pub(super) fn best_offer(offers: &[Offer], hosts: Option<&[AnchorId]>) -> Option<(AnchorId, u64)> {
-    let mean = |part: fn(PlainPass) -> f64| {
-        offers.iter().map(|offer| part(offer.pass)).sum::<f64>() / offers.len() as f64
+    let mean = |part: fn(&Offer) -> f64| offers.iter().map(part).sum::<f64>() / offers.len() as f64;
+    let (whole, prefill) = (mean(|it| it.pass.whole), mean(|it| it.pass.prefill));
+    let (streams, speed_up) = (mean(|it| it.streams.into()), mean(Offer::measured_speed_up));
+    let is_behind = |offer: &Offer| {
+        hosts.is_none()
+            && f64::from(offer.streams) > BEHIND_STREAMS * streams + BEHIND_EXTRA_STREAMS
+            && offer.measured_speed_up() < BEHIND_SPEED_UP * speed_up
     };
-    let (whole, prefill) = (mean(|pass| pass.whole), mean(|pass| pass.prefill));
     let is_avoided = |Offer { anchor, pass, .. }: &Offer| match hosts {
         Some(hosts) => !hosts.contains(anchor),
         None => (pass.whole - whole).min(pass.prefill - prefill) > GREATEST_EXTRA_PREFILL * whole,
     };
-    let best = offers.iter().min_by(|one, other| {
-        is_avoided(one).cmp(&is_avoided(other)).then(one.tpot.total_cmp(&other.tpot))
-    });
+    let rank = |offer: &Offer| (is_behind(offer), is_avoided(offer));
+    let best = offers
+        .iter()
+        .min_by(|one, other| rank(one).cmp(&rank(other)).then(one.tpot.total_cmp(&other.tpot)));
     best.map(|offer| (offer.anchor, offer.prefill))
 }
 
