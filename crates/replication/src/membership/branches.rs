@@ -173,9 +173,11 @@ pub(crate) async fn watch_callers(node: &Node) -> Error {
             }
             let is_outgrown = own.is_of_lone(node.settings.id) && own.is_outgrown_by(other);
             // Until a copy from the leader has passed the fork, it looks like a short log of the old
-            // branch. The voters that wait for their turn to copy have longer ones.
-            let has_leader = node.status.borrow().leader.is_some();
-            let yields = own.yields_to(other) && !(has_leader && node.log.has_left(other));
+            // branch. The voters that wait for their turn to copy have longer ones. A slow disk
+            // can hide the leader for a moment, and `watch_aside` ends the copy if that lasts.
+            let is_copying =
+                node.has_aside.load(Ordering::Relaxed) || node.status.borrow().leader.is_some();
+            let yields = own.yields_to(other) && !(is_copying && node.log.has_left(other));
             if (is_outgrown || yields) && may_interrupt(node, &report) {
                 // Without the lead, the next run might ask only replicas that know no more than
                 // this one, and be stopped again in the same way.

@@ -338,6 +338,39 @@ fn a_voter_goes_on_copying_the_ledger_although_one_that_waits_has_more_of_the_ol
     assert_eq!(cluster.take_restarts(), [(others[1], Error::Forked)]);
 }
 
+/// While a slow disk keeps the source's snapshot, its voter hears nothing from the leader.
+#[test]
+fn a_recovery_completes_although_the_voters_that_must_copy_the_ledger_have_slow_disks() {
+    for size in [3, 5] {
+        let (mut cluster, source) = ordered_beside_voters_that_must_copy(size, 12);
+        let others = Vec::from_iter(cluster.others(source));
+        others.iter().for_each(|&anchor| cluster.disk(anchor).set_delay(ms(300)));
+        cluster.heal();
+        cluster.commits_through(&[source]);
+        others.iter().for_each(|&anchor| cluster.disk(anchor).set_delay(ms(2)));
+        cluster.commits_through(&others);
+        assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["on every disk", "alone"]));
+        assert!(cluster.take_restarts().iter().all(|(_, why)| *why == Error::Forked));
+    }
+}
+
+/// See `journal/bug-365-two-slow-voters-take-one-turn.md`.
+#[test]
+#[should_panic(expected = "the voters keep taking their logs back")]
+fn a_recovery_completes_although_a_voter_takes_longer_than_a_turn_to_set_its_log_aside() {
+    let (mut cluster, source) = ordered_beside_voters_that_must_copy(3, 12);
+    for (anchor, delay) in cluster.others(source).zip([2_500, 900]) {
+        cluster.disk(anchor).set_delay(ms(delay));
+    }
+    cluster.heal();
+    let healed = cluster.now();
+    cluster.run(ms(60_000));
+    let was_taken_back = cluster.take_restarts().iter().any(|(_, why)| *why == Error::Recovering);
+    let has_served = !cluster.acknowledged_since(healed).is_empty();
+    assert!(has_served || !was_taken_back, "the voters keep taking their logs back");
+    assert!(has_served);
+}
+
 #[test]
 fn a_voter_keeps_its_log_in_place_while_the_others_wait_for_the_operator() {
     let (mut cluster, source) = ordered_beside_voters_that_must_copy(5, 13);
