@@ -329,6 +329,8 @@ since changed; [a table below](#old-words) translates them.
 - [355](bug-355-short-replies-to-long-prompts.md) (open): peers that rush short replies to long prompts can slow the replies that they fail.
 - [359](bug-359-new-accounts-pass-a-quick-one.md): new accounts' slow prompts went ahead of a quick one that had come first.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
+- [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
+- [365](bug-365-two-slow-voters-take-one-turn.md) (open): voters with very slow disks can set their logs aside together, again and again.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -36,6 +36,8 @@ A check of the present fix followed the guides with real processes, and found no
 The guide's command then worked: the pilot served on, and refused a copy of its old folder. With two servers of which one was stolen, the runbook's steps left the other serving alone. The stolen one could not be removed without a replacement, which the runbook
 did not say. That is corrected, as are three passages that showed or promised the plain command where it is refused.
 
+With the refusal switched off, the three tests that use real processes fail: in two the thief gets the certificates, and in the third the command reports success. With it they pass.
+
 The check of the first fix ran a release build of 7f62e5f as real processes, and **found a way round the fix**. It did not run the test above, with the fix or without it.
 
 - **The first case** is refused now. The thief got nothing, and both honest anchors served on.

@@ -40,4 +40,4 @@ It **found two ways in which the recovery still did not complete**, and both are
 - With the old rule put back, the second search failed 5 of 100 new seeds. One of those failed at the operator's step, and was traced. It was this bug, whose restarts fell outside the 2 s that the search watches.
 - Four servers ran the case as real processes, with the fourth down. The voters copied in two turns, and all three served 2.5 s after the order. A key that the source had added alone worked on each. With the old rule both voters took their logs back twice, and served only by chance, after 14 s.
 - Another search used two to six anchors, recorded memberships, trusted, emptied and rolled-back disks, links that were cut one way, pauses and restarts. It passed 120 seeds, with an early form of the fix of bug 328.
-- With both new fixes, the four searches that order recoveries passed 265 seeds in all, beyond their usual ones. Those fixes have run together only in simulated time.
+- With both new fixes, the four searches that order recoveries passed 265 seeds in all, beyond their usual ones. A later check ran those fixes together as real processes: see bug 329.

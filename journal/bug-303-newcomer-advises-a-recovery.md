@@ -20,7 +20,7 @@ No case is known in which the survey finds a log that lists no voters, so no tes
 None. No format has changed.
 
 ## Independent check
-It found no case in which a newcomer is led to do harm, and changed nothing. All but the last of these ran in simulated time.
+It found no case in which a newcomer is led to do harm, and changed nothing. With the fix switched off, the test fails for the reason above. All but the last of these ran in simulated time.
 
 - A newcomer that starts after two of three voters have died names the three voters and advises a recovery.
 - If it has been registered and has no log when they die, it says that it waits for the leader, though there is none. The voter that is left advises the recovery, which then brings back both. If all three have died, there is nothing to recover from, and the command says so.
