@@ -17,7 +17,7 @@ kept an error for its whole run, however soon the machine was put right. And it 
 - Whatever the clocks say, no command beyond a fork is dropped before the disk has [a copy of the log](bug-137-restored-pilot-gives-up-its-commits.md#fix), which an operator can put back.
 
 ## What is still open
-A clock can go wrong while its anchor is stopped or cut off, or drift without a jump, and be right again before the anchors next compare theirs. If the source's clock was fast in that way at the order, commits
+A clock can go wrong while its anchor is stopped or cut off, or in the second before that, or drift without a jump, and be right again before the anchors next compare theirs. If the source's clock was fast in that way at the order, commits
 that the missing anchors made within that much time after the order are still given up, provided that they made none later. So are those of a missing anchor that started with a
 slow clock, heard no better one, and was put right while it was stopped. Both need a quorum of the missing anchors to serve after the order, which the command tells the operator to rule out.
 
