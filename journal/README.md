@@ -331,6 +331,8 @@ since changed; [a table below](#old-words) translates them.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
 - [365](bug-365-two-slow-voters-take-one-turn.md) (open): voters with very slow disks can set their logs aside together, again and again.
+- [379](bug-379-endless-grace-stops-every-anchor.md): the longest possible grace stopped every anchor for good.
+- [380](bug-380-damaged-count-erases-replies.md): one bad bit in a leader's count of the time erased every finished reply.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -15,4 +15,6 @@ Each note has a checksum of its own (`dated_notes.rs`), and a round verifies onl
 `rounds_do_not_get_slower_as_the_notes_of_a_long_grace_pile_up`, in the ledger, fails without the fix.
 
 ## Independent check
-There has been none.
+It found no fault in the fix, and the test fails without it. A damaged note is now noticed only when it is read or encoded, so the check damaged each of five notes in three ways, and asked for readings of seven ages.
+None gave another reading or got into a snapshot (`a_note_that_has_gone_bad_gives_no_other_reading_and_gets_into_no_snapshot`). Snapshots and digests still read every note, which is 345,600 of them after a day with a grace of a day; that was not timed.
+Beside the fix, it found bugs [379](bug-379-endless-grace-stops-every-anchor.md) and [380](bug-380-damaged-count-erases-replies.md).

@@ -192,7 +192,7 @@ impl Planner {
             let retention_now = retention_clock::now(state, self.settings.retention) + elapsed;
             decisions.extend(expiry::abandonments(state, now, &self.settings));
             decisions.extend(expiry::expiries(state, retention_now, &self.settings));
-            decisions.extend(self.retention_backstop.expiry(state));
+            decisions.extend(self.retention_backstop.expiry(state, self.settings.retention));
             decisions.extend(self.model_change.due(state, round.can_all_restart));
         }
         state.verify_grounds(&decisions);

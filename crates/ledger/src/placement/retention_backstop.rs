@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use protocol::integrity::Checked;
+
 use super::LONGEST_TICK;
 use crate::dated_notes::DatedNotes;
 use crate::decision::{Decision, Expired, Records};
@@ -20,8 +22,9 @@ const BETWEEN_NOTES: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct RetentionBackstop {
-    /// The time for which this anchor has seen rounds being committed.
-    watched: Duration,
+    /// The time for which this anchor has seen rounds being committed. It has a checksum, since a
+    /// leader that misread it would have every anchor erase its replies.
+    watched: Checked<Duration>,
     /// The retention clock's latest reading.
     reading: Duration,
     /// How long it has stood at that reading.
@@ -29,8 +32,6 @@ pub(super) struct RetentionBackstop {
     was_slow: bool,
     /// Readings that had been passed, dated by `watched`.
     notes: DatedNotes,
-    /// The latest reading that was passed a whole retention ago.
-    overdue: Option<Duration>,
 }
 
 impl RetentionBackstop {
@@ -43,19 +44,28 @@ impl RetentionBackstop {
             *self = Self::default();
         } else if self.reading > passed {
             let round = std::mem::take(&mut self.standstill);
-            self.watched +=
-                round.min(if self.was_slow { LONGEST_SLOW_ROUND } else { LONGEST_TICK });
+            let watched = *self.watched.verified()
+                + round.min(if self.was_slow { LONGEST_SLOW_ROUND } else { LONGEST_TICK });
+            self.watched = Checked::new(watched);
             self.was_slow = round >= SLOW_ROUND;
-            self.notes.add(self.watched, passed, BETWEEN_NOTES);
-            self.notes.forget_beyond(self.watched, retention);
-            self.overdue = self.notes.reading_before(self.watched, retention);
+            self.notes.add(watched, passed, BETWEEN_NOTES);
+            self.notes.forget_beyond(watched, retention);
         }
     }
 
-    pub(super) fn expiry(&self, state: &State) -> Option<Decision> {
+    pub(super) fn expiry(&self, state: &State, retention: Duration) -> Option<Decision> {
         let records = Records::EndedStreams;
-        let (oldest, overdue) = (state.records(records).0?, self.overdue?);
+        let oldest = state.records(records).0?;
+        let overdue = self.notes.reading_before(*self.watched.verified(), retention)?;
         (oldest <= overdue)
             .then_some(Decision::Expire { records, expired: Expired::WrittenBy(overdue) })
+    }
+}
+
+#[cfg(test)]
+impl super::Planner {
+    /// Lets a test change the time that the backstop has counted, as faulty memory would.
+    pub(crate) fn damage_watched_time(&mut self) -> &mut Duration {
+        self.retention_backstop.watched.damage()
     }
 }

@@ -23,6 +23,7 @@ pub(super) fn overrun(state: &State, round: Round<'_>) -> Duration {
 /// that, for as long as such a record may be kept, keeps it from expiring before it is due.
 pub(super) fn now(state: &State, retention: Duration) -> Duration {
     let now = state.retention_now();
-    let recent = state.overruns().filter(|&(overrun, end)| now <= end + overrun + retention);
+    let recent =
+        state.overruns().filter(|&(overrun, end)| now <= retention.saturating_add(end + overrun));
     now.saturating_sub(2 * recent.map(|(overrun, _)| overrun).max().unwrap_or_default())
 }

@@ -39,11 +39,13 @@ impl GraceBackstop {
         // A round is timed only by the next one, so what was just counted may have come before the
         // previous time, and must not add to its age.
         self.notes.add(counted, previous, BETWEEN_NOTES);
-        self.notes.forget_beyond(counted, round.grace + ALLOWANCE);
+        self.notes.forget_beyond(counted, round.grace.saturating_add(ALLOWANCE));
     }
 
     /// Every grace period that began before this time, by the ledger's clock, is over.
     pub(crate) fn overdue_before(&self, grace: Duration) -> Duration {
-        self.notes.reading_before(*self.counted.verified(), grace + ALLOWANCE).unwrap_or_default()
+        self.notes
+            .reading_before(*self.counted.verified(), grace.saturating_add(ALLOWANCE))
+            .unwrap_or_default()
     }
 }

@@ -344,6 +344,19 @@ fn rounds_do_not_get_slower_as_the_notes_of_a_long_grace_pile_up() {
     assert!(late < 10 * early, "a round took {early:?} at first, and {late:?} after an hour");
 }
 
+/// Bug 379.
+#[test]
+fn the_longest_grace_and_retention_stop_no_replica_and_no_stream() {
+    for time in [u64::MAX - 2, u64::MAX].map(Duration::from_secs) {
+        let mut cluster =
+            Cluster::with(|it| (it.settings.grace, it.settings.retention) = (time, time));
+        cluster.open(&opening(1)).unwrap();
+        slow_round(&mut cluster, 2 * SECOND);
+        cluster.run(2 * GRACE, &[0, 1, 2]);
+        assert_eq!(cluster.progress(1), Some((0, None)));
+    }
+}
+
 #[test]
 fn a_stall_before_a_client_leaves_uses_up_none_of_its_grace() {
     let mut cluster = Cluster::new();

@@ -117,6 +117,19 @@ fn a_leader_whose_retention_clock_has_gone_bad_makes_no_replica_drop_a_reply() {
     assert_eq!(cluster.progress(1), Some((1, finished(Finish::Stop))));
 }
 
+/// Bug 380.
+#[test]
+fn a_leader_whose_own_count_of_the_time_has_gone_bad_makes_no_replica_drop_a_reply() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.finish(1);
+    cluster.run(3 * SECOND, &[0, 1, 2]);
+    *cluster.planner.damage_watched_time() += 4096 * SECOND;
+    let has_stopped = stops(|| cluster.run(SECOND, &[0, 1, 2]));
+    assert_eq!(cluster.progress(1), Some((1, finished(Finish::Stop))));
+    assert!(has_stopped);
+}
+
 #[test]
 fn a_leader_whose_clock_has_gone_bad_abandons_no_stream_early() {
     let mut cluster = Cluster::new();
