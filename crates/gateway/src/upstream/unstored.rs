@@ -49,8 +49,9 @@ async fn erase_after_reading(
     let is_unheard =
         async |action| upstream.act(stream, action, None).await == Err(Refusal::Unavailable);
     let reader = ReaderId(upstream.fresh_id().0 as u64);
-    if repeatable {
-        // Give up once the reader has gone, since it would then displace a later one.
+    let has_given_up = was_sent.has_changed().is_err() && !*was_sent.borrow();
+    if repeatable && !has_given_up {
+        // Stop once the reader has gone, since it would then displace a later one.
         while is_unheard(StreamAction::Attach(reader)).await && was_sent.has_changed().is_ok() {}
     }
     while was_sent.changed().await.is_ok() {}

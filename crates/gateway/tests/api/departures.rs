@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::abandonment::{abandoned_response, holder};
-use crate::rig::{FINISHED, Health, OWNER, Response, Rig};
+use crate::rig::{FINISHED, Health, OWNER, Response, Rig, opened, settle};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -180,4 +180,50 @@ async fn the_cancellations_of_a_long_outage_all_arrive_although_they_exceed_a_li
     let heard = rig.all_heard().await;
     let cancellations = heard.iter().filter(|(_, it)| matches!(it, FromGateway::Cancel(_)));
     assert_eq!(cancellations.count(), rounds * at_once);
+}
+
+/// What a gateway does to a stream that it opens for an unstored response with an `Idempotency-Key`,
+/// until it has stopped. The client leaves before the stream is opened, or after.
+async fn actions_until_exit(leaves_early: bool) -> Vec<StreamAction> {
+    let mut rig = Rig::start().await;
+    let body = json!({"model": "default", "input": "Hello", "stream": true, "store": false});
+    let client =
+        rig.send("POST /v1/responses", &[("idempotency-key", "k")], body.to_string().into());
+    let asked = rig.hear_open().await;
+    if leaves_early {
+        client.abort();
+    }
+    settle().await;
+    rig.answer(&asked, Ok(opened()));
+    rig.stop();
+    drop(client.await);
+    let mut actions = Vec::new();
+    while !matches!(actions.last(), Some(StreamAction::Detach { .. })) {
+        if let (anchor, FromGateway::Act { request_id, action, .. }) = rig.hear().await {
+            rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(opened()) });
+            actions.push(action);
+        }
+    }
+    timeout(SECOND, rig.gateway).await.unwrap().unwrap().unwrap();
+    actions
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_leaves_a_client_that_can_come_back_its_grace_and_does_not_wait_for_it()
+{
+    let actions = actions_until_exit(false).await;
+    assert!(
+        matches!(
+            actions[..],
+            [StreamAction::Attach(_), StreamAction::Detach { was_sent: false, .. }]
+        ),
+        "{actions:?}"
+    );
+}
+
+/// Bug 372. The client may be reading through another gateway by now.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_left_before_its_response_was_opened_does_not_become_its_latest_reader() {
+    let actions = actions_until_exit(true).await;
+    assert!(matches!(actions[..], [StreamAction::Detach { was_sent: false, .. }]), "{actions:?}");
 }
