@@ -303,9 +303,8 @@ mod tests {
         applier.apply_one(entry).unwrap();
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_sound_state_is_still_confirmed_after_a_check_has_overtaken_a_slow_snapshot() {
-        let disk = MemoryDisk::new();
+    /// A replica that has applied a command since its stored snapshot, which is damaged.
+    async fn with_a_damaged_snapshot(disk: &MemoryDisk) -> (Log, Applier) {
         let Recovered { mut log, writer, snapshots, .. } =
             recover(Arc::new(disk.clone()), Clock::new(UNIX_EPOCH, None)).await.unwrap();
         tokio::spawn(writer.run(false, Histogram::new([1.0])));
@@ -314,8 +313,14 @@ mod tests {
         commit(&mut log, &applier).await;
         applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
         disk.open("snapshot-1").unwrap().write(0, b"?").unwrap();
-
         commit(&mut log, &applier).await;
+        (log, applier)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sound_state_is_still_confirmed_after_a_check_has_overtaken_a_slow_snapshot() {
+        let disk = MemoryDisk::new();
+        let (mut log, mut applier) = with_a_damaged_snapshot(&disk).await;
         disk.set_delay(Duration::from_secs(15));
         let mut builder = applier.get_snapshot_builder().await;
         let storing = tokio::spawn(async move { builder.build_snapshot().await.map(drop) });
@@ -324,6 +329,18 @@ mod tests {
         commit(&mut log, &applier).await;
         assert!(applier.check_against_disk().await.unwrap() == Provenance::Replayed);
         storing.await.unwrap().unwrap();
+        let found = applier.check_against_disk().await.unwrap();
+        assert!(found == Provenance::Replayed, "no follower can copy this state");
+    }
+
+    /// Bug 373.
+    #[tokio::test(start_paused = true)]
+    async fn so_is_one_whose_check_came_between_the_taking_of_a_snapshot_and_its_storing() {
+        let (mut log, mut applier) = with_a_damaged_snapshot(&MemoryDisk::new()).await;
+        let mut builder = applier.get_snapshot_builder().await;
+        commit(&mut log, &applier).await;
+        assert!(applier.check_against_disk().await.unwrap() == Provenance::Replayed);
+        builder.build_snapshot().await.unwrap();
         let found = applier.check_against_disk().await.unwrap();
         assert!(found == Provenance::Replayed, "no follower can copy this state");
     }

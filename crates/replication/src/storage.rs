@@ -230,11 +230,10 @@ impl Snapshots {
     /// Fails if the state that `take` gives is not the one that the disk leads to. The disk is not
     /// used, and may hang, as long as the [`Baseline`] is sound.
     pub(crate) async fn check(&self, take: impl FnOnce() -> Taken) -> Result<Provenance, Error> {
-        let turn = timeout(TURN_TIMEOUT, self.turn.lock()).await;
+        let _turn = timeout(TURN_TIMEOUT, self.turn.lock()).await;
         let Taken { meta, data, check } = take();
-        // A snapshot that is still being stored is older than this state, and needs the baseline too.
-        let baseline =
-            if turn.is_ok() { self.baseline.clone() } else { self.baseline.copy(&*check.twin) };
+        // A snapshot that has yet to be stored may be older than this state, and needs the baseline too.
+        let baseline = self.baseline.copy(&*check.twin);
         let Some(replay) = Replay::new(&self.log, &baseline, &meta, check) else {
             return Ok(Provenance::Unchecked);
         };

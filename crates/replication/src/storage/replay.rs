@@ -19,7 +19,7 @@ use crate::raft::{LogId, SnapshotMeta};
 use crate::rpc::messages::Digest;
 use crate::{Error, lock};
 
-/// The last state that was checked, or restored from a snapshot. Clones share it.
+/// The last state that was checked for a snapshot, or restored from one. Clones share it.
 #[derive(Clone, Default)]
 pub(crate) struct Baseline(Arc<Mutex<Option<Kept>>>);
 
