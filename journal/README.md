@@ -331,6 +331,9 @@ since changed; [a table below](#old-words) translates them.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
 - [365](bug-365-two-slow-voters-take-one-turn.md) (open): voters with very slow disks can set their logs aside together, again and again.
+- [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
+- [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
+- [374](bug-374-late-news-of-an-earlier-reader.md) (open): late news of an earlier reader displaces the one that has an unstored response.
 - [379](bug-379-endless-grace-stops-every-anchor.md): the longest possible grace stopped every anchor for good.
 - [380](bug-380-damaged-count-erases-replies.md): one bad bit in a leader's count of the time erased every finished reply.
 

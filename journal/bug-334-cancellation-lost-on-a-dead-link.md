@@ -22,4 +22,5 @@ The test after it shows that the cancellations of a long outage all arrive. It p
 An anchor may be told twice to cancel a stream, which changes nothing. A cancellation is still lost if its anchor keeps it uncommitted for over 5 s and then dies, and the grace then ends the stream.
 
 ## Independent check
-None yet.
+A real gateway was paused twice for 1.2 s, in each of three rounds. Only the response whose client had left with no `Idempotency-Key` was cancelled. One with a key, one in the background and one whose client stayed all went on.
+By reading, only a stream with a fresh id is ever cancelled in this way, so a repeat cannot reach a later request's stream. The fix was not switched off.

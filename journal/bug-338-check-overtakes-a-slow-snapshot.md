@@ -17,4 +17,4 @@ A check that has not had its turn works on a copy of the baseline, which shares 
 While a disk hangs, each check replays the same commands again.
 
 ## Independent check
-There has been none.
+A check that had its turn could pass a snapshot too, which was [bug 373](bug-373-check-comes-before-a-snapshot.md). Every check now works on a copy.

@@ -22,4 +22,4 @@ An account gets a place only while it has fewer than are free. One account can t
 An account's own late repeats are refused for the moment once 512 of them wait at an anchor, where it used to take 1,024. No format has changed.
 
 ## Independent check
-There has been none.
+The change was only read, and nothing was found. The places cannot be overdrawn, a request that is dropped gives its place back, and an account that waits for none is refused only when all are taken.

@@ -57,3 +57,17 @@ fn a_repeat_voids_the_erasure_that_it_overtakes() {
     cluster.apply(erasure);
     assert!(cluster.progress(1).is_some());
 }
+
+/// Bug 374. The first reader's gateway asked two anchors, and one of them was slow.
+#[test]
+#[should_panic(expected = "the response was not erased")]
+fn a_late_word_of_an_earlier_reader_does_not_keep_a_stream_that_has_been_sent() {
+    let mut cluster = Cluster::new();
+    attach(&mut cluster, 1);
+    detach(&mut cluster, 1, false);
+    attach(&mut cluster, 2);
+    cluster.act(1, StreamAction::Attach(ReaderId(1))).unwrap();
+    cluster.finish(1);
+    detach(&mut cluster, 2, true);
+    assert!(cluster.progress(1).is_none(), "the response was not erased");
+}
