@@ -287,3 +287,48 @@ Seed 97020 had given 1.19 with liars before the fix of bug 220. The scheduler ch
 
 No gateway took a new id or set an anchor aside. The pages of bugs [229](bug-229-copy-speaks-for-a-silent-gateway.md) and [284](bug-284-new-anchor-stays-ignored.md) say how little that shows.
 This check did not run `requests`, `second_failure`, `two_return`, `other_model`, a forced recovery, `--trust-disk` or a real model.
+
+## A seventh check
+Someone who had written none of the code ran the same checker on release builds of d16e161 and a965b0b, with fresh seeds and up to five clusters at a time on a crowded machine.
+Apart from the control, which failed as it must, there were 22 runs, with 29,422 streams, 5.4 million tokens and 619 faults. In 19 of them nothing broke, and the other three showed only bugs that were known.
+No run had a token that was wrong, lost or repeated. No node's log had a panic, or said that a record had gone bad or that a copy of the ledger differed.
+
+Two scenarios were new. Their clients resume replies with several choices again and again, cancel and delete responses, and ask for responses with `store: false`.
+In `choices`, the faults are those of `around_grace`. In `gateway_storm`, up to 20 short faults in a row strike gateways, their links and anchors.
+
+| commit | scenario | seed | streams | tokens | faults | load | breaches |
+|---|---|---|---|---|---|---|---|
+| d16e161 | `control` | 101001 | 766 | 71,371 | 2 | 94 to 101 | 1,242 |
+| d16e161 | `storm`, with recoveries, old disks and a retention of 25 s | 101002 | 1,859 | 180,615 | 42 | 94 to 132 | 0 |
+| d16e161 | `choices` | 101003 | 521 | 326,771 | 9 | 94 to 132 | 0 |
+| d16e161 | `other_model` | 101004 | 455 | 326,374 | 5 | 94 to 132 | 3 |
+| d16e161 | `storm`, with deputies, `--trust-disk` and a retention of 25 s | 101005 | 1,622 | 159,594 | 80 | 94 to 133 | 0 |
+| d16e161 | `gateway_storm` | 101006 | 1,426 | 271,819 | 67 | 102 to 149 | 0 |
+| d16e161 | `requests` | 101007 | 0 | 0 | 1 | 130 to 194 | 0 |
+| d16e161 | `second_failure` | 101008 | 2,027 | 194,309 | 4 | 130 to 196 | 1 |
+| d16e161 | `two_return` | 101009 | 1,666 | 822,613 | 2 | 135 to 232 | 2 |
+| d16e161 | `promotions`, with replacements | 101010 | 2,126 | 207,418 | 26 | 140 to 216 | 0 |
+| d16e161 | `overlap`, with deputies, recoveries and replacements | 101011 | 2,044 | 204,104 | 12 | 158 to 252 | 0 |
+| d16e161 | `pilot`, with recoveries and old disks | 101012 | 731 | 76,830 | 19 | 196 to 271 | 0 |
+| d16e161 | `storm` | 101013 | 1,952 | 187,087 | 105 | 200 to 271 | 0 |
+| d16e161 | `brief_overlap`, with a retention of 60 s | 101014 | 2,507 | 517,318 | 14 | 220 to 271 | 0 |
+| d16e161 | `choices`, with neighbours | 101015 | 512 | 336,865 | 9 | 236 to 271 | 0 |
+| a965b0b | `gateway_storm` | 101016 | 1,520 | 274,437 | 86 | 250 to 333 | 0 |
+| a965b0b | `storm`, with recoveries, old disks and a retention of 25 s | 101017 | 1,648 | 160,637 | 32 | 250 to 333 | 0 |
+| a965b0b | `choices`, with neighbours | 101018 | 544 | 343,419 | 9 | 250 to 333 | 0 |
+| a965b0b | `storm`, with deputies | 101019 | 1,766 | 177,876 | 71 | 250 to 333 | 0 |
+| a965b0b | `requests` | 101020 | 0 | 0 | 1 | 250 to 333 | 0 |
+| a965b0b | `overlap`, with a recovery and `--trust-disk` | 101021 | 2,404 | 233,643 | 13 | 254 to 318 | 0 |
+| a965b0b | `choices`, with gateways that go on after 39 and 42 s | 101022 | 261 | 225,959 | 2 | 150 to 233 | 0 |
+| a965b0b | `overlap`, with only recoveries and paused gateways | 101023 | 1,831 | 177,611 | 10 | 154 to 233 | 0 |
+
+| seeds | breaches | promise | what happened | judgement |
+|---|---|---|---|---|
+| 101008 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md), which is open. |
+| 101009 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bug-79-restart-after-a-death.md), which is open. |
+| 101004 | 3 | A15 | Unstreamed replies took 114 to 117 s. Their gateway was paused for 65 s of that. | [Bug 253](bug-253-long-unstreamed-replies.md), which is open. |
+
+The separate test of clients that never leave their connections flagged 33 broken streams in seeds 101006 and 101016. Each broke as its own gateway lost power or was killed to be given an old disk, which that test does not count as a kill. No promise was broken.
+
+No memory was damaged and no clock was set wrong, so these runs show only that the new checksums raised no false alarm. They did not count the snapshots that were sent.
+This check did not run `brief`, `solo`, `bad_peers`, `overload`, `partial_failures`, `jumbo_frames` or a real model, and does not cover the changes that came after a965b0b.
