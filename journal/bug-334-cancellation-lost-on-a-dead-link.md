@@ -23,4 +23,4 @@ An anchor may be told twice to cancel a stream, which changes nothing. A cancell
 
 ## Independent check
 A real gateway was paused twice for 1.2 s, in each of three rounds. Only the response whose client had left with no `Idempotency-Key` was cancelled. One with a key, one in the background and one whose client stayed all went on.
-By reading, only a stream with a fresh id is ever cancelled in this way, so a repeat cannot reach a later request's stream. The fix was not switched off.
+By reading, only a stream with a fresh id is ever cancelled in this way, so a repeat cannot reach a later request's stream. The first test fails with the fix switched off.

@@ -17,4 +17,4 @@ The follower compares the digest before it restores the snapshot, and again once
 A follower hashes a snapshot once more.
 
 ## Independent check
-The change was read and its test was run, but the fix was not switched off. Nothing was found. A damaged snapshot ends the follower with the same error as before, only sooner.
+The test fails with the fix switched off, and a reading of the change found nothing. A damaged snapshot ends the follower with the same error as before, only sooner.
