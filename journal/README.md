@@ -336,6 +336,7 @@ since changed; [a table below](#old-words) translates them.
 - [374](bug-374-late-news-of-an-earlier-reader.md) (open): late news of an earlier reader displaces the one that has an unstored response.
 - [379](bug-379-endless-grace-stops-every-anchor.md): the longest possible grace stopped every anchor for good.
 - [380](bug-380-damaged-count-erases-replies.md): one bad bit in a leader's count of the time erased every finished reply.
+- [377](bug-377-later-slow-prompts-go-first.md): slow prompts that came later got ordinary ones refused.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

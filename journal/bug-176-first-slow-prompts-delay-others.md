@@ -43,13 +43,13 @@ The new queue can hold 32 MiB of requests.
 
 ## Second fix, for long prompts and many accounts
 That left an ordinary prompt over 32 KiB behind the slow long prompts of two accounts, and a short one behind the first tries of dozens. The template need not be odd: deeply nested tools are slow in any that uses
-`tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md). Two things have changed, and each decides only where or how long a prompt waits.
+`tojson(indent=4)`, as in [bug 40](bug-40-smaller-holes.md). The change decides only where a prompt waits.
 
-- A prompt of 32 to 128 KiB gets a quick first try too, in a queue of its own with four threads and 128 places. An account may take 32 of those places, as many as it had before.
-- Each queue served accounts in the order of their arrival. Every second turn now goes to the account whose turns in that queue have lately been shortest. The other turns keep the old order, so no account is starved.
+A prompt of 32 to 128 KiB gets a quick first try too, in a queue of its own with four threads and 128 places. An account may take 32 of those places, as many as it had before.
 
-At first, that turn went to the account that had used the queue least ([bug 359](bug-359-new-accounts-pass-a-quick-one.md)), and a chat with over 4,096 JSON values got no first try ([bug 360](bug-360-long-list-taken-for-slow.md)).
-The table below is from then.
+Two further rules were built and taken out. One gave every second turn to the account that had used the queue least ([bug 359](bug-359-new-accounts-pass-a-quick-one.md)), and later to the one whose turns had been shortest ([bug 377](bug-377-later-slow-prompts-go-first.md)).
+By the other, a chat with over 4,096 JSON values got no first try ([bug 360](bug-360-long-list-taken-for-slow.md)).
+The table below is from a build with both.
 
 Two real anchors with SmolLM2 ran side by side, with three or four runnable threads for each core. Every prompt had the same tokens on both. In each run, 30 keys sent nested tools with a long message, from two clients each.
 
@@ -60,22 +60,16 @@ Two real anchors with SmolLM2 ran side by side, with three or four runnable thre
 | 15 s, with tools of just under 4,096 values | 40 KB of plain text | the slowest in 2.9 s | the slowest in 0.5 s |
 | the same | 160 KB of plain text | the slowest in 3.3 s | some got 503 |
 
-Beside 58 keys' short nested tools, a greeting waited about 0.3 s on both. So these runs did not reproduce its 503, and only the tests show what the order of turns gains.
+Beside 58 keys' short nested tools, a greeting waited about 0.3 s on both. So these runs did not reproduce its 503.
 The anchor and its workers reached 345 MiB, against 339.
 
-The tests are these. The first used to be expected to fail.
-
-- `an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts`
-- `a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn`
-- `ever_new_accounts_do_not_starve_one_that_was_paused_while_it_held_a_permit`
-- `a_waiter_that_gives_up_before_or_after_its_grant_loses_no_permit`
+The test is `an_ordinary_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts`, which used to be expected to fail.
 
 The cost is four more threads, 8 MiB of heap for their renderings, and 16 MiB of queued requests. The attack that reached 1,346 MiB was not repeated. A slow prompt of 32 to 128 KiB is begun twice.
-An account whose prompt has lately taken over 50 ms can wait up to twice as long as before, behind quicker accounts and new ones.
 
 ## What is left
 A prompt that is itself slow waits if three other accounts have slow ones. A prompt over 128 KiB, however ordinary, waits if two others have long ones that are slow.
-Nothing is known of an account before its first rendering ends. So any prompt can wait for one rendering of each of dozens of accounts that begin together, and get 503.
+Accounts are served in the order of their arrival. So any prompt can wait for one rendering of each of dozens of accounts, and get 503.
 The limits of a first try do not cover the parsing of its tools, which is not in the sandbox.
 And about 64 accounts can take all the places for prompts over 128 KiB, or 128 accounts those for prompts over 32 KiB. All of these break L15.
 
@@ -86,6 +80,7 @@ These tests are expected to fail.
 - `a_very_long_prompt_does_not_wait_for_the_slow_long_prompts_of_other_accounts`
 - `a_slow_prompt_does_not_wait_for_the_slow_prompts_of_other_accounts`
 - `a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts`
+- `a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn`
 
 ## Independent check of the first fix
 A real anchor was given a template of the usual kind, with `tojson(indent=4)`, on a machine with five or six runnable threads for each core. Every prompt had the same tokens in every queue, under every load,
@@ -112,3 +107,4 @@ The check found [bug 359](bug-359-new-accounts-pass-a-quick-one.md) and [bug 360
 Beside 30 keys' slow long prompts, plain text of 40 and 119 KB was always served, within 2.6 s, where it had got 503. Plain text of 160 KB got 503 from both.
 Beside 56 keys' nested tools, a chat of 100 ordinary tools got 503 once in ten tries, and never from the release build. The cause was not found.
 Every prompt had the same tokens on both, and the anchor and its workers reached 307 MiB, against 320.
+A further check found [bug 377](bug-377-later-slow-prompts-go-first.md).

@@ -31,8 +31,12 @@ The cost is that an account's replies with one schema rebuild one at a time whil
 Since [bug 247](bug-247-one-schema-rebuilds-on-one-thread.md), a grammar has both threads while no other wants one, so a second grammar waited for a call to end. That was a pause of 6.6 s on a busy machine.
 The second grammar now borrows one of the two threads that are kept for ordinary replies. The first gets no further call until it has none running, so the loan lasts for one of its calls at most.
 
-The cost is that the account's ordinary replies have one thread meanwhile. An account makes no more calls at once than before, and no limit has changed. This was tested only on the order of turns, and not on a real anchor.
-An independent check read it and ran those tests. It found no order in which a second thread is borrowed, or in which the loan outlasts the first grammar's calls.
+The cost is that the account's ordinary replies have one thread meanwhile. An account makes no more calls at once than before, and no limit has changed.
+An independent check only read it, and ran nothing. It found no order in which a second thread is borrowed, or in which the loan outlasts the first grammar's calls.
+
+A second check ran the queue's tests, and then release builds from before and after the fix side by side, with about four runnable threads for each core. One key had 30 replies with one costly schema,
+four clients with an ordinary schema, and one reply that rebuilds. In three runs, that reply's longest pause was 0.6 to 2.7 s before, and 0.3 to 1.3 s after. The ordinary replies' was 0.08 to 0.20 s before, and 0.14 to 0.32 s after.
+The text of both kinds was the same in every run. Eight replies that rebuild, three of them under another `cache_salt`, also had the same tokens on both builds when an anchor that ran some of them was killed.
 
 ## What is left
 Two or more costly schemas still fill both threads. So does one that several patrons or salts use ([bug 248](bug-248-turns-tell-anothers-schema.md)). And a reply still waits for the costly replies that have its own schema.

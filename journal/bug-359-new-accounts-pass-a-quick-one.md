@@ -9,14 +9,13 @@ As 30 keys began to send slow long prompts, another key's 160 KB of plain text g
 Every second turn went to the account that had used the queue least. An account that had not used it yet thus went ahead of any that had, however quick its prompts were. That doubled the wait of an ordinary account.
 
 ## Fix
-Accounts are compared by their longest recent turn, and not by the sum of their turns (`anchor/src/gateways/fair_semaphore.rs`). All those whose turns take under 50 ms count alike, as do new ones, and are served in the order of their arrival.
-So no later prompt goes ahead of such an account's.
+At first, accounts were compared by their longest recent turn, and all those under 50 ms counted alike. That left [bug 377](bug-377-later-slow-prompts-go-first.md), so the rule was taken out. Accounts are again served in the order of their arrival.
 
 ## Test
-`new_accounts_do_not_pass_one_whose_work_is_quick_however_much_it_has_had`
+`the_slow_prompts_of_new_accounts_do_not_pass_an_ordinary_one_that_came_first`
 
 ## Cost
-Accounts whose turns take just under 50 ms no longer give way to quicker ones. Turns are timed by the clock, so on a very busy machine an ordinary account can still seem slow, and wait up to twice as long. That is part of bug 176.
+That of [bug 377](bug-377-later-slow-prompts-go-first.md).
 
 ## Independent check
-This fix came from the check of bug 176, and has had none of its own.
+The first fix passed its test, which failed without it. But new accounts still went ahead of any whose ordinary prompts took over 50 ms, which is bug 377.

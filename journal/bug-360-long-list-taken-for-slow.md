@@ -19,4 +19,5 @@ That rule was taken out, and the chat was then served 44 times out of 44. No run
 The limits of a first try again do not cover the parsing of its tools and calls. That is part of bug 176.
 
 ## Independent check
-This fix came from the check of bug 176, and has had none of its own.
+The check confirmed that the code which parses a chat is again what it was before the rule. The test that was replaced asked for the very behaviour that caused this bug.
+Beside 30 keys' slow prompts, a real anchor served the same chat 235 times out of 235, the slowest in 0.11 s, with the same tokens as before bug 176's second fix.

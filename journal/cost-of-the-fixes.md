@@ -81,7 +81,7 @@ Some costs show only under other loads:
 - In an outage, `invite`, `model` and `secrets rotate` [take 10 s longer to fail](bug-257-commands-give-up-at-a-stall.md). Beside a single voter, the last dead member [can be removed](bug-258-pilot-yields-to-a-removed-newcomer.md) only once its replacement has caught up.
 - A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal, or [once half of the servers have been removed](bug-261-thief-removes-the-other-anchors.md). So does that of [a lone anchor, even on a pilot's own server](bug-262-pilots-folder-trusts-its-thief.md).
 - A gateway serves about 5,400 requests at once, down from 7,168.
-- A prompt that [takes over 20 ms to render](bug-176-first-slow-prompts-delay-others.md) is begun twice, and an account renders one such at a time. An account whose prompt has lately taken over 50 ms can wait twice as long at the tokenizer, behind new and quicker accounts. The queue for the first tries of long prompts takes four threads, and 16 MiB of requests. While an account's replies with several schemas have overrun, those of each [rebuild one at a time](bug-185-new-costly-replies-delay-a-rebuild.md), and not two. When a second schema begins to rebuild, the account's ordinary replies have one thread in place of two until a call of the first ends.
+- A prompt that [takes over 20 ms to render](bug-176-first-slow-prompts-delay-others.md) is begun twice, and an account renders one such at a time. The queue for the first tries of long prompts takes four threads, and 16 MiB of requests. While an account's replies with several schemas have overrun, those of each [rebuild one at a time](bug-185-new-costly-replies-delay-a-rebuild.md), and not two. When a second schema begins to rebuild, the account's ordinary replies have one thread in place of two until a call of the first ends.
   `/tokenize` takes a chat of [over about 400 messages](bug-249-empty-messages-fill-the-tokenizers-queue.md) as a long prompt, as a completion does. For both, [each tool call](bug-250-empty-calls-fill-the-tokenizers-queue.md) counts as 72 bytes more.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).
 

@@ -2,7 +2,6 @@
 
 mod copies;
 mod fair_queue;
-mod fair_semaphore;
 mod request_tokenizer;
 mod window;
 

@@ -8,8 +8,6 @@ use protocol::AccountId;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::fair_semaphore::FairSemaphore;
-
 /// Work that takes this long is costly. An ordinary short prompt takes a few milliseconds.
 const COSTLY: Duration = Duration::from_millis(200);
 /// How long an account is remembered for its costly work.
@@ -19,9 +17,9 @@ pub(super) struct FairQueue {
     places: usize,
     places_per_account: usize,
     width_per_account: usize,
-    threads: FairSemaphore,
+    threads: Semaphore,
     /// The threads that may be used by costly accounts, all together.
-    costly_threads: FairSemaphore,
+    costly_threads: Semaphore,
     occupancy: Mutex<Occupancy>,
 }
 
@@ -60,8 +58,8 @@ struct Place<'a> {
 impl FairQueue {
     /// A queue with room for `places` pieces of work, of which `width` run at once.
     pub(super) fn new(places: usize, width: usize) -> Self {
-        let (threads, occupancy) = (FairSemaphore::new(width), Mutex::default());
-        let costly_threads = FairSemaphore::new(width);
+        let (threads, occupancy) = (Semaphore::new(width), Mutex::default());
+        let costly_threads = Semaphore::new(width);
         let (places_per_account, width_per_account) = (places, width);
         Self { places, places_per_account, width_per_account, threads, costly_threads, occupancy }
     }
@@ -80,7 +78,7 @@ impl FairQueue {
     /// Lets the accounts that have had costly work use only `width` of the threads between them. That
     /// is for work whose size does not tell how long it will take.
     pub(super) fn with_width_for_costly(self, width: usize) -> Self {
-        Self { costly_threads: FairSemaphore::new(width), ..self }
+        Self { costly_threads: Semaphore::new(width), ..self }
     }
 
     /// Does `work` when its turn comes. `None` if there is no place for this account.
@@ -93,9 +91,8 @@ impl FairQueue {
         let _turn = place.in_flight.acquire().await.expect("a semaphore is never closed");
         let is_costly =
             self.occupancy().costly.get(&account).is_some_and(|it| it.0 != Standing::Forgiven);
-        let _costly =
-            if is_costly { Some(self.costly_threads.acquire(account).await) } else { None };
-        let _thread = self.threads.acquire(account).await;
+        let _costly = if is_costly { self.costly_threads.acquire().await.ok() } else { None };
+        let _thread = self.threads.acquire().await.expect("a semaphore is never closed");
         let began = Instant::now();
         let outcome = work.await;
         self.note_cost(account, began.elapsed());

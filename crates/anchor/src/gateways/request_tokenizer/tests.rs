@@ -219,6 +219,7 @@ async fn a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts(
 
 /// Bug 176. Caller 1 is marked as costly in the first queue, as a pause of the machine can cause.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "beside 150 ms")]
 async fn a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn() {
     let RequestTokenizer { ordinary, ordinary_long, slow, long, .. } =
         &*new_tokenizer(Tokenizing::Inline);
@@ -251,6 +252,26 @@ async fn a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_
             }
         };
         tokio::select! { _ = flood => {}, () = ask => {} }
+    }
+}
+
+/// Bugs 359 and 377. The first eleven accounts have ordinary prompts, and the others are new.
+#[tokio::test(start_paused = true)]
+async fn the_slow_prompts_of_new_accounts_do_not_pass_an_ordinary_one_that_came_first() {
+    for ordinary_millis in [20, 100] {
+        let queue = &new_tokenizer(Tokenizing::Inline).long;
+        let wait = async |caller| {
+            let began = Instant::now();
+            let rendering = async {
+                let wait = began.elapsed();
+                let millis = if caller <= 11 { ordinary_millis } else { 300 };
+                tokio::time::sleep(Duration::from_millis(millis)).await;
+                wait
+            };
+            queue.run(CallerId(caller).into(), rendering).await.unwrap()
+        };
+        let without_slow_ones = futures::future::join_all((1..=11).map(wait)).await;
+        assert_eq!(futures::future::join_all((1..=30).map(wait)).await[..11], without_slow_ones);
     }
 }
 
