@@ -311,7 +311,7 @@ since changed; [a table below](#old-words) translates them.
 - [300](bug-300-pause-between-the-choices-of-a-resume.md): a resume with several choices lost its reply if its gateway was paused before it had asked for them all.
 - [301](bug-301-pause-before-a-read-of-events.md): a client that resumed a response's events lost them if its gateway was paused before the answer.
 - [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
-- [311](bug-311-slower-anchor-is-crowded.md): beside very good peers, an anchor that fell behind the others was crowded.
+- [311](bug-311-slower-anchor-is-crowded.md) (open): beside very good peers, an anchor that falls behind the others can be crowded.
 - [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
 - [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.
 - [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.

@@ -1,6 +1,6 @@
 # Bug 111 (open): beside private chats, short replies can take over 1.14 times as long as with no drafts
 
-It is what was left of [bug 70](bug-70-private-chats-and-selective-peers.md), and stayed within the 1.2 of promise 4.
+It is what was left of [bug 70](bug-70-private-chats-and-selective-peers.md). With 96 clients it can just pass the 1.2 of promise 4 too.
 
 ## How it showed
 An independent check rehearsed replies of 32 tokens with `selective` peers, and 30% of the chats private. With each of two seeds, TPOT at p99 was 1.16 times
@@ -15,7 +15,7 @@ The slowest of a run's 1,500 replies took 1.03 to 1.19 times as long as the slow
 
 ## Test
 `short_replies_beside_private_chats_stay_within_their_slack`. The same test `..._with_another_seed_too` passes since the fix of bug 244, but only just. `..._with_a_third_seed_too` passes since the fix of bug 311, at 1.127.
-`..._among_96_clients` is expected to fail.
+`..._among_96_clients` is expected to fail, as is `short_replies_beside_private_chats_keep_promise_4_among_96_clients`.
 
 ## Cost
 That of bug 121.
@@ -23,6 +23,8 @@ That of bug 121.
 ## Independent check
 Of 27 more seeds, 26 gave 1.04 to 1.11 at p99, and one gave 1.143. So the bug is rarer and smaller, but still open. Placement allows an anchor 5% more prefill on top of a stream's slack of 14%,
 so it cannot guarantee the lower figure.
+
+A later check rehearsed 64 fresh seeds with 96 clients. About a third gave over 1.14, with the fix of bug 311 or without it, and one gave 1.201 either way.
 
 ## What was tried since
 The later fixes of bugs 121 and 220 concern the anchors' own drafts, which are off in this load, so they change nothing here.

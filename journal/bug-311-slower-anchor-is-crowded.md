@@ -1,6 +1,6 @@
-# Bug 311: beside very good peers, an anchor that fell behind the others was crowded
+# Bug 311 (open): beside very good peers, an anchor that falls behind the others can be crowded
 
-No token was wrong. The slowest replies took over 1.2 times as long as with no peers, which broke promise 4.
+No token was wrong. The slowest replies took over 1.2 times as long as with no peers, which broke promise 4. The fix below makes that rarer and smaller, but does not end it.
 
 ## How it showed
 The fix of [bug 244](bug-244-anchor-takes-up-drafting-too-late.md) was rehearsed with fresh seeds, 96 clients, replies of 48 tokens and the peers of `fleet-nasty`.
@@ -26,6 +26,21 @@ For the test's seed, TPOT at p50 rose from 14.1 to 16.6 ms, where it is 27.8 wit
 
 ## Test
 `an_anchor_that_gains_less_from_very_good_peers_is_not_crowded`, with its seed, load and limit unchanged.
+`an_anchor_that_gains_less_is_not_crowded_with_another_seed_either` is expected to fail.
 
 ## Independent check
-None has been made yet.
+It rehearsed fresh seeds with the rule on and off. The figures are TPOT at p99, divided by that with no peers.
+
+| load | seeds | over 1.2, off | over 1.2, on | the worst, off | the worst, on |
+|---|---|---|---|---|---|
+| this bug's | 40 | 3 | 1 | 1.50 | 1.22 |
+| the same with 200 clients | 4 | 1 | 0 | 1.32 | 1.10 |
+| that of bug 355 | 24 | 10 | 5 | 1.39 | 1.34 |
+| `selective` peers, and 2% of chats private | 16 | 0 | 0 | 1.18 | 1.18 |
+| that of bug 111, with 96 clients | 64 | 1 | 1 | 1.201 | 1.201 |
+
+So the rule helps on seeds that it was not chosen for, but this bug is still open. What remains in the one seed was not traced. On this bug's load, the rule cost 1% at p50 on average.
+Single seeds moved both ways, but none that kept promise 4 without the rule broke it with the rule. Two or three seeds each of the peak, a quiet hour, sparse peers and shared prefixes gave the same figures either way.
+No request was refused. Rehearsals move no running stream, so they do not show whether the rule and migration can work against each other.
+
+The change to bug 111's tests is sound. Seed 562 kept its load and its limit and now has to pass, and the new test has the same limit. It fails with the rule or without it.

@@ -19,7 +19,8 @@ The figures are TPOT at p99, divided by that with no peers. The bug is older tha
 It has not been traced. The likely cause is that rushed replies bring their clients' next prompts sooner, and that a stream which the peers fail bears that prefill. Slack can bar further drafts, but cannot hold back a prompt that has already come.
 
 ## What was tried
-Only the fix of [bug 311](bug-311-slower-anchor-is-crowded.md), which makes it rarer and smaller.
+Only the fix of [bug 311](bug-311-slower-anchor-is-crowded.md), which makes it rarer. In an independent check of 24 fresh seeds, with the anchors drafting, ten gave over 1.2 without that fix and five with it.
+The worst gave 1.39 without it and 1.34 with it, and one seed rose from 1.21 to 1.31.
 
 ## Test
 `peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others` is expected to fail.

@@ -118,13 +118,18 @@ fn peers_that_rush_short_replies_hardly_slow_the_others_beside_private_chats() {
     assert_hardly_slowed(&plain, fleet("attacks/selective"));
 }
 
-/// The scheduler's own limit of 1.14 is stricter than promise 4.
-fn assert_within_slack_beside_private_chats(load: Rehearsal, seed: u64) {
+fn p99_speed_up_beside_private_chats(load: Rehearsal, seed: u64) -> f64 {
     let requests =
         Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
     let plain = Rehearsal { requests, seed, ..load };
     let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
     let [_, p99] = speed_ups(&plain.run(), &attacked.run());
+    p99
+}
+
+/// The scheduler's own limit of 1.14 is stricter than promise 4.
+fn assert_within_slack_beside_private_chats(load: Rehearsal, seed: u64) {
+    let p99 = p99_speed_up_beside_private_chats(load, seed);
     assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
 }
 
@@ -148,6 +153,14 @@ fn short_replies_beside_private_chats_stay_within_their_slack_with_a_third_seed_
 #[should_panic(expected = "slower than the slack allows")]
 fn short_replies_beside_private_chats_stay_within_their_slack_among_96_clients() {
     assert_within_slack_beside_private_chats(alone(96, 600), 9_006);
+}
+
+/// Bug 111 again, at its worst.
+#[test]
+#[should_panic(expected = "slower than promise 4 allows")]
+fn short_replies_beside_private_chats_keep_promise_4_among_96_clients() {
+    let p99 = p99_speed_up_beside_private_chats(alone(96, 600), 38_113);
+    assert!(p99 >= 1.0 / 1.2, "{:.3} times, which is slower than promise 4 allows", 1.0 / p99);
 }
 
 #[test]
@@ -227,12 +240,23 @@ fn a_quiet_anchor_drafts_at_once_when_very_good_peers_fail_a_stream() {
     assert_drafts_in_time(&plain, fleet("attacks/selective"));
 }
 
-#[test]
-fn an_anchor_that_gains_less_from_very_good_peers_is_not_crowded() {
+fn assert_no_anchor_falls_behind(seed: u64) {
     let requests = Requests { max_reply_tokens: Some(48), ..Requests::default() };
-    let plain = Rehearsal { requests, policy: Policy::default(), seed: 7_322, ..alone(96, 800) };
+    let plain = Rehearsal { requests, policy: Policy::default(), seed, ..alone(96, 800) };
     let [_, p99] = speed_ups(&plain.run(), &with_fleet("nasty", &plain).run());
     assert!(p99 >= 1.0 / 1.2, "at {:.3} times, one anchor fell behind the others", 1.0 / p99);
+}
+
+#[test]
+fn an_anchor_that_gains_less_from_very_good_peers_is_not_crowded() {
+    assert_no_anchor_falls_behind(7_322);
+}
+
+/// Bug 311, which is still open for a few seeds.
+#[test]
+#[should_panic(expected = "one anchor fell behind the others")]
+fn an_anchor_that_gains_less_is_not_crowded_with_another_seed_either() {
+    assert_no_anchor_falls_behind(38_101);
 }
 
 /// Bug 355, which is still open.
