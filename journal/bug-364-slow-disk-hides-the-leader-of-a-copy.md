@@ -20,4 +20,8 @@ Real processes with a delay of 0.3 s served after 11 s, and each voter restarted
 If the source dies during the copy, the voter may take up to 5 s longer to take its log back. No format has changed.
 
 ## Independent check
-There has been none.
+The test fails without the fix. A search in simulated time ordered this recovery with three or five anchors, and delayed the other voters' disks by up to 0.6 s. It added up to three faults of up to 8 s each:
+the source was killed or isolated, a voter lost power or was isolated, or their link was cut in one direction or both. Then the disks were made fast again.
+In all 96 seeds the recovery completed with no second order, and every anchor had the source's commands. The same was true without the fix, so the search shows only that the fix broke none of these cases.
+
+By reading, the protection cannot outlast the copy, since `watch_aside` runs for as long as the replica does. No real processes were run. [Bug 365](bug-365-two-slow-voters-take-one-turn.md) is still open.

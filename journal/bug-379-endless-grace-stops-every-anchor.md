@@ -19,4 +19,8 @@ Those sums saturate.
 None. No format has changed.
 
 ## Independent check
-There has been none.
+The test fails with the grace backstop's sum put back. In the ledger's tests, 25 pairs of a grace and a retention, from 10 s to the longest duration that there is, went through a slow round, a crash and changes of leader.
+Nothing panicked. A leader with the usual settings then ended and erased the streams, and a replay of the whole log gave the same state.
+
+The check also read the anchor's other flags and the limits of keys and join tokens, and found no other sum that a setting can overflow as the log is applied. The grace is the only time from a flag that is in a round.
+Caches of nearly 2^64 tokens, and reported speeds that were zero, tiny, huge, infinite or not a number, stopped neither the leader nor a replay. No real processes were run.

@@ -18,4 +18,7 @@ The count has a checksum, so the anchor stops instead. The reading is no longer 
 None. No format has changed. The leader's settings still have no checksum, which is part of [bug 164](bug-164-corrupt-replica-serves-until-a-checkpoint.md).
 
 ## Independent check
-There has been none.
+The test fails if the count is not verified. The count is written in one place, together with its checksum, and its default has a valid one.
+A search of 100 seeds, with about 600 steps each, mixed slow rounds, outages, new terms, restarts of the planner and returns to an older state. It raised no false alarm, and no reply was erased early.
+
+The backstop's other fields still have no checksum. By reading, damage to them can add at most 30 s to the count for one round, which is the most that a slow round may count. That was not run, and nor were real processes.
