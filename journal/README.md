@@ -337,6 +337,8 @@ since changed; [a table below](#old-words) translates them.
 - [379](bug-379-endless-grace-stops-every-anchor.md): the longest possible grace stopped every anchor for good.
 - [380](bug-380-damaged-count-erases-replies.md): one bad bit in a leader's count of the time erased every finished reply.
 - [377](bug-377-later-slow-prompts-go-first.md): slow prompts that came later got ordinary ones refused.
+- [388](bug-388-late-opening-keeps-an-unstored-response.md) (open): an unstored response that is opened too late for its client is kept.
+- [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -22,4 +22,7 @@ An account gets a place only while it has fewer than are free. One account can t
 An account's own late repeats are refused for the moment once 512 of them wait at an anchor, where it used to take 1,024. No format has changed.
 
 ## Independent check
-The change was only read, and nothing was found. The places cannot be overdrawn, a request that is dropped gives its place back, and an account that waits for none is refused only when all are taken.
+Reading found nothing. The places cannot be overdrawn, a request that is dropped gives its place back, and an account that waits for none is refused only when all are taken.
+
+A second check added `each_account_can_take_half_of_the_free_places_and_gives_them_back` to the ledger, which confirms the shares given above. With the fix switched off it fails, since the first account takes all 1,024 places.
+Neither check ran the test with whole anchors, or real processes.

@@ -22,4 +22,8 @@ A repeat that is given up before it is answered counts as no return. So if the c
 News that is already on its way can still come late, which is [bug 374](bug-374-late-news-of-an-earlier-reader.md).
 
 ## Independent check
-There has been none.
+The test fails with the fix switched off. An ordinary client that gives up does not leave its text behind, because the ledger needs no earlier news of a reader to accept that it has left.
+In the ledger's tests, such a response is erased one grace later, whether it is running or finished, and also after an earlier reading. A repeat that is being read is not disturbed, whichever news comes first.
+A request without a key takes a path that the fix did not change. The gateway and the ledger were tested apart, and no real processes were run.
+
+The cost above breaks a promise, so it is the open [bug 389](bug-389-given-up-repeat-begins-no-grace.md). The check also found the older [bug 388](bug-388-late-opening-keeps-an-unstored-response.md), which is open too.

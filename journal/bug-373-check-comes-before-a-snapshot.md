@@ -18,4 +18,7 @@ Every check works on a copy. Only a snapshot moves the baseline.
 Each check replays all the commands since the last snapshot, where a second check used to begin at the first. No format has changed.
 
 ## Independent check
-There has been none.
+The test fails with the fix switched off. So does the new `checks_and_snapshots_in_any_order_confirm_a_sound_state_and_find_a_damaged_one`, which tries all 243 orders of five steps, each a command, a check or half of a snapshot,
+on a replica whose stored snapshot is damaged. With the fix, every check confirms the sound state, and finds damage that is then done to it. Nothing was tried in a cluster, or with a check that is given up.
+
+Reading showed one more cost. A check no longer replaces a baseline that has gone bad, so until the next snapshot every check decodes the stored one.

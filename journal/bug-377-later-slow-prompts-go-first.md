@@ -23,4 +23,6 @@ But that key was never refused either way, while the 48 got 503 on 36 of 490 req
 `a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn` is now expected to fail, as part of bug 176.
 
 ## Independent check
-This fix came from the check of bug 359, and has had none of its own. It restores the earlier code, and was not run on a real anchor.
+The code was compared with that of 315c8d9, and nothing was run. A request waits for its account's turn and then for a thread exactly as it did there, and the four queues that existed then have the same sizes.
+Two differences remain, both from the second fix of bug 176. A prompt of 32 to 128 KiB has a quick first try in a new queue, in which an account may take 32 places. If that try fails, the prompt joins the queue for long ones only then,
+so a prompt that arrived during the try can be ahead of it.

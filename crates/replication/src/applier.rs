@@ -344,4 +344,31 @@ mod tests {
         let found = applier.check_against_disk().await.unwrap();
         assert!(found == Provenance::Replayed, "no follower can copy this state");
     }
+
+    /// Bug 373. Five steps, each of which is a command, a check, or the next half of a snapshot.
+    #[tokio::test(start_paused = true)]
+    async fn checks_and_snapshots_in_any_order_confirm_a_sound_state_and_find_a_damaged_one() {
+        for order in 0..3_u32.pow(5) {
+            let (mut log, mut applier) = with_a_damaged_snapshot(&MemoryDisk::new()).await;
+            let mut taken = None;
+            for step in (0..5).map(|place| order / 3_u32.pow(place) % 3) {
+                match step {
+                    0 => commit(&mut log, &applier).await,
+                    1 => {
+                        let found = applier.check_against_disk().await.unwrap();
+                        assert!(found == Provenance::Replayed, "order {order}");
+                    }
+                    _ => match taken.take() {
+                        None => taken = Some(applier.get_snapshot_builder().await),
+                        Some(mut builder) => drop(builder.build_snapshot().await.unwrap()),
+                    },
+                }
+            }
+            let found = applier.check_against_disk().await.unwrap();
+            assert!(found == Provenance::Replayed, "order {order}");
+            lock(&applier.applied).machine.apply(&encode(&1_u64)).unwrap();
+            let found = applier.check_against_disk().await;
+            assert!(matches!(found, Err(Error::Damaged { .. })), "order {order}");
+        }
+    }
 }

@@ -227,3 +227,36 @@ async fn a_client_that_left_before_its_response_was_opened_does_not_become_its_l
     let actions = actions_until_exit(true).await;
     assert!(matches!(actions[..], [StreamAction::Detach { was_sent: false, .. }]), "{actions:?}");
 }
+
+/// Whether a gateway says within a minute that an unstored response is done with, if its client has
+/// given up and the anchors answer that they have opened its stream only after this `delay`.
+async fn reports_a_departure(headers: &'static [(&str, &str)], delay: Duration) -> bool {
+    let mut rig = Rig::start().await;
+    let body = json!({"model": "default", "input": "Hello", "store": false});
+    let client = rig.send("POST /v1/responses", headers, body.to_string().into());
+    let asked = rig.hear_open().await;
+    client.abort();
+    sleep(delay).await;
+    rig.answer(&asked, Ok(opened()));
+    sleep(60 * SECOND).await;
+    rig.all_heard().await.iter().any(|(_, message)| {
+        use StreamAction::{Detach, Erase};
+        matches!(message, FromGateway::Act { action: Erase | Detach { .. }, .. })
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_gave_up_is_reported_if_its_stream_is_opened_within_seconds() {
+    for headers in [&[][..], &[("idempotency-key", "k")]] {
+        assert!(reports_a_departure(headers, 3 * SECOND).await);
+    }
+}
+
+/// Bug 388.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "kept for the retention, without a key and with one: [true, true]")]
+async fn an_unstored_response_is_erased_although_it_was_opened_too_late_for_its_client() {
+    let is_kept = async |headers| !reports_a_departure(headers, 5 * SECOND).await;
+    let kept = [is_kept(&[]).await, is_kept(&[("idempotency-key", "k")]).await];
+    assert!(kept == [false; 2], "kept for the retention, without a key and with one: {kept:?}");
+}

@@ -120,3 +120,24 @@ impl Ledger {
         Ok(is_open())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+
+    use protocol::CallerId;
+
+    use super::*;
+
+    /// Bug 342.
+    #[test]
+    fn each_account_can_take_half_of_the_free_places_and_gives_them_back() {
+        let waits = ExitWaits::default();
+        let fill = |key| from_fn(|| waits.enter(CallerId(key).into())).collect::<Vec<_>>();
+        let mut places: Vec<_> = (1..=12).map(fill).collect();
+        let taken: Vec<_> = places.iter().map(Vec::len).collect();
+        assert_eq!(taken, [512, 256, 128, 64, 32, 16, 8, 4, 2, 1, 1, 0]);
+        places.clear();
+        assert_eq!(fill(12).len(), 512);
+    }
+}

@@ -1,0 +1,16 @@
+# Bug 389 (open): after a gateway's death, a repeat that is given up does not begin the grace
+
+It is the price of the fix of [bug 372](bug-372-departed-client-displaces-a-reader.md). It is shown in the ledger alone, and not with whole anchors.
+
+## How it shows
+A client reads a response with `store: false` and an `Idempotency-Key`, and its gateway dies. It repeats its request at another gateway, hangs up before the anchors have answered, and does not come back.
+The response is kept for `--retention`, as if the client had never returned. Before that fix it was erased after `--grace`, which is what [the API](../docs/api.md) promises when a connection breaks.
+
+## Cause
+The dead gateway's reader is still the latest, so the ledger ignores the news that another has left. It cannot tell that news from the late news of an earlier request, while the latest reader waits on a paused gateway.
+
+## What was considered
+Undoing the fix of bug 372 would erase a response that a client is waiting for, which is worse. The numbers for readers that [bug 374](bug-374-late-news-of-an-earlier-reader.md) needs would tell the two cases apart. That has not been tried.
+
+## Test
+`a_repeat_that_is_given_up_after_a_gateways_death_begins_the_grace` is expected to fail.
