@@ -339,6 +339,7 @@ since changed; [a table below](#old-words) translates them.
 - [377](bug-377-later-slow-prompts-go-first.md): slow prompts that came later got ordinary ones refused.
 - [388](bug-388-late-opening-keeps-an-unstored-response.md) (open): an unstored response that is opened too late for its client is kept.
 - [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
+- [390](bug-390-slow-commits-stretch-a-lease.md) (open): slow commits stretch a silent anchor's lease, so its replies pause for over 5 s.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -13,7 +13,7 @@ A leader's sums with `--retention` could overflow too.
 Those sums saturate.
 
 ## Test
-`the_longest_grace_and_retention_stop_no_replica_and_no_stream`, in the ledger, fails without the fix. The case was not run again with real processes.
+`the_longest_grace_and_retention_stop_no_replica_and_no_stream`, in the ledger, fails without the fix.
 
 ## Cost
 None. No format has changed.
@@ -23,4 +23,7 @@ The test fails with the grace backstop's sum put back. In the ledger's tests, 25
 Nothing panicked. A leader with the usual settings then ended and erased the streams, and a replay of the whole log gave the same state.
 
 The check also read the anchor's other flags and the limits of keys and join tokens, and found no other sum that a setting can overflow as the log is applied. The grace is the only time from a flag that is in a round.
-Caches of nearly 2^64 tokens, and reported speeds that were zero, tiny, huge, infinite or not a number, stopped neither the leader nor a replay. No real processes were run.
+Caches of nearly 2^64 tokens, and reported speeds that were zero, tiny, huge, infinite or not a number, stopped neither the leader nor a replay.
+
+The case was then run again with three real anchors and three gateways. With `--grace 18446744073709551615s`, a release build from before the fix panicked, and one of c3a0c6b3 served.
+A stream whose client had left still ran 40 s later. The cluster gave the same reply after the leader was killed, after all three were restarted with that grace, and after they were restarted with the default. No log had a panic.

@@ -332,3 +332,37 @@ The separate test of clients that never leave their connections flagged 33 broke
 
 No memory was damaged and no clock was set wrong, so these runs show only that the new checksums raised no false alarm. They did not count the snapshots that were sent.
 This check did not run `brief`, `solo`, `bad_peers`, `overload`, `partial_failures`, `jumbo_frames` or a real model, and does not cover the changes that came after a965b0b.
+
+## An eighth check
+Someone who had written none of the code ran the same checker on a release build of c3a0c6b3, with fresh seeds and up to five clusters at a time on a crowded machine.
+Apart from the control, which failed as it must, there were 11 runs, with 24,033 streams, 8.0 million tokens and 212 faults. In six of them nothing broke. The other five each broke one limit on time, and two of those showed a new bug.
+No run had a token that was wrong, lost or repeated. No node's log had a panic, or said that a record had gone bad or that a copy of the ledger differed.
+
+| scenario | seed | streams | tokens | faults | load | breaches |
+|---|---|---|---|---|---|---|
+| `control` | 104001 | 560 | 51,787 | 2 | 207 to 308 | 911 |
+| `brief` | 104002 | 3,495 | 1,682,636 | 4 | 207 to 315 | 1 |
+| `storm`, with a retention of 25 s | 104003 | 1,462 | 151,226 | 113 | 207 to 315 | 0 |
+| `jumbo_frames` | 104004 | 1,918 | 949,868 | 8 | 207 to 315 | 1 |
+| `overlap`, with a recovery and replacements | 104005 | 1,515 | 162,786 | 9 | 266 to 315 | 0 |
+| `overload` | 104006 | 1,799 | 1,349,650 | 3 | 269 to 296 | 1 |
+| `gateway_storm` | 104007 | 1,140 | 259,257 | 49 | 253 to 295 | 0 |
+| `choices` | 104008 | 405 | 345,967 | 9 | 199 to 291 | 0 |
+| `bad_peers` | 104009 | 9,957 | 2,032,129 | 0 | 92 to 291 | 1 |
+| `partial_failures` | 104010 | 782 | 394,839 | 7 | 204 to 257 | 0 |
+| the fault of seed 104004's breach, eight times | 104011 | 984 | 495,080 | 8 | 162 to 257 | 0 |
+| the same fault, with slowed syncs | 104012 | 576 | 173,157 | 2 | 227 to 257 | 1 |
+
+| seeds | breaches | promise | what happened | judgement |
+|---|---|---|---|---|
+| 104004, 104012 | 2 | A8 | The leader got no large frames while commits were slow, and its replies paused for 6.8 and 11.2 s. In seed 104011, the same fault cost 1.2 s at most. | [Bug 390](bug-390-slow-commits-stretch-a-lease.md), which is new. |
+| 104002 | 1 | A3 | A kill of the leader at peak paused a reply for 1.04 s, against 1 s. | Probably the machine. The anchor was evicted in 0.23 s, and the load was 257. |
+| 104006 | 1 | A15 | One unstreamed reply of 794 tokens took 90.2 s, and came whole. | Probably the machine. Even the recorders stalled for up to 3.1 s. |
+| 104009 | 1 | B9 | With the usual 600 peers, replies took 59.3 ms a token at p99, against 59.0 with none. At p50 they took 44.8 against 47.8. | Probably the machine. Those peers ran first, and the load fell from 291 to 92 during the run. |
+
+Those three were not run again on a quiet machine. In `bad_peers`, whole replies at p99 took 0.98 times as long with liars as with no peers, and 0.99 times with peers that were cut off. The falling load makes those figures rough too.
+
+The separate test of clients that never leave their connections flagged four broken streams in seed 104007. Each broke as its own gateway lost power, so no promise was broken.
+
+Three anchors also served with the longest possible grace, as the page of [bug 379](bug-379-endless-grace-stops-every-anchor.md) says.
+This check did not run `requests`, `solo`, `pilot`, `second_failure`, `two_return`, `other_model`, `--trust-disk` or a real model, and does not cover the changes that came after c3a0c6b3.
