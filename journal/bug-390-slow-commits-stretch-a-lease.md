@@ -1,4 +1,4 @@
-# Bug 390: slow commits stretch a silent anchor's lease
+# Bug 390 (open): slow commits stretch a silent anchor's lease
 
 ## How it showed
 In [the eighth check](check-after-the-fixes.md#an-eighth-check), with seed 104004 of `jumbo_frames`, the leader stopped getting frames of over 1,500 bytes. Another anchor led and served 1.1 s later, but evicted the first only 7.0 s after the fault.
@@ -14,4 +14,8 @@ The same clock stretched retention in [bug 74](bug-74-slow-disks-stretch-retenti
 A paused or cut-off anchor should be affected in the same way, though that was not run.
 
 ## Fix
-None has been tried, and the bug is open.
+None has been tried. Counting a slow round in full would also count a stall of the quorum against an anchor whose heartbeat is waiting for that same commit.
+A fix could count only the rounds in which other anchors' heartbeats were committed.
+
+## Test
+`a_silent_anchor_is_evicted_within_5_s_although_commits_are_slow_and_uneven` is expected to fail. It shows the cause in the ledger alone.

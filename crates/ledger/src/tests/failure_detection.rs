@@ -89,6 +89,22 @@ fn an_anchor_that_is_cheap_to_replace_is_not_waited_for_even_then() {
     assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE + TICK);
 }
 
+/// Bug 390.
+#[test]
+#[should_panic(expected = "its replies paused")]
+fn a_silent_anchor_is_evicted_within_5_s_although_commits_are_slow_and_uneven() {
+    let mut cluster = Cluster::new();
+    assert!((0..2).all(|_| stall(&mut cluster, 3 * SECOND / 2, false)));
+    load(&mut cluster);
+    let (round, mut silence) = (Duration::from_millis(350), Duration::ZERO);
+    while cluster.alive().contains(&2) {
+        (0..2).for_each(|anchor| drop(cluster.send(anchor, |_| {})));
+        cluster.decide(round);
+        silence += round;
+    }
+    assert!(silence <= 5 * SECOND, "its replies paused for {silence:?}");
+}
+
 /// Gives each anchor about as much text as it has at the peak.
 fn load(cluster: &mut Cluster) {
     cluster.submit_all((0..660).map(|it| request(&OpenStream { background: true, ..opening(it) })));
