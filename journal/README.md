@@ -275,7 +275,7 @@ since changed; [a table below](#old-words) translates them.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
 - [234](bug-234-honest-key-falls-with-its-author.md) (open): an honest key from a pilot is revoked if a cluster that never had it revokes its author.
 - [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key could add a key through a restored pilot that had grown again, and still can if its clock is slow.
-- [236](bug-236-damage-that-a-replay-repeats.md) (open): damage that a replay repeats can still overwrite a sound voter that is away.
+- [236](bug-236-damage-that-a-replay-repeats.md): damage that a replay repeats could overwrite a sound voter that was away.
 - [237](bug-237-a-replay-doubles-the-memory.md): the replay of the disk doubled an anchor's memory.
 - [238](bug-238-damaged-voter-returns-to-a-copy.md) (open): a damaged voter that returns to a leader and its copy stops the service.
 - [239](bug-239-unchecked-state-becomes-the-baseline.md): a state that could not be checked was taken for sound by later replays.
@@ -331,6 +331,7 @@ since changed; [a table below](#old-words) translates them.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
 - [365](bug-365-two-slow-voters-take-one-turn.md) (open): voters with very slow disks can set their logs aside together, again and again.
+- [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has restarted is still copied, and can overwrite a sound voter that is away.
 - [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
 - [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
 - [374](bug-374-late-news-of-an-earlier-reader.md) (open): late news of an earlier reader displaces the one that has an unstored response.

@@ -14,6 +14,9 @@ So it takes three faults together: an absence, a copy during that absence, and d
 while it can still catch up from the log, and within one interval of compaction of the copy, which is at most 5 minutes. A corrupt file is not such damage, since its anchor empties the disk and becomes a copy itself.
 The two sound anchors then restart once, and serve again when an operator has [emptied the damaged one](../docs/runbooks.md#only-two-anchors-vote).
 
+A follower now [computes its own state](bug-236-damage-that-a-replay-repeats.md) when it needs a snapshot, and the damaged voter is then repaired with no pause. The last row is left only where the leader has [no history to send](bug-370-leader-with-no-history-is-copied.md),
+and the tests of that row turn the history off.
+
 ## Cause
 A copy is no second witness, so one original stands against another and no state has a majority. This was already so if the damaged voter had kept its vote, as a cost of [bug 180](bug-180-a-copy-outvotes-the-sound-replica.md).
 

@@ -7,11 +7,14 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
+use protocol::Malformed;
 use tokio::sync::{Notify, watch};
 
 use crate::error::FatalError;
-use crate::machine::{Encoder, ErasedMachine};
+use crate::history::{Derivation, History, derive};
+use crate::machine::{Encoder, ErasedMachine, digest_of};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
+use crate::rpc::messages::{Digest, Manifest};
 use crate::storage::{Check, Provenance, Snapshots, Source, Taken};
 use crate::{Error, IoMode, lock};
 
@@ -37,11 +40,19 @@ struct Applied {
     /// The state at the latest checkpoint, until it is taken to be digested.
     checkpoint: Option<(u64, Encoder)>,
     changed_since_checkpoint: bool,
+    history: History,
+}
+
+/// What is sent to a follower that needs a snapshot.
+pub(crate) enum Outgoing {
+    Derivation(Derivation),
+    State(Encoder),
 }
 
 impl Applier {
     pub(crate) fn new(
         machine: Box<dyn ErasedMachine>,
+        history: History,
         snapshots: Snapshots,
         io_mode: IoMode,
         fatal: FatalError,
@@ -51,6 +62,7 @@ impl Applier {
             meta: SnapshotMeta::default(),
             checkpoint: None,
             changed_since_checkpoint: false,
+            history,
         }));
         Self {
             applied,
@@ -105,9 +117,20 @@ impl Applier {
         }
     }
 
-    pub(crate) fn snapshot(&self) -> (SnapshotMeta, Encoder) {
-        let applied = lock(&self.applied);
-        (applied.meta.clone(), applied.machine.snapshot())
+    /// Notes that two replicas which are no copies had this replica's digest at a checkpoint.
+    pub(crate) fn agree(&self, index: u64, digest: Digest) {
+        let replaced = lock(&self.applied).history.agree(index, digest);
+        drop(replaced);
+    }
+
+    pub(crate) fn forget_history(&self) {
+        lock(&self.applied).history.clear();
+    }
+
+    pub(crate) fn snapshot(&self) -> (SnapshotMeta, Outgoing) {
+        let Applied { machine, meta, history, .. } = &*lock(&self.applied);
+        let derivation = history.derivation().map(Outgoing::Derivation);
+        (meta.clone(), derivation.unwrap_or_else(|| Outgoing::State(machine.snapshot())))
     }
 
     /// Fails if the machine's state is not the one that this replica's disk leads to.
@@ -116,12 +139,44 @@ impl Applier {
     }
 
     pub(crate) async fn restore(&self, meta: SnapshotMeta, snapshot: Bytes) -> Result<(), Error> {
+        self.replace_state(meta, move |machine| machine.restore(&snapshot)).await
+    }
+
+    /// Applies a leader's commands to the state that they follow, and makes the result the machine's.
+    /// That is done in a twin, since the machine's readers must not see text that has been erased.
+    async fn derive(
+        &self,
+        meta: SnapshotMeta,
+        received: Bytes,
+        commands_at: usize,
+    ) -> Result<(Encoder, Source), Error> {
+        let mut twin = lock(&self.applied).machine.twin();
+        let compute = move || {
+            let (start, commands) = received.split_at(commands_at.min(received.len()));
+            derive(&mut *twin, start, commands)?;
+            Ok::<_, Error>((twin.state(), twin.snapshot(), digest_of(twin.snapshot())?))
+        };
+        let (state, encode, digest) = self.io_mode.run(compute).await?;
+        let set_state = move |machine: &mut dyn ErasedMachine| {
+            machine.set_state(state);
+            Ok(())
+        };
+        self.replace_state(meta, set_state).await?;
+        Ok((encode, Source::Derived(digest)))
+    }
+
+    async fn replace_state(
+        &self,
+        meta: SnapshotMeta,
+        replace: impl FnOnce(&mut dyn ErasedMachine) -> Result<(), Malformed> + Send + 'static,
+    ) -> Result<(), Error> {
         let (applied, count) = (self.applied.clone(), meta.last_log_id.next_index());
         let baseline = self.snapshots.baseline.clone();
         let restore = move || {
             baseline.clear();
             let mut applied = lock(&applied);
-            applied.machine.restore(&snapshot).map(|()| {
+            applied.history.clear();
+            replace(&mut *applied.machine).map(|()| {
                 baseline.set_restored(&meta, applied.machine.state());
                 applied.meta = meta;
             })
@@ -147,7 +202,9 @@ impl Applier {
         let mut outcome = Bytes::new();
         match entry.payload {
             EntryPayload::Blank => {
-                applied.checkpoint = Some((entry.log_id.index, applied.machine.snapshot()));
+                let (index, encode) = (entry.log_id.index, applied.machine.shared_snapshot());
+                applied.history.add_checkpoint(index, encode.clone());
+                applied.checkpoint = Some((index, Box::new(move |sink| encode(sink))));
                 applied.changed_since_checkpoint = false;
                 self.checkpointed.notify_one();
             }
@@ -156,6 +213,7 @@ impl Applier {
                 self.logged_bytes.send_modify(|logged| *logged += command.bytes.len());
                 let bytes = command.verified(entry.log_id).map_err(|it| self.fatal.raise(it))?;
                 outcome = applied.machine.apply(bytes).map_err(|error| self.fatal.raise(error))?;
+                applied.history.add_command(entry.log_id, &command);
             }
             EntryPayload::Membership(members) => {
                 applied.meta.last_membership = Members::new(Some(entry.log_id), members);
@@ -216,7 +274,7 @@ impl RaftStateMachine<Types> for Applier {
         meta: &SnapshotMeta,
         snapshot: SnapshotData,
     ) -> io::Result<()> {
-        let SnapshotData::Received(snapshot, digest) = snapshot else {
+        let SnapshotData::Received(snapshot, Manifest { digest, commands_at }) = snapshot else {
             unreachable!("a replica's own snapshot is never ahead of its machine");
         };
         // The machine's readers act on a state as soon as it is restored, long before it is stored.
@@ -224,6 +282,11 @@ impl RaftStateMachine<Types> for Applier {
         if self.io_mode.run(move || blake3::hash(&received) != digest).await {
             let index = meta.last_log_id.map_or(0, |last| last.index);
             return Err(self.fatal.raise(Error::Damaged { index }));
+        }
+        if let Some(commands_at) = commands_at {
+            let derived = self.derive(meta.clone(), snapshot, commands_at).await;
+            let (encode, source) = derived.map_err(|error| self.fatal.raise(error))?;
+            return self.store(meta, encode, source).await;
         }
         self.restore(meta.clone(), snapshot.clone())
             .await
@@ -309,7 +372,13 @@ mod tests {
             recover(Arc::new(disk.clone()), Clock::new(UNIX_EPOCH, None)).await.unwrap();
         tokio::spawn(writer.run(false, Histogram::new([1.0])));
         let inline = IoMode::Inline(Duration::ZERO);
-        let mut applier = Applier::new(Box::new(Sum(0)), snapshots, inline, FatalError::default());
+        let mut applier = Applier::new(
+            Box::new(Sum(0)),
+            History::new(0),
+            snapshots,
+            inline,
+            FatalError::default(),
+        );
         commit(&mut log, &applier).await;
         applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
         disk.open("snapshot-1").unwrap().write(0, b"?").unwrap();

@@ -9,7 +9,11 @@
 //! Two voters that differ have no majority, and either may hold the only good copy. So neither
 //! discards anything. Each stops with [`Error::Disputed`] and replays its own disk, which cures a
 //! fault in memory. If they still differ after that, no replica serves until they agree, since
-//! either state may give wrong answers.
+//! either state may give wrong answers. A learner whose state is no copy can end that, by agreeing
+//! with one of them.
+//!
+//! A follower that needs a snapshot computes its own state from the leader's `history`. Only if the
+//! leader has none does it copy the leader's state.
 //!
 //! A replica that has just copied the leader's state has copied any fault in it too. So it does not
 //! count towards a majority against another until its state has been found to be sound. Its disk
@@ -36,7 +40,6 @@ use protocol::AnchorId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
 use crate::applier::Raft;
 use crate::machine::digest_of;
 use crate::node::{Checkpoint, Node};
@@ -44,6 +47,7 @@ use crate::raft::is_following;
 use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Digest, Reply, Request};
 use crate::storage::Provenance;
+use crate::{Error, Status};
 
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// The time between checkpoints, as a multiple of the time that a digest takes. Digests then cost
@@ -61,9 +65,20 @@ const REPLAY_PER_DIGEST: u32 = 20;
 pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
     loop {
         let took = node.checkpoint.borrow().map_or(Duration::ZERO, |latest| latest.took);
-        sleep(MIN_INTERVAL.max(took * INTERVAL_PER_DIGEST)).await;
-        let leads = node.status.borrow().leader == Some(node.settings.id);
-        if leads && (node.applier.has_changed_since_checkpoint() || !node.is_in_agreement()) {
+        // A new witness is asked at once. If it differs, the log must not be compacted past an absent
+        // voter, which can settle the dispute.
+        let interval = MIN_INTERVAL.max(took * INTERVAL_PER_DIGEST);
+        let is_urgent =
+            timeout(interval, node.connections.has_new_witness.notified()).await.is_ok();
+        let leads = |status: &Status| status.leader == Some(node.settings.id);
+        if is_urgent {
+            // A leader whose quorum depends on that witness has yet to hear from it.
+            _ = timeout(MIN_INTERVAL, node.status.subscribe().wait_for(leads)).await;
+        }
+        let leads = leads(&node.status.borrow());
+        if leads
+            && (is_urgent || node.applier.has_changed_since_checkpoint() || !node.is_in_agreement())
+        {
             _ = raft.write_blank().await;
         }
     }
@@ -197,24 +212,36 @@ pub(crate) async fn compare(node: &Node, raft: &Raft) -> Error {
             && !is_copy
             && ask(node, &[leader], index).await.iter().any(is_witness)
         {
+            node.applier.agree(index, digest);
             node.log.confirm(index);
             note_agreement(node);
             continue;
         }
         let answers = ask(node, &voters, index).await;
+        // Two of five voters are no majority, and the others may yet contradict them.
+        if answers.iter().filter(|it| is_witness(it)).count() > (voters.len() / 2).max(1) {
+            node.applier.agree(index, digest);
+        }
+        let is_contradicted = answers.iter().any(|answer| answer.digest != digest);
+        let mut witnessed = majority(answers.iter().filter(|it| !it.is_copy), voters.len());
+        // No learner gets a vote during a dispute, but one that has computed its own state can end it.
+        if is_contradicted && voters.len() == 2 {
+            let learners = Vec::from_iter(members.membership().non_write_voter_ids());
+            let of_learners = ask(node, &learners, index).await;
+            let originals = answers.iter().chain(&of_learners).filter(|it| !it.is_copy);
+            witnessed = witnessed.or(majority(originals, members.nodes().count()));
+        }
         // The dispute may have begun at a later checkpoint, and then this one cannot end it.
         if node.is_disputed() && latest.has_changed().unwrap_or(false) {
             continue;
         }
-        let is_contradicted = answers.iter().any(|answer| answer.digest != digest);
         let dissenters = BTreeSet::from_iter(voters.iter().copied().filter(|voter| {
             let answer = answers.iter().find(|answer| answer.from == *voter);
             answer.map_or(node.log.dissenters().contains(voter), |it| it.digest != digest)
         }));
         let have_all_answered = answers.len() == voters.len();
-        let witnessed = majority(answers.iter().filter(|it| !it.is_copy), voters.len());
         // A copy has nothing of its own to lose, so it gives way to any majority.
-        match if is_copy { majority(answers.iter(), voters.len()) } else { witnessed } {
+        match witnessed.or(majority(answers.iter(), voters.len()).filter(|_| is_copy)) {
             Some(majority) if majority != digest => return Error::Diverged { index },
             _ if witnessed.is_some()
                 || (have_all_answered && !is_contradicted && !awaits_a_third) =>

@@ -11,7 +11,8 @@
 //! - `membership` says who votes, and when a restarted replica may vote again.
 //! - `lineage` says which of two logs gives way, when a forced recovery has parted them.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
-//! - `divergence` checks that the machines are in the same state.
+//! - `divergence` checks that the machines are in the same state, and `history` lets a follower
+//!   that needs a snapshot compute its own.
 //! - [`operator`] founds a cluster, and forces one to resume.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
@@ -23,6 +24,7 @@ mod divergence;
 mod elections;
 mod error;
 mod health;
+mod history;
 mod lifecycle;
 mod lineage;
 mod machine;

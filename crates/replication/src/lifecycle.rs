@@ -18,6 +18,7 @@ use crate::clock::Clock;
 use crate::compaction::compact;
 use crate::divergence::PendingCopy;
 use crate::error::FatalError;
+use crate::history::History;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
 use crate::membership::{branches, controller, rejoin, silence, skew};
@@ -49,7 +50,8 @@ pub(crate) async fn start(
     let has_aside = storage::has_aside(&disk).await?;
     let (machine_version, is_from_client) = (machine.version(), machine.client_test());
     let stored = Stored::new(&log, data.as_ref().map(|(_, data)| data.clone()), machine_version);
-    let applier = Applier::new(machine, snapshots, io_mode, fatal.clone());
+    let history = History::new(settings.max_history_bytes);
+    let applier = Applier::new(machine, history, snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
     let (copies, pending) = mpsc::unbounded_channel();
     let connections = Connections {
@@ -61,6 +63,7 @@ pub(crate) async fn start(
         stop: stop.clone(),
         members: members.subscribe(),
         copies,
+        has_new_witness: Arc::default(),
         known: Arc::default(),
         muted_until: Arc::default(),
     };

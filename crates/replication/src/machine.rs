@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::{AnchorId, Malformed, decode, encode};
@@ -52,8 +53,8 @@ pub trait Machine: Send + 'static {
     }
 
     /// The present state. No command is applied while this runs, so it must be cheap. The result is
-    /// encoded on another thread. One is kept until the next is stored, so it should share its memory
-    /// with the machine.
+    /// encoded on another thread. A few are kept until later ones replace them, so it should share its
+    /// memory with the machine.
     fn snapshot(&self) -> Self::Snapshot;
 
     /// Replaces the whole state with a later one.
@@ -66,6 +67,9 @@ pub trait Machine: Send + 'static {
 
 /// Writes out a snapshot that was taken earlier, so that its bytes are never all in memory.
 pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
+/// An [`Encoder`] that can be used more than once.
+pub(crate) type SharedEncoder = Arc<dyn Fn(&mut dyn Write) -> io::Result<()> + Send + Sync>;
 
 /// A [`Machine::Snapshot`] that has not been encoded.
 pub(crate) type ErasedState = Box<dyn Any + Send>;
@@ -83,11 +87,16 @@ pub(crate) trait ErasedMachine: Send {
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
     fn has_own_model(&self) -> bool;
-    fn snapshot(&self) -> Encoder;
+    fn shared_snapshot(&self) -> SharedEncoder;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed>;
     fn state(&self) -> ErasedState;
     fn set_state(&mut self, state: ErasedState);
     fn twin(&self) -> Box<dyn ErasedMachine>;
+
+    fn snapshot(&self) -> Encoder {
+        let encode = self.shared_snapshot();
+        Box::new(move |sink| encode(sink))
+    }
 }
 
 impl<M: Machine> ErasedMachine for M {
@@ -111,9 +120,9 @@ impl<M: Machine> ErasedMachine for M {
         Machine::has_own_model(self)
     }
 
-    fn snapshot(&self) -> Encoder {
+    fn shared_snapshot(&self) -> SharedEncoder {
         let snapshot = Machine::snapshot(self);
-        Box::new(move |sink| {
+        Arc::new(move |sink| {
             let buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
             postcard::to_io(&snapshot, buffered).map_err(io::Error::other)?.flush()
         })

@@ -11,7 +11,7 @@ use protocol::AnchorId;
 
 pub(crate) use crate::command::Command;
 use crate::membership::policy::Member;
-use crate::rpc::messages::Digest;
+use crate::rpc::messages::Manifest;
 
 /// How long a follower waits for a silent leader, and how long a leader goes on without hearing
 /// from a quorum. A stall that is shorter than this causes no election.
@@ -43,8 +43,8 @@ pub(crate) type Ballot = alias::LeaderIdOf<Types>;
 pub(crate) enum SnapshotData {
     /// The snapshot is to be taken from the live machine, once a follower is ready to receive it.
     Live,
-    /// Sent by the leader, with the digest of what it encoded.
-    Received(Bytes, Digest),
+    /// Sent by the leader.
+    Received(Bytes, Manifest),
 }
 
 /// Whether a replica answers this leader's heartbeats, and has nearly all its entries.

@@ -192,6 +192,8 @@ pub(crate) enum Source {
     Own(Check),
     /// A leader's, which had this digest when it was encoded.
     Leader(Digest),
+    /// One that this replica has computed from a leader's history, and which had this digest then.
+    Derived(Digest),
 }
 
 /// What speaks for a state being sound.
@@ -203,6 +205,8 @@ pub(crate) enum Provenance {
     Unchecked,
     /// It is a copy of a leader's.
     Copied,
+    /// This replica has computed it from a state on which two others agreed.
+    Derived,
 }
 
 /// The machine's state between two commands, and what is needed to check it.
@@ -256,7 +260,8 @@ impl Snapshots {
         }
         let (replay, sent) = match source {
             Source::Own(check) => (Replay::new(&self.log, &self.baseline, &meta, check), None),
-            Source::Leader(digest) => (None, Some(digest)),
+            Source::Leader(digest) => (None, Some((digest, Provenance::Copied))),
+            Source::Derived(digest) => (None, Some((digest, Provenance::Derived))),
         };
         let index = meta.last_log_id.map_or(0, |last| last.index);
         let (snapshot, provenance, fresh) = on_disk(&self.disk, move |disk| {
@@ -264,7 +269,7 @@ impl Snapshots {
             let found = match (replay, sent) {
                 (Some(replay), _) => replay.check(disk, snapshot.digest)?,
                 (None, None) => Provenance::Unchecked,
-                (None, Some(digest)) if digest == snapshot.digest => Provenance::Copied,
+                (None, Some((digest, provenance))) if digest == snapshot.digest => provenance,
                 (None, Some(_)) => return Err(Error::Damaged { index }),
             };
             Ok::<_, Error>((snapshot, found, LogFile::create(disk)?))

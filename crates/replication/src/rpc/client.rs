@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::channel::Channel;
 use super::connections::{Connection, Connections};
-use super::messages::{MAX_CALLS, Reply, Request};
+use super::messages::{MAX_CALLS, Manifest, Reply, Request};
+use crate::applier::{Applier, Outgoing};
 use crate::divergence::PendingCopy;
 use crate::machine::CHUNK_BYTES;
 use crate::membership::policy::Member;
@@ -183,19 +184,25 @@ impl Client {
         let room =
             if self.connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
         let (sink, mut chunks) = mpsc::channel(room);
+        let applier = self.connections.applier.clone();
         let encoding = self.connections.io_mode.run(move || {
-            let mut sink = ChunkSink { chunks: sink, hasher: blake3::Hasher::new() };
-            snapshot(&mut sink).map(|()| sink.hasher.finalize().into()).map_err(|_| Unavailable)
+            let sink = ChunkSink { chunks: sink, hasher: blake3::Hasher::new() };
+            sink.send(snapshot, &applier).map_err(|_| Unavailable)
         });
         let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
             .map(|chunk| channel.call(Request::Chunk(chunk)))
             .buffered(CHUNKS_IN_FLIGHT)
             .try_for_each(async |_| Ok(()));
-        let (digest, ()) = futures::try_join!(encoding, sending)?;
+        let (manifest, ()) = futures::try_join!(encoding, sending)?;
         let (go_on, compared) = oneshot::channel();
         _ = self.connections.copies.send(PendingCopy { to: self.connection.route.to, go_on });
         compared.await.map_err(|_| Unavailable)?;
-        channel.call(Request::Install(vote, meta, digest, self.connections.log.dissenters())).await
+        let install = Request::Install(vote, meta, manifest, self.connections.log.dissenters());
+        let reply = channel.call(install).await;
+        if manifest.commands_at.is_some() {
+            self.connections.has_new_witness.notify_one();
+        }
+        reply
     }
 }
 
@@ -287,6 +294,27 @@ fn unreachable() -> Unreachable<Types> {
 struct ChunkSink {
     chunks: mpsc::Sender<Bytes>,
     hasher: blake3::Hasher,
+}
+
+impl ChunkSink {
+    fn send(mut self, snapshot: Outgoing, applier: &Applier) -> io::Result<Manifest> {
+        let commands_at = match snapshot {
+            Outgoing::State(encode) => encode(&mut self).map(|()| None)?,
+            Outgoing::Derivation(derivation) => {
+                (derivation.start.encode)(&mut self)?;
+                let is_intact = self.hasher.finalize() == derivation.start.digest;
+                if !is_intact || !derivation.are_commands_intact() {
+                    // Raft tries again, and the live state is then checked and sent instead.
+                    applier.forget_history();
+                    return Err(io::ErrorKind::InvalidData.into());
+                }
+                let commands_at = self.hasher.count() as usize;
+                derivation.write_commands(&mut self)?;
+                Some(commands_at)
+            }
+        };
+        Ok(Manifest { digest: self.hasher.finalize().into(), commands_at })
+    }
 }
 
 impl Write for ChunkSink {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use link::Links;
 use openraft::Membership;
 use protocol::{Address, AnchorId};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -34,6 +34,8 @@ pub(crate) struct Connections {
     pub(crate) stop: CancellationToken,
     pub(crate) members: watch::Receiver<Membership<AnchorId, Member>>,
     pub(crate) copies: mpsc::UnboundedSender<PendingCopy>,
+    /// Notified when a follower has computed its state from this replica's history.
+    pub(crate) has_new_witness: Arc<Notify>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
     pub(crate) muted_until: Arc<Mutex<Option<Instant>>>,
 }

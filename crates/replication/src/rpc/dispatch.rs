@@ -115,10 +115,10 @@ pub(crate) async fn ask_raft(
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }
-        Request::Install(vote, meta, digest, dissenters) => {
+        Request::Install(vote, meta, manifest, dissenters) => {
             node.log.add_dissenters(dissenters.into_iter().filter(|id| *id != node.settings.id));
             let snapshot =
-                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), digest) };
+                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), manifest) };
             let raft = raft.clone();
             let install = async move { raft.install_full_snapshot(vote, snapshot).await };
             Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)

@@ -25,6 +25,16 @@ pub(crate) const MAX_CALLS: usize = 16_384;
 /// The digest of a machine's state.
 pub(crate) type Digest = [u8; 32];
 
+/// What a leader says of the pieces of a snapshot that it has sent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    /// The digest of all of them together.
+    pub(crate) digest: Digest,
+    /// If they hold an earlier state and the commands since, the byte at which those begin. See
+    /// `history`.
+    pub(crate) commands_at: Option<usize>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Call {
     pub(crate) number: u64,
@@ -74,9 +84,9 @@ pub(crate) enum Request {
     TransferLeader(TransferLeaderRequest<Types>),
     /// The next piece of a snapshot.
     Chunk(Bytes),
-    /// The pieces sent on this link are a whole snapshot with this digest, of a state that these voters
+    /// The pieces sent on this link are a whole snapshot, from a leader whose state these voters
     /// dispute.
-    Install(Vote, SnapshotMeta, Digest, BTreeSet<AnchorId>),
+    Install(Vote, SnapshotMeta, Manifest, BTreeSet<AnchorId>),
     Propose(Command),
     /// Asks the leader for an index that covers all that is committed.
     ReadIndex,

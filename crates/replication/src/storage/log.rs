@@ -358,6 +358,7 @@ impl Log {
                 Provenance::Replayed => {}
                 Provenance::Unchecked => header.unchecked_at = Some(count),
                 Provenance::Copied => (header.copied_at, header.unchecked_at) = (Some(count), None),
+                Provenance::Derived => (header.copied_at, header.unchecked_at) = (None, None),
             }
             memory.header.snapshot = Some(snapshot);
             memory.unwritten.header = true;

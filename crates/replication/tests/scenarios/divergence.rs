@@ -173,9 +173,22 @@ fn a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_
     }
 }
 
+/// Has every anchor keep no history from its next start, as if it had just restarted, so that a
+/// follower which needs a snapshot copies the leader's state.
+pub(crate) fn keep_no_history(cluster: &Cluster) {
+    cluster.anchors().for_each(|it| cluster.configure(it, |it| it.max_history_bytes = 0));
+}
+
+fn serving_with_no_history(seed: u64) -> Cluster {
+    let mut cluster = Cluster::new(3, seed);
+    keep_no_history(&cluster);
+    cluster.recovers();
+    cluster
+}
+
 /// A follower has just copied a corrupt leader. Returns the leader, the copy and the sound voter.
 fn with_a_copy_of_a_corrupt_leader(seed: u64) -> (Cluster, [usize; 3]) {
-    let mut cluster = Cluster::serving(3, seed);
+    let mut cluster = serving_with_no_history(seed);
     let roles @ [corrupt, copy, _] = cluster.roles();
     cluster.corrupt_for_good(corrupt);
     cluster.hold(copy);
@@ -238,7 +251,7 @@ fn emptying_the_corrupt_voter_and_then_its_copy_ends_the_dispute_whoever_is_elec
 #[test]
 fn if_the_corrupt_voter_dies_during_a_dispute_a_recovery_has_the_sound_one_and_its_copy_serve() {
     for seed in 0..4 {
-        let mut cluster = Cluster::serving(3, seed);
+        let mut cluster = serving_with_no_history(seed);
         let [sound, corrupt, copy] = cluster.roles();
         cluster.corrupt_for_good(corrupt);
         cluster.hold(copy);
@@ -259,7 +272,7 @@ fn if_the_corrupt_voter_dies_during_a_dispute_a_recovery_has_the_sound_one_and_i
 
 #[test]
 fn a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_keeps_its_state() {
-    let mut cluster = Cluster::serving(3, 0);
+    let mut cluster = serving_with_no_history(0);
     let [corrupt, copy, sound] = cluster.roles();
     cluster.hold(copy);
     cluster.run(ms(2_500));
@@ -310,9 +323,7 @@ fn a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_
     for_seeds("0..4", |seed| copy_a_corrupt_leader_with_no_witness(seed, Cluster::corrupt_state));
 }
 
-/// Bug 236.
 #[test]
-#[should_panic(expected = "the sound copy was lost")]
 fn a_sound_voter_that_is_away_keeps_its_state_although_a_replay_repeats_the_leaders_damage() {
     copy_a_corrupt_leader_with_no_witness(0, Cluster::corrupt_for_good);
 }
@@ -323,6 +334,7 @@ fn with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_
     for anchor in cluster.anchors() {
         cluster.configure(anchor, |it| (it.trust_disk, it.compact_every) = (true, ms(100)));
     }
+    keep_no_history(&cluster);
     cluster.recovers();
     let [corrupt, copy, sound] = cluster.roles();
     cluster.hold(copy);
@@ -343,7 +355,7 @@ fn with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_
 #[test]
 fn a_copy_that_is_elected_goes_on_with_a_dispute_that_only_its_corrupt_leader_has_seen() {
     for seed in 0..4 {
-        let mut cluster = Cluster::serving(3, seed);
+        let mut cluster = serving_with_no_history(seed);
         let [corrupt, copy, sound] = cluster.roles();
         cluster.hold(copy);
         cluster.run(ms(4_000));

@@ -11,6 +11,7 @@ mod elections;
 mod erasure;
 mod founding;
 mod given_up;
+mod histories;
 mod lone_anchors;
 mod membership;
 mod notes;

@@ -3,12 +3,15 @@
 use draftmesh_replication::{Disk, MemoryDisk};
 
 use crate::cluster::{Cluster, ms};
-use crate::divergence::{assert_is_kept, none_serves, recovers_from};
+use crate::divergence::{assert_is_kept, keep_no_history, none_serves, recovers_from};
 use crate::random_faults::for_seeds;
 
 /// A cluster that compacts its logs only when they have grown large.
-fn rarely_compacting(seed: u64) -> Cluster {
+fn rarely_compacting(seed: u64, has_history: bool) -> Cluster {
     let mut cluster = Cluster::new(3, seed);
+    if !has_history {
+        keep_no_history(&cluster);
+    }
     for anchor in cluster.anchors() {
         cluster.configure(anchor, |settings| {
             (settings.compact_every, settings.compact_after_bytes) = (ms(600_000), 400_000);
@@ -30,7 +33,7 @@ fn leave_behind(cluster: &mut Cluster, leader: usize, follower: usize) {
 #[test]
 fn a_sound_voter_that_has_lost_its_vote_keeps_its_state_if_it_can_still_catch_up_from_the_log() {
     for_seeds("0..4", |seed| {
-        let mut cluster = rarely_compacting(seed);
+        let mut cluster = rarely_compacting(seed, false);
         let [corrupt, copy, sound] = cluster.roles();
         leave_behind(&mut cluster, corrupt, copy);
         cluster.corrupt_for_good(corrupt);
@@ -46,15 +49,23 @@ fn a_sound_voter_that_has_lost_its_vote_keeps_its_state_if_it_can_still_catch_up
     });
 }
 
+/// What a follower gets from a leader.
+#[derive(PartialEq)]
+enum Snapshot {
+    NotNeeded,
+    Derived,
+    Copied,
+}
+
 /// A follower stores a damaged state, loses its vote, and is started again. The other follower may
-/// have copied the sound leader meanwhile. Returns the leader and the damaged one.
-fn with_a_damaged_follower_back(is_copied_meanwhile: bool) -> (Cluster, [usize; 2]) {
-    let mut cluster = rarely_compacting(0);
+/// have needed a snapshot from the sound leader meanwhile. Returns the leader and the damaged one.
+fn with_a_damaged_follower_back(snapshot: Snapshot) -> (Cluster, [usize; 2]) {
+    let mut cluster = rarely_compacting(0, snapshot != Snapshot::Copied);
     let [leader, other, damaged] = cluster.roles();
     cluster.configure(damaged, |settings| settings.compact_every = ms(100));
     cluster.restart_after(damaged, |_| {});
     cluster.recovers();
-    if is_copied_meanwhile {
+    if snapshot != Snapshot::NotNeeded {
         leave_behind(&mut cluster, leader, other);
     }
     cluster.isolate(damaged);
@@ -71,16 +82,18 @@ fn with_a_damaged_follower_back(is_copied_meanwhile: bool) -> (Cluster, [usize; 
 
 #[test]
 fn a_damaged_follower_that_has_lost_its_vote_is_repaired_while_the_others_serve() {
-    let (mut cluster, [leader, _]) = with_a_damaged_follower_back(false);
-    cluster.always(ms(6_000), |cluster| cluster.status(leader).serving);
-    recovers_from(&mut cluster, leader);
+    for snapshot in [Snapshot::NotNeeded, Snapshot::Derived] {
+        let (mut cluster, [leader, _]) = with_a_damaged_follower_back(snapshot);
+        cluster.always(ms(6_000), |cluster| cluster.status(leader).serving);
+        recovers_from(&mut cluster, leader);
+    }
 }
 
 /// Bug 238.
 #[test]
 #[should_panic(expected = "two sound anchors serve nothing")]
 fn a_damaged_follower_that_returns_soon_after_the_other_has_copied_the_leader_stops_no_one() {
-    let (mut cluster, [leader, _]) = with_a_damaged_follower_back(true);
+    let (mut cluster, [leader, _]) = with_a_damaged_follower_back(Snapshot::Copied);
     cluster.run(ms(10_000));
     assert!(!none_serves(&cluster), "two sound anchors serve nothing");
     recovers_from(&mut cluster, leader);
@@ -88,7 +101,7 @@ fn a_damaged_follower_that_returns_soon_after_the_other_has_copied_the_leader_st
 
 #[test]
 fn emptying_a_damaged_follower_that_has_returned_to_a_leader_and_its_copy_has_all_serve() {
-    let (mut cluster, [leader, damaged]) = with_a_damaged_follower_back(true);
+    let (mut cluster, [leader, damaged]) = with_a_damaged_follower_back(Snapshot::Copied);
     cluster.run(ms(6_000));
     cluster.restart_after(damaged, MemoryDisk::wipe);
     recovers_from(&mut cluster, leader);

@@ -1,0 +1,155 @@
+//! The last state on which two replicas agreed, and the commands that have been applied since.
+//!
+//! A leader that applies a command wrongly every time cannot find that out by itself, and a copy of
+//! its state would share the fault. So a follower that needs a snapshot is sent this history instead,
+//! and applies the commands for itself. It is then as good a witness as one that never fell behind.
+//!
+//! The history may hold text that has since been erased, so it is never written to a disk. A replica
+//! that has restarted has none until it next agrees with another.
+
+use std::collections::VecDeque;
+use std::io::{self, BufWriter, Write};
+
+use protocol::{Malformed, decode};
+
+use crate::machine::{CHUNK_BYTES, ErasedMachine, SharedEncoder};
+use crate::raft::{Command, LogId};
+use crate::rpc::messages::Digest;
+
+pub(crate) struct History {
+    max_bytes: usize,
+    agreed: Option<AgreedState>,
+    /// The latest checkpoint's index and state, until another replica has agreed with it.
+    candidate: Option<(u64, SharedEncoder)>,
+    /// Those after the agreed state, or after the candidate if there is no such state.
+    commands: VecDeque<(LogId, Command)>,
+    bytes: usize,
+}
+
+#[derive(Clone)]
+pub(crate) struct AgreedState {
+    /// It shares memory with the live state, so it may have gone bad since it had this digest.
+    pub(crate) digest: Digest,
+    pub(crate) encode: SharedEncoder,
+}
+
+/// What a follower needs in order to compute the leader's state for itself.
+pub(crate) struct Derivation {
+    pub(crate) start: AgreedState,
+    commands: Vec<(LogId, Command)>,
+}
+
+impl History {
+    pub(crate) fn new(max_bytes: usize) -> Self {
+        Self { max_bytes, agreed: None, candidate: None, commands: VecDeque::new(), bytes: 0 }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        *self = Self::new(self.max_bytes);
+    }
+
+    pub(crate) fn add_command(&mut self, entry: LogId, command: &Command) {
+        if self.agreed.is_none() && self.candidate.is_none() {
+            return;
+        }
+        self.bytes += memory_of(command);
+        self.commands.push_back((entry, command.clone()));
+        if self.bytes > self.max_bytes {
+            self.clear();
+        }
+    }
+
+    pub(crate) fn add_checkpoint(&mut self, index: u64, state: SharedEncoder) {
+        if self.agreed.is_none() {
+            self.clear();
+        }
+        self.candidate = (self.max_bytes > 0).then_some((index, state));
+    }
+
+    /// Begins the history at this checkpoint, unless a later one has replaced it. Returns the state
+    /// at which it began before, which may take a while to free.
+    pub(crate) fn agree(&mut self, index: u64, digest: Digest) -> Option<AgreedState> {
+        let (_, encode) = self.candidate.take_if(|(candidate, _)| *candidate == index)?;
+        let covered = self.commands.partition_point(|(entry, _)| entry.index < index);
+        self.bytes -= self.commands.drain(..covered).map(|(_, it)| memory_of(&it)).sum::<usize>();
+        self.agreed.replace(AgreedState { digest, encode })
+    }
+
+    pub(crate) fn derivation(&self) -> Option<Derivation> {
+        let start = self.agreed.clone()?;
+        Some(Derivation { start, commands: self.commands.iter().cloned().collect() })
+    }
+}
+
+fn memory_of(command: &Command) -> usize {
+    size_of::<(LogId, Command)>() + command.bytes.len()
+}
+
+impl Derivation {
+    pub(crate) fn are_commands_intact(&self) -> bool {
+        self.commands.iter().all(|(entry, command)| command.verified(*entry).is_ok())
+    }
+
+    pub(crate) fn write_commands(&self, sink: &mut dyn Write) -> io::Result<()> {
+        let commands = Vec::from_iter(self.commands.iter().map(|(_, command)| command));
+        let buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
+        postcard::to_io(&commands, buffered).map_err(io::Error::other)?.flush()
+    }
+}
+
+/// Brings `twin` to the state that a [`Derivation`] leads to, given its two parts as they were sent.
+pub(crate) fn derive(
+    twin: &mut dyn ErasedMachine,
+    start: &[u8],
+    commands: &[u8],
+) -> Result<(), Malformed> {
+    twin.restore(start)?;
+    let commands: Vec<Command> = decode(commands)?;
+    commands.into_iter().try_for_each(|command| twin.apply(&command.bytes).map(drop))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use protocol::AnchorId;
+
+    use super::*;
+    use crate::raft::Ballot;
+
+    fn add_commands(history: &mut History, indexes: std::ops::Range<u64>) {
+        for index in indexes {
+            let entry = LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, index);
+            history.add_command(entry, &Command::new(vec![0; 1_000]));
+        }
+    }
+
+    fn held(history: &History) -> Option<Vec<u64>> {
+        Some(history.derivation()?.commands.iter().map(|(entry, _)| entry.index).collect())
+    }
+
+    #[test]
+    fn a_history_begins_at_the_last_checkpoint_that_was_agreed() {
+        let mut history = History::new(10_000);
+        for index in [0, 3, 6] {
+            history.add_checkpoint(index, Arc::new(|_| Ok(())));
+            add_commands(&mut history, index + 1..index + 3);
+            history.agree(3, [0; 32]);
+        }
+        assert_eq!(held(&history).unwrap(), [4, 5, 7, 8]);
+        history.agree(6, [0; 32]);
+        assert_eq!(held(&history).unwrap(), [7, 8]);
+    }
+
+    #[test]
+    fn a_history_that_outgrows_its_limit_is_freed_and_no_late_agreement_revives_it() {
+        let (mut history, state): (_, SharedEncoder) = (History::new(10_000), Arc::new(|_| Ok(())));
+        history.add_checkpoint(0, state.clone());
+        history.agree(0, [0; 32]);
+        history.add_checkpoint(1, state.clone());
+        add_commands(&mut history, 2..20);
+        history.agree(1, [0; 32]);
+        assert!(held(&history).is_none() && history.commands.is_empty());
+        assert_eq!(Arc::strong_count(&state), 1);
+    }
+}
