@@ -79,4 +79,14 @@ it fails if an unchecked state is copied, and still fails if such a state become
 On real processes, over 6,000 streams went through 75 faults, among them forced recoveries, emptied disks and replaced anchors, with a retention of 20 or 30 s. No promise broke, no checksum raised a false alarm, and no replay was left unchecked.
 Two faults were found and fixed, which are bugs [337](bug-337-snapshot-is-used-before-it-is-verified.md) and [338](bug-338-check-overtakes-a-slow-snapshot.md). The claim that no fix is possible was found to be too strong.
 
-The history, and the learners' part in a dispute, have had no independent check, and have run only in simulated time.
+A third check was of the history, and of the learners' part in a dispute. Two tests fail if the learners are not asked. With the real limit on the history, the nine older tests that fail do so where they wait for the damage to spread, or for the service to stop.
+The scenarios of eight of them were run again without those waits, in 90 runs, and each ended with no damage, every running anchor serving, and no sound disk emptied. So they still test the copy that a leader with no history sends, as strictly as before.
+
+In 200 seeded runs, one anchor of three had lasting damage amid cuts, kills, changes of leader and an emptied disk. All three ended sound and serving in 171 runs with the history, and in 132 without it.
+The damage reached all three in 3 runs with it, and in 9 without. In each of those 3, the only sound voter's disk had been emptied during a dispute. The rest waited for an operator. In 100 runs with four or five anchors, a sound one was always left.
+On real processes, five runs of 90 s with a retention of 25 s, with emptied disks, replaced anchors and forced recoveries, broke no promise and raised no false alarm.
+
+Two anchors that make the same mistake outvote a sound one, and now do so even if one of them has no vote.
+
+With `--storage-mib 64` filled, a follower that installed a snapshot peaked at 258, 313 and 364 MiB, and at 237, 325 and 355 MiB before this fix. The default storage was not filled.
+Such a follower keeps its last checked state until it has computed the new one. Freeing that first was tried, and gave 276, 356 and 351 MiB, so it was taken out again.

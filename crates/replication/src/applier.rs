@@ -295,8 +295,8 @@ impl RaftStateMachine<Types> for Applier {
             .await
     }
 
-    /// Offers the live state machine as the snapshot to send to a follower. It is newer than the
-    /// stored snapshot, needs no disk, and holds nothing that has been erased.
+    /// Offers the live state machine, or the history that leads to it, as the snapshot to send to a
+    /// follower. It is newer than the stored snapshot, and needs no disk.
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let meta = self.meta();
         Ok(meta.last_log_id.map(|_| Snapshot { meta, snapshot: SnapshotData::Live }))
