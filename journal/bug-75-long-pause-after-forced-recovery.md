@@ -63,3 +63,7 @@ some reply pauses for over 2 s anyway.
 A second check read the prefill during the outage. Its token is dropped before anything is appended, and a stream that the anchor is given replaces the prefill of the same id.
 No test had compared the tokens afterwards, so `prefilling_during_an_outage_changes_no_token_and_leaves_no_room_reserved` now does. It ends outages during and after the prefill, with a forced recovery or the third anchor's return,
 while one anchor has an older disk. Every reply equalled the oracle's, and no KV room stayed reserved.
+
+## A later breach
+On 924c784, beside the test suite, the fourth of four losses paused 7 of 418 replies for over 8.5 s, and for 8.63 s at most. In a second run, while that load ended, the longest pause was 7.65 s, and 7.34 s for 7f62e5f beside it.
+In all three runs the command took longer at each recovery. In the run that failed, it went from 0.7 to 3.0 s. That has not been traced, and no test shows it yet.

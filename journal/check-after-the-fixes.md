@@ -360,9 +360,16 @@ No run had a token that was wrong, lost or repeated. No node's log had a panic, 
 | 104006 | 1 | A15 | One unstreamed reply of 794 tokens took 90.2 s, and came whole. | Probably the machine. Even the recorders stalled for up to 3.1 s. |
 | 104009 | 1 | B9 | With the usual 600 peers, replies took 59.3 ms a token at p99, against 59.0 with none. At p50 they took 44.8 against 47.8. | Probably the machine. Those peers ran first, and the load fell from 291 to 92 during the run. |
 
-Those three were not run again on a quiet machine. In `bad_peers`, whole replies at p99 took 0.98 times as long with liars as with no peers, and 0.99 times with peers that were cut off. The falling load makes those figures rough too.
+Those three seeds were run once more on 924c784, side by side on an otherwise idle machine, and broke nothing. In the first run of `bad_peers`, whole replies at p99 took 0.98 times as long with liars as with no peers, and 0.99 times with peers that were cut off. The falling load makes those figures rough too.
 
 The separate test of clients that never leave their connections flagged four broken streams in seed 104007. Each broke as its own gateway lost power, so no promise was broken.
 
 Three anchors also served with the longest possible grace, as the page of [bug 379](bug-379-endless-grace-stops-every-anchor.md) says.
 This check did not run `requests`, `solo`, `pilot`, `second_failure`, `two_return`, `other_model`, `--trust-disk` or a real model, and does not cover the changes that came after c3a0c6b3.
+The only later change of code was the last part of the fix of [bug 236](bug-236-damage-that-a-replay-repeats.md), whose page has the runs that checked it.
+
+The cases that first showed bugs 1 to 79 were run on c3a0c6b3. Ten could not set themselves up on the crowded machine, and were run on 924c784. Of all 79, 76 held. These three did not:
+
+- That of [bug 79](bug-79-restart-after-a-death.md), which is open.
+- That of peers that echo forced tokens, at a load of 287. Replies took 1.24 times the passes that they took with no peers, which themselves ranged from 30 to 81. At loads of 65 and 35, the ratio was 1.00.
+- That of [bug 75](bug-75-long-pause-after-forced-recovery.md#a-later-breach), by 0.13 s, at a load of 54.
