@@ -13,6 +13,14 @@ fn detach(cluster: &mut Cluster, reader: u64, was_sent: bool) {
     _ = cluster.act(1, StreamAction::Detach { reader: ReaderId(reader), was_sent });
 }
 
+/// That reader's gateway is first paused for twice the grace.
+fn assert_kept_until_the_second_reader_has_sent_it(cluster: &mut Cluster) {
+    cluster.run(2 * GRACE, &[0, 1, 2]);
+    assert!(cluster.progress(1).is_some());
+    detach(cluster, 2, true);
+    assert_eq!(cluster.progress(1), None);
+}
+
 #[test]
 fn an_unstored_stream_is_erased_a_grace_period_after_its_reader_has_left() {
     for finishes in [false, true] {
@@ -37,11 +45,7 @@ fn only_the_latest_reader_of_an_unstored_stream_can_have_it_erased() {
         let mut cluster = Cluster::new();
         (1..=2).for_each(|reader| attach(&mut cluster, reader));
         detach(&mut cluster, 1, was_sent);
-        // The second reader's gateway is paused for all this time.
-        cluster.run(2 * GRACE, &[0, 1, 2]);
-        assert!(cluster.progress(1).is_some());
-        detach(&mut cluster, 2, true);
-        assert_eq!(cluster.progress(1), None);
+        assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
     }
 }
 
@@ -111,10 +115,7 @@ fn a_request_that_was_given_up_does_not_disturb_its_repeat_in_either_order() {
         }
         attach(&mut cluster, 2);
         detach(&mut cluster, 1, false);
-        cluster.run(2 * GRACE, &[0, 1, 2]);
-        assert!(cluster.progress(1).is_some());
-        detach(&mut cluster, 2, true);
-        assert_eq!(cluster.progress(1), None);
+        assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
     }
 }
 

@@ -9,13 +9,19 @@ use crate::notes::Command;
 use crate::random_faults::for_seeds;
 use crate::sockets::Firewall;
 
+/// Also returns the leader, that follower and the other.
+fn with_a_follower_held_past_a_compaction(seed: u64) -> (Cluster, [usize; 3]) {
+    let mut cluster = Cluster::serving(3, seed);
+    let roles @ [_, copy, _] = cluster.roles();
+    cluster.hold(copy);
+    cluster.run(COMPACT_EVERY + ms(300 * (seed % 12)));
+    (cluster, roles)
+}
+
 #[test]
 fn a_leader_that_goes_bad_while_both_followers_are_away_damages_no_disk() {
     for_seeds("0..4", |seed| {
-        let mut cluster = Cluster::serving(3, seed);
-        let [corrupt, copy, sound] = cluster.roles();
-        cluster.hold(copy);
-        cluster.run(COMPACT_EVERY + ms(300 * (seed % 12)));
+        let (mut cluster, [corrupt, _, sound]) = with_a_follower_held_past_a_compaction(seed);
         cluster.corrupt_state(corrupt);
         cluster.kill(sound);
         cluster.run(COMPACT_EVERY);
@@ -77,10 +83,7 @@ fn a_leader_whose_stored_snapshot_has_gone_bad_is_still_copied_and_stores_a_good
 #[test]
 fn damage_that_the_last_checked_state_shares_reaches_neither_a_copy_nor_a_disk() {
     for_seeds("0..4", |seed| {
-        let mut cluster = Cluster::serving(3, seed);
-        let [corrupt, copy, sound] = cluster.roles();
-        cluster.hold(copy);
-        cluster.run(COMPACT_EVERY + ms(300 * (seed % 12)));
+        let (mut cluster, [corrupt, _, sound]) = with_a_follower_held_past_a_compaction(seed);
         cluster.state(corrupt).old_record.damage();
         cluster.kill(sound);
         cluster.run(COMPACT_EVERY * (seed % 2) as u32);
