@@ -95,5 +95,5 @@ finished elsewhere, and it came back sound. A gateway exited at its next chat. T
 and [each request copied and hashed the whole page](bug-242-requests-copy-the-page.md). The random histories had stopped checking that replies only grow during a cancellation or an erasure, and now exempt only
 the erased stream. An anchor's memory was not measured with every kind of record full.
 
-A third was of the seals on the clock, the anchors' table and the placements. In the code, the state changes only as a command is applied or a snapshot is decoded, and both seal it again. The runs on real processes for
-[bug 236](bug-236-damage-that-a-replay-repeats.md) raised no false alarm. The seal also covers the terminals' counts and the streams that await revival, so it costs more than was measured when there are many of those.
+A third was of the checksums on the clock, the anchors' table and the placements. In the code, the state changes only as a command is applied or a snapshot is decoded, and both make its checksum again. The runs on real processes for
+[bug 236](bug-236-damage-that-a-replay-repeats.md) raised no false alarm. That checksum also covers the terminals' counts and the streams that await revival, so it costs more than was measured when there are many of those.

@@ -86,7 +86,7 @@ impl Local {
 
     pub(crate) fn state(&self) -> MutexGuard<'_, State> {
         let state = self.unverified_state();
-        state.verify_seal();
+        state.verify_checksum();
         state
     }
 

@@ -16,12 +16,12 @@ mod decisions;
 mod entries;
 mod exits;
 mod expiring;
+mod field_checksums;
 mod grace_backstop;
 mod holders;
 mod revival;
 mod roster;
 mod running;
-mod seals;
 mod stranded;
 mod stream;
 mod target;
@@ -76,9 +76,9 @@ const TENTH: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub(crate) struct State {
-    /// The checksum of the small fields, as the last command left them. See [`seals`].
+    /// The checksum of the small fields, as the last command left them. See [`field_checksums`].
     #[serde(skip)]
-    seal: Option<u64>,
+    fields_checksum: Option<u64>,
     /// The ledger's clock. Only the leader's decisions move it, so it stops without a quorum.
     now: Duration,
     /// The retention clock, which slow rounds put ahead of the ledger's. It has a checksum, since a
@@ -345,9 +345,9 @@ impl State {
     }
 
     pub(crate) fn apply(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
-        self.verify_seal();
+        self.verify_checksum();
         let outcome = self.carry_out(command, events);
-        self.seal();
+        self.update_checksum();
         outcome
     }
 

@@ -105,7 +105,7 @@ impl RunningStreams {
     }
 
     pub(super) fn insert(&mut self, mut stream: Running) {
-        stream.seal();
+        stream.update_checksum();
         self.remove(stream.request.stream);
         self.ids.insert(stream.request.stream);
         self.totals.count(&stream, Summary::of(&stream), 1);
@@ -115,7 +115,7 @@ impl RunningStreams {
     pub(super) fn remove(&mut self, id: StreamId) -> Option<Running> {
         let stream = self.streams.remove(&id);
         verify(stream.is_some() == self.ids.remove(&id));
-        stream.iter().for_each(Running::verify_seal);
+        stream.iter().for_each(Running::verify_checksum);
         stream.inspect(|it| self.totals.count(it, Summary::of(it), -1))
     }
 
@@ -223,14 +223,14 @@ impl Summary {
 
 impl<'a> StreamMut<'a> {
     fn new(stream: &'a mut Running, totals: &'a mut Totals) -> Self {
-        stream.verify_seal();
+        stream.verify_checksum();
         Self { before: Summary::of(stream), stream, totals }
     }
 }
 
 impl Drop for StreamMut<'_> {
     fn drop(&mut self) {
-        self.stream.seal();
+        self.stream.update_checksum();
         let (before, after) = (self.before, Summary::of(self.stream));
         if after != (Summary { context: after.context, ..before }) {
             self.totals.count(self.stream, before, -1);
@@ -266,7 +266,7 @@ impl Deref for RunningStreams {
 
 impl From<Streams> for RunningStreams {
     fn from(mut streams: Streams) -> Self {
-        streams.values_mut().for_each(Running::seal);
+        streams.values_mut().for_each(Running::update_checksum);
         let ids = streams.keys().copied().collect();
         let mut running = Self { streams, ids, totals: Totals::default() };
         running.recount(0);
@@ -277,7 +277,7 @@ impl From<Streams> for RunningStreams {
 impl Serialize for RunningStreams {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         verify(self.streams.keys().eq(&self.ids));
-        self.streams.values().for_each(Running::verify_seal);
+        self.streams.values().for_each(Running::verify_checksum);
         self.streams.serialize(serializer)
     }
 }

@@ -52,9 +52,10 @@ pub(crate) struct Running {
     /// When a client was last known to be reading the stream or asking for it.
     pub followed: Duration,
     pub crashes: Crashes,
-    /// The checksum of all but its text, as its last change left it. See [`seals`](super::seals).
+    /// The checksum of all but its text, as its last change left it. See
+    /// [`field_checksums`](super::field_checksums).
     #[serde(skip)]
-    pub(super) seal: u64,
+    pub(super) fields_checksum: u64,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
@@ -149,7 +150,7 @@ impl Running {
             wait: Some(Wait { since: now, prefill_tokens: to.prefill_tokens, revision }),
             followed: now,
             crashes: Crashes::default(),
-            seal: 0,
+            fields_checksum: 0,
         }
     }
 

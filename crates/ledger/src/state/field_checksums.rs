@@ -1,7 +1,7 @@
 //! Checksums on the parts of the state that change in place: the clock, the anchors' table, the
 //! placements and the like.
 //!
-//! Such a checksum, or *seal*, is [verified](protocol::integrity) before each change and made again
+//! Such a checksum is [verified](protocol::integrity) before each change and made again
 //! after it. The state has one for its small fields, which every reader verifies too, and each running
 //! stream has its own. A leader verifies what a round was based on after it has planned that round,
 //! so damage that strikes during the planning is found as well.
@@ -13,19 +13,19 @@ use super::{Anchor, Running, State};
 use crate::decision::Decision;
 
 impl State {
-    pub(super) fn seal(&mut self) {
-        self.seal = Some(self.checksum());
+    pub(super) fn update_checksum(&mut self) {
+        self.fields_checksum = Some(self.compute_checksum());
     }
 
     /// Stops this node if one of the small fields has gone bad.
-    pub(crate) fn verify_seal(&self) {
-        verify(self.seal.is_none_or(|seal| seal == self.checksum()));
+    pub(crate) fn verify_checksum(&self) {
+        verify(self.fields_checksum.is_none_or(|it| it == self.compute_checksum()));
     }
 
     /// Stops this node if it may have made these decisions from something that has gone bad. Damage to
     /// a stream that none of them names can only have misjudged the load.
     pub(crate) fn verify_grounds(&self, decisions: &[Decision]) {
-        self.verify_seal();
+        self.verify_checksum();
         for decision in decisions {
             if let Decision::Migrate { stream, .. }
             | Decision::SetStandby { stream, .. }
@@ -33,14 +33,14 @@ impl State {
             | Decision::Abort { stream, .. }
             | Decision::Park { stream, .. } = decision
             {
-                self.running.get(stream).into_iter().for_each(Running::verify_seal);
+                self.running.get(stream).into_iter().for_each(Running::verify_checksum);
             }
         }
     }
 
     /// The fields that are left out can be large, and have checksums of their own. They are named so
     /// that a new field cannot be forgotten.
-    fn checksum(&self) -> u64 {
+    fn compute_checksum(&self) -> u64 {
         let Self {
             now,
             overruns,
@@ -55,7 +55,7 @@ impl State {
             roster,
             terminals,
             target,
-            seal: _,
+            fields_checksum: _,
             retention_now: _,
             grace_backstop: _,
             pending: _,
@@ -73,15 +73,16 @@ impl State {
             changes: _,
         } = self;
         let times = (now, overruns, last_crash, last_outage, last_end);
-        let anchors = anchors.iter().fold(0, |sum, anchor| checksum(&(sum, anchor.checksum())));
+        let anchors =
+            anchors.iter().fold(0, |sum, anchor| checksum(&(sum, anchor.compute_checksum())));
         let nodes = (leader, anchors, gateways, roster, terminals, target);
         checksum(&(times, nodes, submissions, revivals))
     }
 }
 
 impl Anchor {
-    /// This only counts its streams, since each of them has its owner under its own seal.
-    fn checksum(&self) -> u64 {
+    /// This only counts its streams, since each of them has its owner under its own checksum.
+    fn compute_checksum(&self) -> u64 {
         let Self {
             member,
             session,
@@ -101,16 +102,16 @@ impl Anchor {
 }
 
 impl Running {
-    pub(super) fn seal(&mut self) {
-        self.seal = self.checksum();
+    pub(super) fn update_checksum(&mut self) {
+        self.fields_checksum = self.compute_checksum();
     }
 
-    pub(super) fn verify_seal(&self) {
-        verify(self.seal == self.checksum());
+    pub(super) fn verify_checksum(&self) {
+        verify(self.fields_checksum == self.compute_checksum());
     }
 
     /// Of the request, this takes only what is read after an owner has verified all of it.
-    fn checksum(&self) -> u64 {
+    fn compute_checksum(&self) -> u64 {
         let Self {
             request,
             placement,
@@ -126,7 +127,7 @@ impl Running {
             logprobs: _,
             origins: _,
             checksums: _,
-            seal: _,
+            fields_checksum: _,
         } = self;
         let asked = (request.account, request.background, request.generation.max_tokens);
         let place = (placement, cached_at, mirrored, earlier_copies, orphaned, epoch);
@@ -136,7 +137,7 @@ impl Running {
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.verify_seal();
+        self.verify_checksum();
         Self::serialize(self, serializer)
     }
 }
@@ -144,7 +145,7 @@ impl Serialize for State {
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut state = Self::deserialize(deserializer)?;
-        state.seal();
+        state.update_checksum();
         Ok(state)
     }
 }
