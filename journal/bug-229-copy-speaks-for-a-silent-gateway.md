@@ -38,9 +38,18 @@ No node can tell this from a machine that was moved and not copied. Take two run
 The anchors, the new process and its neighbours get exactly the same messages in both, so they act alike. In the first run the streams whose clients have left are promised to end after `--grace`, and in the second those streams are promised to go on.
 Nor can the new process tell by itself. Its clocks, its lost links and its random numbers are the same in both runs. A gateway that took a new id whenever it had lost its links would keep the second promise by breaking the first after every pause.
 
-Only the hypervisor knows the difference. Some say so through a VM generation ID, which draftmesh does not read. Stopping the gateway before its machine is copied prevents the bug.
+A VM generation ID, which some hypervisors offer and draftmesh does not read, would not tell the runs apart either. It changes whenever saved memory is started, whether or not the old machine still runs.
+A gateway that took a new id at that change would keep the second promise on those hypervisors, and break the first there. Stopping the gateway before its machine is copied prevents the bug.
 
-Two smaller gaps remain. A neighbour that cannot read the copy's file, as between containers, reports an exit with no count, and that is believed. And a count that no anchor had committed is lost if those that heard it restart.
+Two smaller gaps remain, which that argument does not cover.
+
+- A count that no anchor had committed is lost if those that heard it restart. They then know no more than if they had never heard it.
+- A neighbour that cannot read the copy's file reports an exit with no count, and that is believed. That was so under the Debian package, which was [bug 442](bug-442-anchor-cannot-read-the-count.md).
+  It is still so under `compose.yml`, where each container has its own `/dev/shm`.
+
+The second gap has a fix left to try. The containers could share a folder in memory that the gateway's user can write to, also after a reboot. Or the anchor could pass the gateway its own file, open for writing, through the lock's socket.
+Neither has been built, since the containers have never been run, and the second would have a gateway write to files that any local process can send it.
+Disbelieving every exit that has no count would be worse: a client that waited on a hung gateway in a container would lose its reply, as in [bug 195](bug-195-hung-gateway-is-killed.md), with no copy at all.
 
 ## Test
 - With real gateways and whole anchors, `a_gateway_and_its_copy_each_keep_their_replies_while_only_the_other_is_heard` and `a_gateway_keeps_its_reply_if_its_copy_starts_while_it_is_cut_off`.

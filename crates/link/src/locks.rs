@@ -83,12 +83,12 @@ pub(crate) fn of_this_machine() -> Option<&'static dyn Locks> {
 /// its gateway's count of ticks, and one more byte while that is linked.
 #[cfg(target_os = "linux")]
 mod linux {
-    use std::fs::{DirEntry, File, read, read_dir, read_link, remove_file};
+    use std::fs::{DirEntry, File, Permissions, read, read_dir, read_link, remove_file};
     use std::hash::{DefaultHasher, Hash, Hasher};
     use std::io::{self, ErrorKind};
     use std::num::NonZeroU32;
     use std::os::linux::net::SocketAddrExt;
-    use std::os::unix::fs::FileExt;
+    use std::os::unix::fs::{FileExt, PermissionsExt};
     use std::os::unix::net::{SocketAddr, UnixDatagram};
     use std::path::Path;
     use std::sync::OnceLock;
@@ -101,6 +101,9 @@ mod linux {
     const MARKER_SUFFIX: &str = ".draftmesh-gateway";
     /// How many markers of gateways that have exited are kept.
     const MARKERS_KEPT: usize = 1024;
+    /// The anchor beside a gateway runs as another user, and the services' umask would shut it out.
+    /// The gateway writes only through the descriptor with which it made the file.
+    const MARKER_MODE: u32 = 0o444;
     const COUNT_BYTES: u64 = size_of::<u64>() as u64;
 
     struct AbstractSockets(NonZeroU32);
@@ -183,6 +186,7 @@ mod linux {
     fn create_marker(gateway: GatewayId, machine: NonZeroU32) -> Option<File> {
         let folder = Path::new(MARKERS);
         let marker = File::create_new(folder.join(marker(gateway))).ok()?;
+        _ = marker.set_permissions(Permissions::from_mode(MARKER_MODE));
         prune_markers(folder, machine, MARKERS_KEPT);
         Some(marker)
     }
@@ -235,6 +239,16 @@ mod linux {
         }
     }
 
+    /// Bug 442. No usable umask gives this mode, so it cannot have come from that of the test.
+    #[test]
+    fn every_user_can_read_a_gateways_count_whatever_its_umask() {
+        let lock = super::GatewayLock::take(&crate::Tcp, 1 << 29 | std::process::id());
+        let path = Path::new(MARKERS).join(marker(lock.gateway));
+        let mode = path.metadata().unwrap().permissions().mode();
+        remove_file(path).unwrap();
+        assert_eq!(mode & 0o777, 0o444);
+    }
+
     #[test]
     fn a_lock_that_was_taken_on_a_copy_of_this_machine_is_not_free() {
         let locks = of_this_machine().unwrap();
@@ -244,7 +258,7 @@ mod linux {
     }
 
     #[test]
-    fn a_lock_that_was_seenheld_becomes_free_although_its_gateway_left_no_marker() {
+    fn a_lock_that_was_seen_held_becomes_free_although_its_gateway_left_no_marker() {
         let locks = of_this_machine().unwrap();
         let gateway = GatewayId::new(Some(locks.machine()), 1 << 31 | std::process::id());
         let socket = UnixDatagram::bind_addr(&address(gateway).unwrap()).unwrap();
@@ -280,7 +294,7 @@ mod linux {
     }
 
     #[test]
-    fn a_lock_isheld_by_one_gateway_until_that_drops_it() {
+    fn a_lock_is_held_by_one_gateway_until_that_drops_it() {
         let take = || super::GatewayLock::take(&crate::Tcp, std::process::id());
         let (locks, first) = (of_this_machine().unwrap(), take());
         let gateway = first.gateway;
