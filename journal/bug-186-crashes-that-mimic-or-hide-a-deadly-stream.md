@@ -40,4 +40,8 @@ These are expected to fail.
 ## Independent check
 The first test and `a_stream_that_kills_its_owners_is_ended_and_those_that_died_with_it_go_on` give the ledger the same crashes, and ask for opposite ends. None of the sources above can part them, since a deadly stream
 and a kill from outside can leave the same trace in each. Nor can a trial in a child process, since memory that the child uses up can still have the anchor killed.
+
+A second check asked whether a stream could be ended only for crashes that leave a trace, such as a panic or a growth of memory. But a fault in a driver can reset the machine, which leaves no more than a cut of power does.
+The case that first showed [bug 67](bug-67-stream-crashes-anchors-after-a-token.md) also kills each owner from outside, and requires that the stream is ended.
+
 Never ending a stream would pass the first test, but would let a deadly one crash anchors for ever. For the second test, any count of crashes that ends the stream can also be reached by chance, as the attempt showed.

@@ -24,6 +24,9 @@ since each seal lists it. A clock that was plainly never set dates nothing.
 The thief's key stays if it has no date, or is dated before the seal. That takes a wrong clock, as on a machine that runs on from its image, or a revocation that no grown cluster had yet recorded.
 The grants are then exactly those of an honest key that a recovery lost, so any rule keeps both or neither. Keeping neither was the first attempt, which would lose keys after ordinary recoveries with every clock right.
 
+A recovery is allowed to lose a key, but the same grants arise without one. An honest operator adds a key on the real cluster, and hers is later retired on the regrown copy, with every clock right. That key was confirmed, and must stay.
+Both clusters grew from one image, so neither can tell which of them is the copy. `a_key_that_the_real_cluster_confirmed_outlasts_its_authors_retirement_on_a_regrown_copy` differs from the open test only in its names.
+
 ## Test
 - `a_key_that_a_revoked_operator_adds_after_an_old_copy_has_grown_is_revoked`, which used to be expected to fail
 - `a_chain_of_keys_falls_although_the_old_copy_grows_in_the_middle_of_it_and_seals_them`

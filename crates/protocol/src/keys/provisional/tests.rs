@@ -208,6 +208,16 @@ fn a_clock_that_was_never_set_revokes_no_key_that_a_recovery_lost() {
     }
 }
 
+/// This takes no recovery and no wrong clock. The grants are those of the next test.
+#[test]
+fn a_key_that_the_real_cluster_confirmed_outlasts_its_authors_retirement_on_a_regrown_copy() {
+    let real = after(grown(image()), several(), [("bob", add("dee"))]);
+    let regrown = after(grown(image()), several(), [("ann", revoke("bob"))]);
+    for (kept, other) in [(&real, &regrown), (&regrown, &real)] {
+        assert_eq!(names(&reading(kept.clone(), &[other])), ["ann", "cy", "dee"]);
+    }
+}
+
 /// See `journal/bug-235-revoked-operator-on-a-regrown-pilot.md`.
 #[test]
 #[should_panic(expected = "the revoked operator has a key again")]
