@@ -341,6 +341,8 @@ since changed; [a table below](#old-words) translates them.
 - [388](bug-388-late-opening-keeps-an-unstored-response.md) (open): an unstored response that is opened too late for its client is kept.
 - [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
 - [390](bug-390-slow-commits-stretch-a-lease.md) (open): slow commits stretch a silent anchor's lease, so its replies pause for over 5 s.
+- [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
+- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -21,7 +21,7 @@ Both are worse than an outage that one command ends, so the anchors wait. The co
 One lost disk is enough if the third founder has never stored an entry, and has not yet lost its vote. That looks just like a run in which it committed with the second, and was then replaced by a new server.
 The first command could wait for every founder, but then the death of one would stop a new cluster until it had lost its vote, and with `--trust-disk` for good.
 
-If one of the two disks is an old copy and not empty, no anchor can tell that more than one was lost, and they still serve from the longest log.
+If one of the two disks is an old copy and not empty, no anchor can tell that more than one was lost, and they still serve from the longest log. That is [bug 443](bug-443-old-copy-hides-a-second-lost-disk.md).
 
 ## Test
 `two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date` used to pass. It has the same steps, and is now expected to fail.

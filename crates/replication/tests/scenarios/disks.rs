@@ -2,6 +2,7 @@
 
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
 
+use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::{Command, Notes};
 
@@ -170,6 +171,41 @@ fn an_empty_disk_does_not_help_elect_a_replica_that_is_behind() {
 #[test]
 fn an_old_disk_does_not_help_elect_a_replica_that_is_behind() {
     forgetting_loses_nothing(MemoryDisk::roll_back);
+}
+
+/// Anchor 0 is cut off and the disk of 1 is copied. Later 1 starts from that copy, and 2 loses its disk.
+fn with_an_old_disk_and_an_empty_one(meanwhile: fn(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::serving(3, 16);
+    cluster.record_memberships();
+    cluster.run(ms(100));
+    cluster.isolate(0);
+    cluster.commits_through(&[1, 2]);
+    cluster.set_idle(true);
+    cluster.run(ms(100));
+    let old = cluster.disk(1).copy();
+    meanwhile(&mut cluster);
+    cluster.restart_after(1, |disk| disk.roll_back(&old));
+    cluster.restart_after(2, MemoryDisk::wipe);
+    cluster.heal();
+    cluster.set_idle(false);
+    cluster
+}
+
+/// No anchor can tell this from the next test.
+#[test]
+fn a_disk_that_has_missed_nothing_serves_beside_an_empty_one_and_one_that_was_cut_off() {
+    with_an_old_disk_and_an_empty_one(|_| {}).recovers();
+}
+
+/// See `journal/bug-443-old-copy-hides-a-second-lost-disk.md`.
+#[test]
+#[should_panic(expected = "they serve without a commit")]
+fn an_old_disk_and_an_empty_one_do_not_serve_without_what_only_they_had_committed() {
+    let mut cluster = with_an_old_disk_and_an_empty_one(|it| keep(it, 1, "on two disks"));
+    cluster.allow_splits();
+    cluster.run(ms(5_000));
+    let is_wrong = |it| cluster.status(it).serving && cluster.state(it).kept.is_empty();
+    assert!(!cluster.anchors().any(is_wrong), "they serve without a commit");
 }
 
 #[test]
