@@ -7,6 +7,8 @@ mod catch_up;
 mod connection;
 mod departures;
 mod discovery;
+#[cfg(test)]
+pub(crate) mod fixtures;
 mod ids;
 mod openings;
 mod page;

@@ -42,7 +42,7 @@ pub enum Reasoning {
 }
 
 /// The parts of a reply that some newly arrived text has made certain.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ReplyParts {
     /// The model's thinking.
     pub reasoning: String,
@@ -111,6 +111,11 @@ impl ReplyParser {
     /// Whether the next token is part of the reasoning.
     pub fn is_reasoning(&self) -> bool {
         self.section == Section::Reasoning
+    }
+
+    /// The text that it holds back, such as a call that is not yet whole.
+    pub fn held(&self) -> &str {
+        &self.held
     }
 
     /// Takes more text.

@@ -4,11 +4,14 @@
 use std::mem;
 use std::sync::Arc;
 
+use serde::Serialize;
+
 use crate::{Finish, Request, Token, Tokenizer};
 
 /// Finds the token with which a reply is complete.
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub struct Ending {
+    #[serde(skip)]
     tokenizer: Arc<dyn Tokenizer>,
     tokens_left: u32,
     /// Watches for stop strings, if there are any. A gateway cuts the text with the same code, so
@@ -42,7 +45,7 @@ impl Ending {
 /// half a character, or the start of a stop string.
 ///
 /// The text does not depend on how the bytes were cut up. Bytes that are not UTF-8 become U+FFFD.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct ReplyText {
     stop: Vec<String>,
     /// The start of a character whose other bytes are still to come.

@@ -8,7 +8,7 @@
 use std::any::Any;
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::panic::panic_any;
 
 use postcard::ser_flavors::Flavor;
@@ -116,6 +116,83 @@ impl<'de, T: Serialize + Deserialize<'de>> Deserialize<'de> for Checked<T> {
     }
 }
 
+/// A list that only grows. Dereferencing it does not verify it, so call [`Self::verified`] for the
+/// items that are to be acted on.
+#[derive(Debug)]
+pub struct CheckedVec<T> {
+    items: Vec<T>,
+    /// One for each span of items. Each is extended as an item is added, and never made again.
+    checksums: Vec<u64>,
+}
+
+impl<T: Serialize> CheckedVec<T> {
+    /// The items that share a checksum. They are few, so that verifying the newest costs little.
+    const SPAN: usize = 32;
+
+    /// The items of `range`. Stops this node if one of them has gone bad.
+    #[track_caller]
+    pub fn verified(&self, range: Range<usize>) -> &[T] {
+        let spans = self.items.chunks(Self::SPAN).zip(&self.checksums);
+        for (items, &expected) in
+            spans.take(range.end.div_ceil(Self::SPAN)).skip(range.start / Self::SPAN)
+        {
+            verify(items.iter().fold(0, Self::chain) == expected);
+        }
+        &self.items[range]
+    }
+
+    /// Every item. Stops this node if one has gone bad.
+    #[track_caller]
+    pub fn all_verified(&self) -> &[T] {
+        self.verified(0..self.items.len())
+    }
+
+    /// Lets a test change the items and not their checksums, as faulty memory would.
+    #[doc(hidden)]
+    pub fn damage(&mut self) -> &mut [T] {
+        &mut self.items
+    }
+
+    fn chain(earlier: u64, item: &T) -> u64 {
+        let mut hasher = Hasher(earlier);
+        hasher.add(checksum(item));
+        hasher.0
+    }
+}
+
+impl<T> Default for CheckedVec<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), checksums: Vec::new() }
+    }
+}
+
+impl<T> Deref for CheckedVec<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        &self.items
+    }
+}
+
+impl<T: Serialize> Extend<T> for CheckedVec<T> {
+    fn extend<I: IntoIterator<Item = T>>(&mut self, items: I) {
+        for item in items {
+            let span = self.items.len() / Self::SPAN;
+            self.checksums.resize(span + 1, 0);
+            self.checksums[span] = Self::chain(self.checksums[span], &item);
+            self.items.push(item);
+        }
+    }
+}
+
+impl<T: Serialize> FromIterator<T> for CheckedVec<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        let mut list = Self::default();
+        list.extend(items);
+        list
+    }
+}
+
 /// A map that verifies whatever is read from it. The checksums are in a second map, with its own
 /// copy of each key, so that an entry which damage has hidden is noticed too.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -162,7 +239,23 @@ impl<K: Ord + Clone, V: Serialize> CheckedMap<K, V> {
 
 #[cfg(test)]
 mod tests {
+    use std::panic::catch_unwind;
+
     use super::*;
+
+    #[test]
+    fn a_list_gives_out_no_item_that_has_gone_bad_although_it_has_grown_since() {
+        for bad in 0..70 {
+            let mut list = CheckedVec::from_iter(0..70_u32);
+            assert_eq!(list.all_verified().len(), 70);
+            list.damage()[bad] ^= 4;
+            list.extend(70..100);
+            assert_eq!(list.verified(96..100), [96, 97, 98, 99]);
+            for range in [bad..bad + 1, 0..bad + 1, bad..100] {
+                assert!(catch_unwind(|| list.verified(range)).is_err_and(|it| is_damage(&*it)));
+            }
+        }
+    }
 
     #[test]
     fn every_flipped_bit_changes_the_checksum() {

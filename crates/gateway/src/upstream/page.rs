@@ -32,15 +32,11 @@ mod tests {
     use protocol::integrity::is_damage;
 
     use super::*;
-    use crate::Settings;
-    use crate::metrics::Metrics;
-    use crate::upstream::Upstream;
+    use crate::upstream::fixtures::upstream;
 
     #[tokio::test]
     async fn requests_share_one_copy_of_the_page() {
-        let settings = Settings::new("gateway".into(), Vec::new(), Default::default(), 1);
-        let metrics = Arc::new(Metrics::new(&mut Default::default()));
-        let upstream = Upstream::new(&settings, &link::Tcp, metrics);
+        let upstream = upstream();
         assert!(Arc::ptr_eq(&upstream.known_page(), &upstream.known_page()));
     }
 

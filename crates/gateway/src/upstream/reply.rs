@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use model::{Finish, ReplyParser, ReplyParts, ReplyText, Token};
+use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
 use protocol::{CallerId, Position, StreamId};
+use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::Instant;
@@ -46,10 +48,13 @@ pub(crate) struct Reply {
     asked: Option<Instant>,
     /// When the first token and the latest were read.
     times: Option<(Instant, Instant)>,
+    /// Covers the counts and the text that is held back, as the last reading left them.
+    checksum: u64,
 }
 
 /// One token, and the text that can be sent now that it has come. Both depend only on the reply's
 /// tokens and stop strings, never on how the tokens arrived or where a client resumed.
+#[derive(Serialize)]
 pub(crate) struct Step {
     /// The number of tokens up to and including this one.
     pub(crate) position: Position,
@@ -58,7 +63,8 @@ pub(crate) struct Step {
     pub(crate) parts: ReplyParts,
     /// Whether the token began within the reasoning.
     pub(crate) is_reasoning: bool,
-    /// The token again, if it has log probabilities.
+    /// The token again, if it has log probabilities. It has a checksum of its own.
+    #[serde(skip)]
     pub(crate) logprob: Option<PackedPiece>,
     /// How many characters of content, and how many calls, came before.
     pub(crate) text_offset: usize,
@@ -109,7 +115,7 @@ impl Reply {
         seen: Position,
         asked: Option<Instant>,
     ) -> Self {
-        Self {
+        let mut reply = Self {
             stream,
             parser: ReplyParser::new(opened.format.clone(), opened.seed, opened.prompt_tokens),
             characters: 0,
@@ -126,7 +132,10 @@ impl Reply {
             seen,
             asked,
             times: None,
-        }
+            checksum: 0,
+        };
+        reply.checksum = reply.compute_checksum();
+        reply
     }
 
     /// Has the stream erased once its receipt is dropped. If the stream is `repeatable` and the receipt
@@ -166,8 +175,8 @@ impl Reply {
     }
 
     /// Waits for the end, and returns all that had not been read.
-    pub(crate) async fn whole(&mut self) -> (Vec<Step>, Result<Finished, StreamError>) {
-        let mut all_steps = Vec::new();
+    pub(crate) async fn whole(&mut self) -> (CheckedVec<Step>, Result<Finished, StreamError>) {
+        let mut all_steps = CheckedVec::default();
         loop {
             let Progress { steps, end } = self.next().await;
             all_steps.extend(steps);
@@ -177,7 +186,13 @@ impl Reply {
         }
     }
 
+    fn compute_checksum(&self) -> u64 {
+        let counts = (self.characters, self.calls, self.reasoning_tokens, self.read, self.seen);
+        checksum(&(&self.text, self.parser.held(), counts))
+    }
+
     fn decode_new(&mut self) -> Progress {
+        verify(self.checksum == self.compute_checksum());
         let transcript = self.transcript.borrow();
         let mut steps = Vec::new();
         for packed in transcript.pieces()[self.read.index()..].iter().take(MAX_STEPS) {
@@ -209,6 +224,7 @@ impl Reply {
                 });
             }
         }
+        self.checksum = self.compute_checksum();
         let end = transcript.end().filter(|_| self.read == transcript.length());
         let (tokens, reasoning_tokens, has_calls) =
             (self.read, self.reasoning_tokens, self.calls > 0);
@@ -268,5 +284,20 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         self.upstream.router().leave(self.stream, &self.transcript);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::MAX_STEPS;
+    use crate::upstream::fixtures::{reply, stops};
+
+    #[tokio::test]
+    async fn text_that_has_gone_bad_while_it_was_held_back_is_never_sent() {
+        let mut reply = reply(&["a"; MAX_STEPS + 1]);
+        assert_eq!(reply.next().await.steps.len(), MAX_STEPS);
+        // This is the first byte of a character, so it is held back.
+        assert_eq!(reply.text.push(&[0xc3]), "");
+        assert!(stops(|| reply.decode_new()));
     }
 }

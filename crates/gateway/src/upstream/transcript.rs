@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use model::Finish;
 use protocol::Position;
+use protocol::integrity::{Checked, checksum, verify};
 use protocol::serving::{Delivery, DraftCounts, End, Piece};
+use serde::Serialize;
 
 /// Why a reply will never be complete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 pub(crate) enum StreamError {
     #[error("this stream was cancelled or abandoned before it finished")]
     Cancelled,
@@ -37,17 +39,22 @@ impl StreamError {
 }
 
 /// A [`Piece`] in its encoded form. With log probabilities, that takes a seventh of the memory of
-/// the decoded value.
+/// the decoded value. Its checksum comes last, in the same allocation.
 #[derive(Clone)]
 pub(crate) struct PackedPiece(Arc<[u8]>);
 
 impl PackedPiece {
     pub(crate) fn new(piece: &Piece) -> Self {
-        Self(protocol::encode(piece).into())
+        let mut bytes = protocol::encode(piece);
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        Self(bytes.into())
     }
 
+    /// Stops this gateway if the piece has gone bad in its memory.
     pub(crate) fn unpack(&self) -> Piece {
-        protocol::decode(&self.0).expect("it was encoded here")
+        let (bytes, expected) = self.0.split_last_chunk().expect("it has a checksum");
+        verify(checksum(&bytes).to_le_bytes() == *expected);
+        protocol::decode(bytes).expect("it was encoded here")
     }
 }
 
@@ -56,7 +63,7 @@ impl PackedPiece {
 #[derive(Default)]
 pub(super) struct Transcript {
     pieces: Vec<PackedPiece>,
-    end: Option<Result<(Finish, DraftCounts), StreamError>>,
+    end: Checked<Option<Result<(Finish, DraftCounts), StreamError>>>,
 }
 
 /// The result of merging a delivery into a transcript. Only `Grew` and `Ended` changed it.
@@ -79,11 +86,11 @@ impl Transcript {
     }
 
     pub(super) fn end(&self) -> Option<Result<(Finish, DraftCounts), StreamError>> {
-        self.end
+        *self.end.verified()
     }
 
     pub(super) fn abort(&mut self, why: StreamError) {
-        self.end = Some(Err(why));
+        self.end = Checked::new(Some(Err(why)));
     }
 
     pub(super) fn add(&mut self, delivery: Delivery) -> Merge {
@@ -106,18 +113,41 @@ impl Transcript {
         }
         let repeated = known.len();
         self.pieces.extend(pieces[repeated.min(pieces.len())..].iter().map(PackedPiece::new));
-        self.end = end.map(|end| match end {
+        self.end = Checked::new(end.map(|end| match end {
             End::Finished(finish, drafts) => {
                 StreamError::of(finish).map_or(Ok((finish, drafts)), Err)
             }
             End::Cancelled => Err(StreamError::Cancelled),
             End::Abandoned => Err(StreamError::Abandoned),
             End::Deadly => Err(StreamError::Deadly),
-        });
-        match (self.end, grows) {
+        }));
+        match (*self.end, grows) {
             (Some(_), _) => Merge::Ended,
             (None, true) => Merge::Grew,
             (None, false) => Merge::Repeat,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::upstream::fixtures::{stops, transcript};
+
+    #[test]
+    fn a_piece_that_has_gone_bad_is_never_unpacked() {
+        let sound = transcript(&["Hello"]).pieces.remove(0);
+        for bit in 0..8 * sound.0.len() {
+            let mut bytes = sound.0.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(stops(|| PackedPiece(bytes.into()).unpack()), "{bit}");
+        }
+    }
+
+    #[test]
+    fn an_end_that_has_gone_bad_is_never_told() {
+        let mut transcript = transcript(&["Hello"]);
+        *transcript.end.damage() = Some(Err(StreamError::Cancelled));
+        assert!(stops(|| transcript.end()));
     }
 }

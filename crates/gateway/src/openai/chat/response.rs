@@ -1,6 +1,7 @@
 //! A completion on the wire: whole, or as one server-sent event for each token.
 
 use model::{ReplyParts, Token, ToolCall};
+use protocol::integrity::CheckedVec;
 use protocol::serving::Opened;
 use protocol::{Position, StreamId};
 use serde::Serialize;
@@ -143,10 +144,17 @@ impl CompletionEncoder {
 
     /// The body of a completion that is not streamed.
     pub(super) async fn whole(&self, mut replies: Vec<Reply>) -> Result<Vec<u8>, StreamError> {
+        self.body(futures::future::join_all(replies.iter_mut().map(Reply::whole)).await)
+    }
+
+    fn body(
+        &self,
+        replies: Vec<(CheckedVec<Step>, Result<Finished, StreamError>)>,
+    ) -> Result<Vec<u8>, StreamError> {
         let (mut read, mut ends) = (Vec::new(), Vec::new());
-        for (steps, end) in futures::future::join_all(replies.iter_mut().map(Reply::whole)).await {
+        for (steps, end) in replies {
             let mut parts = ReplyParts::default();
-            steps.iter().for_each(|step| parts.extend(&step.parts));
+            steps.all_verified().iter().for_each(|step| parts.extend(&step.parts));
             read.push((steps, parts));
             ends.push(end?);
         }
@@ -312,5 +320,21 @@ impl EventSource for CompletionEvents {
             events.extend_from_slice(b"data: [DONE]\n\n");
         }
         Batch { events, end: Some(end) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::upstream::fixtures::{reply, stops};
+
+    #[tokio::test]
+    async fn a_completion_is_not_written_from_text_that_has_gone_bad_while_it_was_gathered() {
+        let (mut reply, options) = (reply(&["Yes", "."]), serde_json::from_str("{}").unwrap());
+        let encoder =
+            CompletionEncoder::new(Endpoint::ChatCompletions, StreamId(1), &reply.opened, options);
+        let (mut steps, end) = reply.whole().await;
+        steps.damage()[0].parts.content = "Yet".into();
+        assert!(stops(|| encoder.body(vec![(steps, end)])));
     }
 }

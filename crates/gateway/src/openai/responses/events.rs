@@ -5,6 +5,7 @@
 //! open it, one for each token, and four that close it.
 
 use model::ToolCall;
+use protocol::integrity::{CheckedVec, verify};
 use protocol::serving::Opened;
 use serde::Serialize;
 use serde_with::skip_serializing_none;
@@ -38,8 +39,8 @@ pub(super) struct ResponseEvents {
     reply: Reply,
     head: ResponseHead,
     writer: EventWriter,
-    /// The items that are done, and the one that is being written.
-    output: Vec<OutputItem>,
+    /// The items that are done, each with its checksum, and the one that is being written.
+    output: Vec<(OutputItem, u64)>,
     open: Option<TextItem>,
     /// The log probabilities of tokens whose text is held back, and may yet begin a message.
     held_logprobs: Vec<TokenLogprob>,
@@ -51,7 +52,7 @@ struct TextItem {
     is_reasoning: bool,
     id: String,
     index: usize,
-    text: String,
+    text: CheckedVec<u8>,
     logprobs: Vec<TokenLogprob>,
 }
 
@@ -105,12 +106,18 @@ impl ResponseEvents {
 
     /// The response as the events so far have left it.
     pub(super) fn object(&self) -> ResponseObject {
-        let ended = |ending| self.head.ended(self.output.clone(), ending);
+        let ended = |ending| self.head.ended(self.verified_output(), ending);
         self.ending.and_then(Result::ok).map_or_else(|| self.head.in_progress(), ended)
     }
 
     pub(super) fn into_output(self) -> (ResponseHead, Vec<OutputItem>) {
-        (self.head, self.output)
+        let output = self.verified_output();
+        (self.head, output)
+    }
+
+    fn verified_output(&self) -> Vec<OutputItem> {
+        self.output.iter().for_each(|(item, expected)| verify(item.checksum() == *expected));
+        self.output.iter().map(|(item, _)| item.clone()).collect()
     }
 
     /// Goes through the events that the client says it has seen. If there are not so many yet, the
@@ -161,7 +168,7 @@ impl ResponseEvents {
         }
         let item = self.open.as_mut().expect("it has just been opened");
         item.send(&mut self.writer, item.kind("delta"), event!(delta: delta, logprobs: &logprobs));
-        item.text += delta;
+        item.text.extend(delta.bytes());
         item.logprobs.extend(logprobs);
     }
 
@@ -169,7 +176,8 @@ impl ResponseEvents {
         self.close_text("completed");
         let index = self.output.len();
         let id = self.head.name.item_id(if is_reasoning { "rs" } else { "msg" }, index);
-        let item = TextItem { is_reasoning, id, index, text: String::new(), logprobs: Vec::new() };
+        let item =
+            TextItem { is_reasoning, id, index, text: CheckedVec::default(), logprobs: Vec::new() };
         let added = event!(output_index: index, item: item.to_item("in_progress", Vec::new()));
         self.writer.add("response.output_item.added", added);
         item.send(&mut self.writer, "response.content_part.added", event!(part: item.part()));
@@ -181,7 +189,7 @@ impl ResponseEvents {
         item.send(
             &mut self.writer,
             item.kind("done"),
-            event!(text: &item.text, logprobs: &item.logprobs),
+            event!(text: item.text(), logprobs: &item.logprobs),
         );
         item.send(&mut self.writer, "response.content_part.done", event!(part: item.part()));
         self.complete(item.to_item(status, vec![item.part()]));
@@ -211,7 +219,8 @@ impl ResponseEvents {
             "response.output_item.done",
             event!(output_index: self.output.len(), item: item.clone()),
         );
-        self.output.push(item);
+        let checksum = item.checksum();
+        self.output.push((item, checksum));
     }
 
     fn end(&mut self, ending: Ending) {
@@ -262,8 +271,12 @@ impl TextItem {
         writer.add(kind, ResponseEvent { item_id, output_index, content_index, logprobs, ..event });
     }
 
+    fn text(&self) -> &str {
+        str::from_utf8(self.text.all_verified()).expect("only whole strings are added")
+    }
+
     fn part(&self) -> OutputPart {
-        let text = self.text.clone();
+        let text = self.text().to_owned();
         if self.is_reasoning {
             OutputPart::ReasoningText { text }
         } else {
@@ -293,5 +306,44 @@ impl EventWriter {
             data(&mut self.events, &ResponseEvent { r#type: kind, sequence_number, ..event });
         }
         self.next_number = self.next_number.saturating_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::id::ResponseId;
+    use super::super::stored::StoredSettings;
+    use super::*;
+    use crate::openai::memory_estimate::ReplySize;
+    use crate::upstream::fixtures::{reply, stops};
+
+    fn response_so_far(text: &str) -> ResponseEvents {
+        let label = StoredSettings {
+            echo: "{}".into(),
+            digest: [0; 32],
+            size: ReplySize { tokens: 1, logprobs: 0 },
+            background: false,
+            store: true,
+            stop: Vec::new(),
+            input: Vec::new(),
+        };
+        let (name, reply) = (ResponseId::parse("resp_1").unwrap(), reply(&["."]));
+        let head = ResponseHead { name, label, opened: reply.opened.clone() };
+        let mut events = ResponseEvents::new(reply, head, 0);
+        events.add_text(false, text, Vec::new());
+        events
+    }
+
+    #[tokio::test]
+    async fn a_response_does_not_end_with_text_or_an_item_that_has_gone_bad() {
+        let mut events = response_so_far("Yes");
+        events.open.as_mut().unwrap().text.damage()[2] ^= 1;
+        assert!(stops(|| events.end(Ending::Cancelled)));
+
+        let mut events = response_so_far("Yes");
+        events.add_text(true, "Hmm", Vec::new());
+        let OutputItem::Message { content, .. } = &mut events.output[0].0 else { panic!() };
+        content[0] = OutputPart::ReasoningText { text: "Yet".into() };
+        assert!(stops(|| events.end(Ending::Cancelled)));
     }
 }

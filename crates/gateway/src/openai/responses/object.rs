@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use model::{Finish, Message, Role, ToolCall};
+use protocol::integrity::checksum;
 use protocol::serving::Opened;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -156,6 +157,16 @@ impl ResponseHead {
 }
 
 impl OutputItem {
+    /// This leaves out the log probabilities, which have checksums of their own.
+    pub(super) fn checksum(&self) -> u64 {
+        match self {
+            Self::Reasoning { id, content, .. } | Self::Message { id, content, .. } => {
+                checksum(&(id, Vec::from_iter(content.iter().map(OutputPart::text))))
+            }
+            Self::FunctionCall { .. } => checksum(self),
+        }
+    }
+
     /// Its id, and what it adds to a later turn's conversation.
     pub(super) fn into_message(self) -> (String, Option<Message>) {
         match self {

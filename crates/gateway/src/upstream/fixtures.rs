@@ -1,0 +1,56 @@
+//! Replies that need no anchor, for this crate's unit tests.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use model::{Finish, Token};
+use protocol::integrity::is_damage;
+use protocol::serving::{Delivery, End, Opened, Piece};
+use protocol::{AnchorId, Position, Privacy, StreamId};
+use tokio::sync::watch;
+
+use super::transcript::Transcript;
+use super::{Reply, Upstream};
+use crate::Settings;
+use crate::metrics::Metrics;
+
+/// Whether `action` finds damage, which would stop the gateway.
+pub(crate) fn stops<T>(action: impl FnOnce() -> T) -> bool {
+    catch_unwind(AssertUnwindSafe(action)).is_err_and(|payload| is_damage(&*payload))
+}
+
+pub(super) fn upstream() -> Arc<Upstream> {
+    let settings = Settings::new("gateway".into(), Vec::new(), Default::default(), 1);
+    Upstream::new(&settings, &link::Tcp, Arc::new(Metrics::new(&mut Default::default()))).into()
+}
+
+/// A finished transcript with a token for each of `texts`.
+pub(super) fn transcript(texts: &[&str]) -> Transcript {
+    let piece =
+        |&text: &&str| Piece { token: Token(7), bytes: text.into(), logprobs: None, origin: None };
+    let pieces = texts.iter().map(piece).collect();
+    let end = Some(End::Finished(Finish::Stop, Default::default()));
+    let mut transcript = Transcript::default();
+    transcript.add(Delivery { stream: StreamId(1), from: Position(0), pieces, end });
+    transcript
+}
+
+/// A reader of such a transcript.
+pub(crate) fn reply(texts: &[&str]) -> Reply {
+    let opened = Opened {
+        owner: AnchorId(1),
+        model: "stand-in".into(),
+        seed: 0,
+        prompt_tokens: 1,
+        created: 0,
+        committed: Position::after(texts),
+        ended: true,
+        abandoned: false,
+        held_by_asker: false,
+        privacy: Privacy::Private,
+        format: Default::default(),
+        label: Default::default(),
+    };
+    let (_, transcript) = watch::channel(transcript(texts));
+    Reply::new(upstream(), StreamId(1), &[], opened, transcript, Position(0), None)
+}
