@@ -29,6 +29,7 @@ macro_rules! vectorize {
 }
 
 pub(crate) mod attention;
+mod checksum;
 pub(crate) mod elementwise;
 mod instructions;
 pub(crate) mod matmul;
@@ -37,13 +38,14 @@ use bytemuck::{Pod, Zeroable};
 use fearless_simd::f32x16;
 use fearless_simd::prelude::*;
 
+pub(crate) use self::checksum::checksum;
 use self::instructions::{Instructions, Portable, portable};
 
 /// The values that share a scale. Every dimension of a model is a multiple of this.
 pub(crate) const GROUP: usize = 32;
 
 /// One group of one token's activations.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct Floats(pub(crate) [f32; GROUP]);
 

@@ -5,8 +5,13 @@
 //! they have the same bits in any batch, tree or block, with any number of threads, and with
 //! AVX-512, AVX2 or neither. `transformer.rs` is the pass, and `kernels/matmul.rs` is where its
 //! time goes.
+//!
+//! A target model verifies the checksums of the weights and the KV pages that each pass has read, and
+//! stops its node if they have gone bad in memory.
 
 mod architecture;
+#[cfg(test)]
+mod damage_tests;
 mod draft;
 mod error;
 mod gguf;
@@ -65,6 +70,7 @@ impl Hardware {
             weights: Arc::new(weights),
             threads,
             instructions: self.instructions,
+            verifies: false,
         })
     }
 }

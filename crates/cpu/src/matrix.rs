@@ -10,7 +10,7 @@ use memmap2::MmapMut;
 
 pub(crate) use self::format::{Format, IQ4_LEVELS, Scaling};
 pub(crate) use self::pack::floats;
-use crate::kernels::{GROUP, Line};
+use crate::kernels::{GROUP, InstructionSet, Line, checksum};
 use crate::threads::Threads;
 
 /// Some columns of a tensor, stored in an [`Arena`] as strips of 32 rows.
@@ -22,6 +22,8 @@ pub(crate) struct Matrix {
     /// A last strip that is not full has rows of zeros.
     pub(crate) strips: usize,
     first_line: usize,
+    /// One for each strip, made as it was loaded.
+    checksums: Vec<u64>,
 }
 
 /// Thirty-two rows of a matrix, which make one group of its output.
@@ -49,7 +51,9 @@ impl Matrix {
         let part = move |index| Self {
             strips,
             first_line: self.first_line + index * lines,
-            ..self.clone()
+            checksums: self.checksums[index * strips..][..strips].to_vec(),
+            format: self.format,
+            groups: self.groups.clone(),
         };
         (0..parts).map(part)
     }
@@ -89,7 +93,11 @@ impl Arena {
                 pack::pack_row(format, &bytes[wanted.clone()], row, lines);
             }
         });
-        Matrix { format, groups, strips, first_line }
+        let (mut checksums, set) = (vec![0; strips], InstructionSet::best());
+        threads.for_each_chunk(&mut checksums, 1, |strip, sum| {
+            sum[0] = checksum(set, &lines[strip * strip_lines..][..strip_lines]);
+        });
+        Matrix { format, groups, strips, first_line, checksums }
     }
 
     pub(crate) fn strip(&self, matrix: &Matrix, index: usize) -> Strip<'_> {
@@ -97,5 +105,19 @@ impl Arena {
         let strip_lines = format.strip_lines(groups);
         let lines = &bytemuck::cast_slice(&self.memory)[matrix.first_line + index * strip_lines..];
         Strip { format, lines: &lines[..strip_lines] }
+    }
+
+    /// Whether a strip is as it was loaded.
+    pub(crate) fn is_intact(&self, set: InstructionSet, matrix: &Matrix, index: usize) -> bool {
+        checksum(set, self.strip(matrix, index).lines) == matrix.checksums[index]
+    }
+
+    /// Flips a bit in every strip of a matrix, as faulty memory would.
+    #[cfg(test)]
+    pub(crate) fn damage(&mut self, matrix: &Matrix) {
+        let lines = matrix.format.strip_lines(matrix.groups.len());
+        for strip in 0..matrix.strips {
+            self.memory[(matrix.first_line + (strip + 1) * lines) * size_of::<Line>() - 1] ^= 1;
+        }
     }
 }

@@ -33,6 +33,10 @@ impl Rope {
         }
     }
 
+    pub(crate) fn frequencies(&self) -> &[f64] {
+        &self.frequencies
+    }
+
     pub(crate) fn at(&self, position: usize) -> Rotation {
         let turn = |frequency: &f64| libm::sincos(position as f64 * frequency);
         Rotation(

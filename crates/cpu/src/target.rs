@@ -12,7 +12,7 @@ use crate::architecture::Architecture;
 use crate::gguf::Gguf;
 use crate::kv_cache::{BLOCK_TOKENS, Slot};
 use crate::tokenizer::{ChatTokenizer, read_template};
-use crate::transformer::{Input, Transformer};
+use crate::transformer::{Input, Runtime, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
 
@@ -33,7 +33,7 @@ pub struct Settings {
 
 /// A GGUF model whose logits depend on the text alone.
 pub struct CpuTarget {
-    transformer: Transformer,
+    pub(crate) transformer: Transformer,
     vocabulary: Arc<Vocabulary>,
     tokenizer: Arc<ChatTokenizer>,
     context_tokens: usize,
@@ -84,7 +84,7 @@ impl CpuTarget {
             .update(&(context_tokens as u64).to_le_bytes())
             .update(template.unwrap_or("").as_bytes());
         Ok(Self {
-            transformer: Transformer::new(runtime?),
+            transformer: Transformer::new(Runtime { verifies: true, ..runtime? }),
             vocabulary,
             tokenizer,
             context_tokens,

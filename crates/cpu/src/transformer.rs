@@ -74,6 +74,17 @@ pub(crate) struct Runtime {
     pub(crate) weights: Arc<Weights>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) instructions: InstructionSet,
+    /// Whether a pass verifies the weights and the KV pages that it has read. A draft model does not,
+    /// since no draft can change a token.
+    pub(crate) verifies: bool,
+}
+
+impl Runtime {
+    /// Stops this node if something that a pass has read has gone bad in memory.
+    #[track_caller]
+    fn verify(&self, is_intact: impl FnOnce(InstructionSet) -> bool) {
+        protocol::integrity::verify(!self.verifies || is_intact(self.instructions));
+    }
 }
 
 pub(crate) struct Transformer {
@@ -95,7 +106,10 @@ struct Activations {
 
 impl Transformer {
     pub(crate) fn new(runtime: Runtime) -> Self {
-        let cache = KvCache::new(&runtime.weights.architecture);
+        let cache = KvCache::new(
+            &runtime.weights.architecture,
+            runtime.verifies.then_some(runtime.instructions),
+        );
         Self { runtime, cache, activations: Activations::default(), logits: Vec::new() }
     }
 
@@ -112,9 +126,11 @@ impl Transformer {
         let parts = even_ranges(inputs.len(), most);
         logits.resize_with(logits.len().max(parts.len()), Grid::default);
         runtime.threads.run(|| {
-            parts.zip(logits).all(|(part, logits)| {
+            let has_finished = parts.zip(logits).all(|(part, logits)| {
                 activations.run(Ops(runtime), cache, &inputs[part], logits, cancelled)
-            })
+            });
+            runtime.verify(|set| runtime.weights.are_floats_intact(set, &runtime.threads));
+            has_finished
         })
     }
 

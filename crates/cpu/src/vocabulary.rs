@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use gguf_rs_lib::format::MetadataValue;
 use model::{Fingerprint, GrammarWorkers, Logits, Token, Vocabulary as _};
+use protocol::integrity::{checksum, verify};
 
 use crate::Error;
 use crate::gguf::{Gguf, count};
@@ -59,6 +60,8 @@ pub(crate) struct Entry {
 pub(crate) struct Vocabulary {
     pub(crate) scheme: Scheme,
     pub(crate) entries: Vec<Entry>,
+    /// One for each entry.
+    checksums: Vec<u64>,
     pub(crate) end_of_reply: Token,
     /// The other tokens that end a reply, in descending order.
     other_endings: Vec<usize>,
@@ -96,6 +99,7 @@ impl Vocabulary {
         other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
         Ok(Self {
             scheme,
+            checksums: entries.iter().map(Entry::checksum).collect(),
             entries,
             end_of_reply: Token(eos as u32),
             other_endings,
@@ -134,7 +138,9 @@ impl Vocabulary {
 impl model::Vocabulary for Vocabulary {
     fn bytes(&self, token: Token) -> &[u8] {
         let is_marker = |bytes| model::REPLY_MARKERS.iter().any(|it| it.as_bytes() == bytes);
-        match self.entries.get(token.0 as usize) {
+        let entry = self.entries.get(token.0 as usize);
+        verify(entry.map(Entry::checksum).as_ref() == self.checksums.get(token.0 as usize));
+        match entry {
             Some(Entry { kind: Kind::Control, bytes }) if is_marker(bytes) => bytes,
             None | Some(Entry { kind: Kind::Control | Kind::Unused, .. }) => &[],
             Some(entry) => &entry.bytes,
@@ -167,6 +173,10 @@ impl Entry {
             _ => (Kind::Unused, Vec::new()),
         };
         Self { kind, bytes }
+    }
+
+    fn checksum(&self) -> u64 {
+        checksum(&(self.kind as u8, &self.bytes))
     }
 }
 

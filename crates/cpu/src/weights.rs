@@ -1,10 +1,13 @@
 //! A model's tensors, in memory.
 
+use protocol::integrity;
+
 use crate::Error;
 use crate::architecture::{Architecture, Experts};
 use crate::gguf::Gguf;
-use crate::kernels::{Floats, GROUP};
+use crate::kernels::{Floats, GROUP, InstructionSet, checksum};
 use crate::matrix::{Arena, Matrix};
+use crate::rope::Rope;
 use crate::threads::Threads;
 
 /// A product with longer rows than this many groups is cut into slices whose outputs are added up.
@@ -20,6 +23,8 @@ pub(crate) struct Weights {
     pub(crate) layers: Vec<Layer>,
     pub(crate) output_norm: Vec<Floats>,
     pub(crate) output: Matrix,
+    /// The checksum of the tensors that are kept as floats. Each matrix has its own.
+    floats_checksum: u64,
 }
 
 pub(crate) struct Layer {
@@ -85,7 +90,57 @@ impl Weights {
         if let Some(name) = loader.file.unread_tensor() {
             return Err(Error::Unsupported(format!("the tensor {name}")));
         }
-        Ok(Self { architecture, arena: loader.arena, embedding, layers, output_norm, output })
+        let arena = loader.arena;
+        let weights = Self {
+            architecture,
+            arena,
+            embedding,
+            layers,
+            output_norm,
+            output,
+            floats_checksum: 0,
+        };
+        Ok(Self {
+            floats_checksum: weights.checksum_floats(InstructionSet::best(), threads),
+            ..weights
+        })
+    }
+
+    /// Whether the norms, biases, routers and RoPE frequencies are as they were loaded.
+    pub(crate) fn are_floats_intact(&self, set: InstructionSet, threads: &Threads) -> bool {
+        self.checksum_floats(set, threads) == self.floats_checksum
+    }
+
+    fn checksum_floats(&self, set: InstructionSet, threads: &Threads) -> u64 {
+        let mut layers = vec![0; self.layers.len()];
+        threads.for_each_chunk(&mut layers, 1, |index, sum| {
+            sum[0] = self.layers[index].checksum_floats(set);
+        });
+        let Architecture { norm_epsilon, embedding_scale, query_scale, ropes, .. } =
+            &self.architecture;
+        let ropes = Vec::from_iter(ropes.iter().map(Rope::frequencies));
+        let output_norm = checksum(set, bytemuck::cast_slice(&self.output_norm));
+        integrity::checksum(&(
+            layers,
+            output_norm,
+            ropes,
+            norm_epsilon,
+            embedding_scale,
+            query_scale,
+        ))
+    }
+}
+
+impl Layer {
+    fn checksum_floats(&self, set: InstructionSet) -> u64 {
+        let mut tensors = vec![&self.attention_norm, &self.feed_forward_norm];
+        tensors.extend(&self.attention_output.norm);
+        match &self.feed_forward {
+            FeedForward::Dense { down, .. } => tensors.extend(&down.norm),
+            FeedForward::Mixture(mixture) => tensors.extend(&mixture.router),
+        }
+        let sums = Vec::from_iter(tensors.iter().map(|it| checksum(set, bytemuck::cast_slice(it))));
+        integrity::checksum(&(sums, &self.qkv_biases, &self.qkv_norms))
     }
 }
 

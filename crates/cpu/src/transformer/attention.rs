@@ -70,11 +70,13 @@ impl<'a> Plan<'a> {
         let heads = self.sizes.kv_heads;
         cache.write_pages(&self.blocks, layer, |pages| {
             self.ops.0.threads.for_each_chunk(pages, 1, |index, page| {
-                for &token in &self.writers[index / heads] {
-                    let [key, value] = [Part::Key, Part::Value]
-                        .map(|part| self.head(layer, qkv, part, token, index % heads));
-                    kv_cache::store(page[0], self.batch[token].slot().offset, &key, &value);
-                }
+                page[0].edit(|lines| {
+                    for &token in &self.writers[index / heads] {
+                        let [key, value] = [Part::Key, Part::Value]
+                            .map(|part| self.head(layer, qkv, part, token, index % heads));
+                        kv_cache::store(lines, self.batch[token].slot().offset, &key, &value);
+                    }
+                });
             });
         });
     }
@@ -112,13 +114,14 @@ impl<'a> Plan<'a> {
             let queries: Vec<Vec<f32>> = tile.clone().map(query).collect();
             let inputs: Vec<&Input> =
                 tile.clone().map(|index| &self.batch[index / sharing]).collect();
-            let page = |(block, masks)| {
+            let page = |&(block, masks)| {
                 let (keys, values) = cache.page(block, layer, *kv_head);
                 MaskedPage { keys, values, masks }
             };
-            let pages: Vec<_> =
-                visible_blocks(&inputs, self.sizes.window(layer)).map(page).collect();
+            let blocks: Vec<_> = visible_blocks(&inputs, self.sizes.window(layer)).collect();
+            let pages: Vec<_> = blocks.iter().map(page).collect();
             attend(self.ops.0.instructions, &queries, &pages, results);
+            blocks.iter().rev().for_each(|&(block, _)| cache.verify_page(block, layer, *kv_head));
         });
 
         let cells = output.reshape(self.sizes.heads * groups, tokens);

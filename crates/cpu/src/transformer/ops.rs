@@ -24,6 +24,9 @@ impl Ops<'_> {
                 *cell = Floats(values.0.map(|value| value * weights.architecture.embedding_scale));
             }
         });
+        self.0.threads.for_each_chunk(&mut vec![(); batch.len()], 1, |index, _| {
+            self.verify_strip(&weights.embedding, batch[index].token.0 as usize / GROUP);
+        });
     }
 
     /// RMSNorm, quantized for a product.
@@ -146,11 +149,18 @@ impl Ops<'_> {
     fn multiply_strip(
         self,
         matrix: &Matrix,
-        strip: usize,
+        index: usize,
         inputs: &Grid<Quants>,
         cells: &mut [Floats],
     ) {
-        let strip = self.0.weights.arena.strip(matrix, strip);
+        let strip = self.0.weights.arena.strip(matrix, index);
         matmul::multiply(self.0.instructions, strip, inputs.cells(matrix.groups.clone()), cells);
+        self.verify_strip(matrix, index);
+    }
+
+    /// Call this just after the strip was used. It is then in the processor's cache, and damage that
+    /// came at any time before its use is found.
+    fn verify_strip(self, matrix: &Matrix, index: usize) {
+        self.0.verify(|set| self.0.weights.arena.is_intact(set, matrix, index));
     }
 }

@@ -1,0 +1,93 @@
+//! A real model whose weights, vocabulary or KV cache go bad in memory.
+
+use std::num::NonZero;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+
+use model::{BlockId, DraftNode, Model, Segment, Token, Vocabulary as _};
+use protocol::integrity::is_damage;
+
+use crate::gguf::Gguf;
+use crate::vocabulary::Vocabulary;
+use crate::weights::Weights;
+use crate::{CpuTarget, Hardware, Settings};
+
+/// The tokens that are cached at first. They fill block 0 and begin block 1.
+const CACHED: usize = 40;
+
+fn small_model() -> PathBuf {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
+    let path = String::from_utf8(Command::new(script).output().unwrap().stdout).unwrap();
+    path.trim().into()
+}
+
+fn model_with_a_text() -> CpuTarget {
+    let hardware = Hardware::new(NonZero::<u16>::MIN);
+    let mut model = CpuTarget::load(&small_model(), &Settings::default(), hardware).unwrap();
+    model.forward(&[Segment { cached: 0, tokens: vec![Token(300); CACHED], ..next_token(1) }]);
+    model
+}
+
+/// A token that follows block 0 and what `last_block` holds.
+fn next_token(last_block: u32) -> Segment {
+    let (blocks, tokens) = (vec![BlockId(0), BlockId(last_block)], vec![Token(400)]);
+    Segment { blocks, cached: CACHED, tokens, drafts: Vec::new(), samples: true }
+}
+
+fn stops<T>(action: impl FnOnce() -> T) -> bool {
+    catch_unwind(AssertUnwindSafe(action)).is_err_and(|payload| is_damage(&*payload))
+}
+
+#[test]
+fn no_logits_come_from_weights_that_have_gone_bad() {
+    let damages: [fn(&mut Weights); 5] = [
+        |it| it.architecture.ropes[0].slow_down([2.0]),
+        |it| it.arena.damage(&it.embedding),
+        |it| it.arena.damage(&it.layers[7].qkv[2]),
+        |it| it.layers[3].feed_forward_norm[1].0[5] *= 2.0,
+        |it| it.output_norm[0].0[0] *= -1.0,
+    ];
+    for (case, damage) in damages.into_iter().enumerate() {
+        let mut model = model_with_a_text();
+        damage(Arc::get_mut(&mut model.transformer.runtime.weights).unwrap());
+        // This pass stops before the output layer, which shares its weights with the embedding.
+        let chunk = Segment { samples: false, ..next_token(1) };
+        assert!(stops(|| model.forward(&[chunk])), "{case}");
+    }
+}
+
+#[test]
+fn no_logits_come_from_a_shared_prefix_that_has_gone_bad() {
+    let mut model = model_with_a_text();
+    model.transformer.cache.damage(BlockId(0));
+    assert!(stops(|| model.forward(&[Segment { cached: 32, ..next_token(2) }])));
+}
+
+#[test]
+fn a_block_that_has_gone_bad_is_not_exported() {
+    let mut model = model_with_a_text();
+    model.transformer.cache.damage(BlockId(0));
+    assert!(stops(|| model.export(BlockId(0))));
+}
+
+#[test]
+fn a_token_that_is_added_to_a_block_does_not_hide_its_damage() {
+    let mut model = model_with_a_text();
+    model.transformer.cache.damage(BlockId(1));
+    assert!(stops(|| model.forward(&[next_token(1)])));
+
+    let mut model = model_with_a_text();
+    let drafts = vec![DraftNode { token: Token(500), parent: None }];
+    model.forward(&[Segment { drafts, ..next_token(1) }]);
+    model.transformer.cache.damage(BlockId(1));
+    assert!(stops(|| model.keep(0, &[0])));
+}
+
+#[test]
+fn a_token_is_not_spelled_with_text_that_has_gone_bad() {
+    let mut vocabulary = Vocabulary::read(&Gguf::open(&small_model()).unwrap()).unwrap();
+    vocabulary.entries[300].bytes[0] ^= 1;
+    assert!(stops(|| vocabulary.bytes(Token(300))));
+}
