@@ -180,6 +180,11 @@ impl Sampler {
         }
     }
 
+    /// A small value that changes if its settings, biases or counts do, for the caller's checksum.
+    pub fn summary(&self) -> impl Serialize + use<> {
+        (self.sampling, self.end_of_reply, self.state.as_deref().map(State::summary))
+    }
+
     /// Why a reply ended with `last`: as `finish` says, unless the model failed.
     pub fn finish(&self, last: Token, finish: Finish) -> Finish {
         let has_failed = last == self.end_of_reply && self.health == Health::InvalidLogits;
@@ -202,6 +207,19 @@ impl State {
             tokens[token.0 as usize].bias = *bias;
         }
         Self { settings, vocabulary_size, grammar, tokens }
+    }
+
+    /// The table is as large as the vocabulary, so it is reduced to Fletcher's two sums.
+    fn summary(&self) -> ([f32; 4], (u64, u64)) {
+        let LogitProcessors {
+            repetition_penalty, frequency_penalty, presence_penalty, min_p, ..
+        } = self.settings;
+        let sums = self.tokens.iter().fold((0_u64, 0_u64), |(sum, sum_of_sums), token| {
+            let counts = u64::from(token.in_prompt) << 16 | u64::from(token.in_reply);
+            let sum = sum.wrapping_add(counts << 32 | u64::from(token.bias.to_bits()));
+            (sum, sum_of_sums.wrapping_add(sum))
+        });
+        ([repetition_penalty, frequency_penalty, presence_penalty, min_p], sums)
     }
 
     fn count(&mut self, tokens: &[Token], change: fn(u16, u16) -> u16) {

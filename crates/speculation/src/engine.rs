@@ -1,5 +1,7 @@
 //! The [`Engine`], which holds one anchor's streams, peers and KV cache, and plans its passes.
 
+#[cfg(test)]
+mod damage_tests;
 mod peer_events;
 mod standby_prefill;
 

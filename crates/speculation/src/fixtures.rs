@@ -1,9 +1,11 @@
 //! Values that this crate's unit tests build on. Tokens are spelt as letters, so "ab" is two tokens.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 use std::time::Instant;
 
 use model::{Chat, Fingerprint, Message, Model, Request, Role, Token};
+use protocol::integrity::is_damage;
 use protocol::{OwnedStream, StreamId};
 use stand_in::{Target, Weights};
 
@@ -27,6 +29,11 @@ pub(crate) const fn ms(milliseconds: f32) -> Seconds {
 #[track_caller]
 pub(crate) fn assert_near(actual: f32, expected: f32) {
     assert!((actual - expected).abs() <= 0.03 * expected.abs(), "{actual} is not {expected}");
+}
+
+/// Whether `action` finds damage, which would stop the anchor.
+pub(crate) fn stops<T>(action: impl FnOnce() -> T) -> bool {
+    catch_unwind(AssertUnwindSafe(action)).is_err_and(|payload| is_damage(&*payload))
 }
 
 /// A new, open stream whose reply will run to 2,000 tokens. All such prompts begin alike.

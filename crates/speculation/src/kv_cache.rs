@@ -23,6 +23,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use model::{BlockId, Fingerprint, Token};
+use protocol::integrity::Checked;
 use protocol::{BlockDigest, CacheScope, StreamId};
 
 pub use self::host::BlockStore;
@@ -65,7 +66,7 @@ pub struct KvCache {
 struct Table {
     stream: StreamId,
     scope: CacheScope,
-    blocks: Vec<BlockId>,
+    blocks: Checked<Vec<BlockId>>,
     /// The digest of each full block of the text, except one that holds the text's last token.
     digests: Vec<BlockDigest>,
     /// This many leading blocks are registered in the pool under their digests, so other tables can
@@ -138,21 +139,23 @@ impl KvCache {
     /// Gives a stream its table, if there is room.
     pub(crate) fn admit(&mut self, admission: Admission) -> Option<TableId> {
         let Admission { stream, scope, text, reservation } = admission;
-        let (blocks, digests) = (Vec::new(), Vec::new());
+        let (blocks, digests) = (Checked::default(), Vec::new());
         let mut table = Table { stream, scope, blocks, digests, named: 0, cached: 0, exported: 0 };
         table.digest(text, self.root, self.block_tokens);
-        table.blocks = table.digests.iter().map_while(|digest| self.pool.find(digest)).collect();
+        let mut blocks: Vec<_> =
+            table.digests.iter().map_while(|digest| self.pool.find(digest)).collect();
         let length = reservation.div_ceil(self.block_tokens);
-        if !self.pool.has_room(&table.blocks, length - table.blocks.len()) {
+        if !self.pool.has_room(&blocks, length - blocks.len()) {
             return None;
         }
-        table.blocks.iter().for_each(|&block| self.pool.acquire(block));
-        table.named = table.blocks.len();
+        blocks.iter().for_each(|&block| self.pool.acquire(block));
+        table.named = blocks.len();
         self.admissions += 1;
         let id = TableId(self.admissions);
-        while table.blocks.len() < length {
-            table.blocks.push(self.allocate());
+        while blocks.len() < length {
+            blocks.push(self.allocate());
         }
+        table.blocks = Checked::new(blocks);
         for index in table.named..table.digests.len() {
             self.pool.name(table.blocks[index], table.digests[index]);
         }
@@ -190,7 +193,7 @@ impl KvCache {
     }
 
     pub(crate) fn blocks(&self, id: TableId) -> &[BlockId] {
-        &self.running[&id].blocks
+        self.running[&id].blocks.verified()
     }
 
     /// A pass has ended, and the model holds the first `cached` tokens of the stream's `text`.
@@ -199,14 +202,17 @@ impl KvCache {
         table.digest(text, self.root, self.block_tokens);
         table.fill(cached, self.block_tokens, &mut self.pool);
         while table.named < cached / self.block_tokens {
-            let (block, digest) = (&mut table.blocks[table.named], table.digests[table.named]);
+            let (block, digest) = (table.blocks[table.named], table.digests[table.named]);
             match self.pool.find(&digest) {
-                None => self.pool.name(*block, digest),
+                None => self.pool.name(block, digest),
                 // Another stream has already computed a block with the same text. Share that one,
                 // and free this.
                 Some(twin) if self.pool.state(twin) == State::Computed => {
                     self.pool.acquire(twin);
-                    self.pool.release(std::mem::replace(block, twin));
+                    self.pool.release(block);
+                    let mut blocks = table.blocks.verified().clone();
+                    blocks[table.named] = twin;
+                    table.blocks = Checked::new(blocks);
                 }
                 Some(_) => break,
             }
@@ -219,7 +225,7 @@ impl KvCache {
         let table = self.running.remove(&id).expect("the stream is admitted");
         self.by_stream.remove(&table.stream);
         let full = table.named.min(table.cached / self.block_tokens);
-        let blocks = table.blocks[..full].to_vec();
+        let blocks = table.blocks.verified()[..full].to_vec();
         blocks.iter().for_each(|&block| self.pool.retain(block));
         for &block in table.blocks.iter().rev() {
             if self.pool.state(block) == State::Claimed(id) {

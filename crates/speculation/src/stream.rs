@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use model::{Ending, Finish, Request, Token, Tokenizer};
 use protocol::drafting::TicketKey;
+use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::serving::{DraftCounts, DraftSource};
 use protocol::{
     AccountId, AnchorId, Append, CacheScope, Epoch, OwnedStream, Position, Privacy, StreamId,
@@ -89,8 +90,10 @@ pub(crate) struct Stream {
     pub(crate) ticket_key: TicketKey,
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
-    pub(crate) text: Vec<Token>,
-    ending: Ending,
+    pub(crate) text: CheckedVec<Token>,
+    pub(crate) ending: Ending,
+    /// The checksum of `ending`, which says where the reply stops.
+    ending_checksum: u64,
     pub(crate) sampler: StreamSampler,
     /// When it began to wait for its next token, here or elsewhere.
     pub(crate) arrived: Instant,
@@ -122,8 +125,9 @@ impl Stream {
             cache_scope,
             privacy,
             ticket_key: owned.ticket_key,
-            text: [request.prompt.as_slice(), &reply].concat(),
+            text: request.prompt.iter().chain(&reply).copied().collect(),
             request,
+            ending_checksum: checksum(&ending),
             ending,
             sampler,
             arrived: now.checked_sub(pause).unwrap_or(now),
@@ -225,12 +229,14 @@ impl Stream {
         sources: &[DraftSource],
     ) -> Append {
         let from = Position::after(&self.text[self.request.prompt.len()..]);
+        verify(self.ending_checksum == checksum(&self.ending));
         let end =
             tokens.iter().enumerate().find_map(|(at, &token)| Some((at, self.ending.push(token)?)));
         if let Some((last, _)) = end {
             tokens.truncate(last + 1);
         }
-        self.text.extend(&tokens);
+        self.ending_checksum = checksum(&self.ending);
+        self.text.extend(tokens.iter().copied());
         self.cached = self.text.len() - 1;
         self.phase = Phase::Decoding(self.table().expect("only admitted streams are in a pass"));
         self.counts.count_pass(drafted, &tokens);

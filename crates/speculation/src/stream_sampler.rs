@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use model::{DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
+use protocol::integrity::{checksum, verify};
 use protocol::{AccountId, CacheScope};
 
 /// A handle on one stream's sampler. The engine and the pass never use it at the same time, so no
@@ -19,6 +20,8 @@ pub(crate) struct StreamSampler(Arc<Mutex<State>>);
 
 struct State {
     sampler: Sampler,
+    /// The checksum of the sampler, as its last token left it.
+    checksum: u64,
     top_logprobs: Option<u8>,
     /// The log probabilities of the tokens that were sampled in the latest pass.
     logprobs: Vec<Logprobs>,
@@ -41,6 +44,7 @@ impl StreamSampler {
         // reply, overlap with the prefill.
         sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
         Self(Arc::new(Mutex::new(State {
+            checksum: checksum(&sampler.summary()),
             sampler,
             top_logprobs: request.logprobs,
             logprobs: Vec::new(),
@@ -76,7 +80,9 @@ impl StreamSampler {
             return None;
         }
         state.were_forced.extend(state.sampler.grammar().map(|it| !it.forced(&[]).is_empty()));
+        verify(state.checksum == checksum(&state.sampler.summary()));
         let token = state.sampler.sample(logits, position);
+        state.checksum = checksum(&state.sampler.summary());
         state.logprobs.extend(state.top_logprobs.map(|top| Logprobs::new(logits, token, top)));
         state.sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
         Some(token)

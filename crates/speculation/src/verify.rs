@@ -148,7 +148,7 @@ impl PassPlan {
         self.batch.push(Segment {
             blocks: Vec::new(),
             cached: stream.cached,
-            tokens: stream.unread()[..tokens].to_vec(),
+            tokens: stream.text.verified(stream.cached..stream.cached + tokens).to_vec(),
             drafts: Vec::new(),
             samples: tokens == stream.unread().len(),
         });

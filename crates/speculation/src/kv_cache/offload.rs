@@ -102,7 +102,7 @@ impl KvCache {
             }
             let table = &self.running[&id];
             let first = table.cached / self.block_tokens;
-            let wanted = table.blocks.iter().zip(&table.digests).skip(first).take(room);
+            let wanted = table.blocks.verified().iter().zip(&table.digests).skip(first).take(room);
             let copy = |(&block, &digest)| Some((block, digest, self.host.get(&digest)?));
             let blocks: Vec<_> = wanted.map_while(copy).collect();
             room -= blocks.len();
@@ -150,11 +150,12 @@ impl KvCache {
                 continue;
             }
             table.exported = held;
+            let blocks = table.blocks.verified();
             for (index, &digest) in full.iter().enumerate().skip(held) {
                 if exports.len() * self.block_tokens >= STEP_TOKENS || !taken.insert(digest) {
                     break;
                 }
-                exports.push(Export { stream, index, block: table.blocks[index], digest });
+                exports.push(Export { stream, index, block: blocks[index], digest });
                 table.exported += 1;
             }
         }

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 
 use model::BlockId;
 use protocol::BlockDigest;
+use protocol::integrity::verify;
 
 use super::TableId;
 
@@ -67,8 +68,11 @@ impl BlockPool {
         self.free.pop().inspect(|&id| self.acquire(id))
     }
 
+    /// The block must confirm its name, so that an index that has gone bad shares no other text.
     pub(super) fn find(&self, digest: &BlockDigest) -> Option<BlockId> {
-        self.by_digest.get(digest).copied()
+        let id = *self.by_digest.get(digest)?;
+        verify(self.blocks.get(id.0 as usize).is_some_and(|it| it.digest == Some(*digest)));
+        Some(id)
     }
 
     pub(super) fn name(&mut self, id: BlockId, digest: BlockDigest) {
@@ -118,6 +122,12 @@ impl BlockPool {
 
     pub(super) fn take_freed(&mut self) -> Vec<BlockId> {
         std::mem::take(&mut self.freed)
+    }
+
+    /// Has every name lead to a neighbouring block, as faulty memory would.
+    #[cfg(test)]
+    pub(super) fn damage_index(&mut self) {
+        self.by_digest.values_mut().for_each(|id| id.0 ^= 1);
     }
 
     fn block(&mut self, id: BlockId) -> &mut Block {

@@ -7,6 +7,7 @@ use stand_in::{Target, Weights};
 
 use super::eviction::MAX_REMEMBERED_STREAMS;
 use super::*;
+use crate::fixtures::stops;
 
 const BLOCK: usize = 16;
 const REPLY: usize = 40;
@@ -198,4 +199,16 @@ fn a_stream_that_has_not_begun_its_prefill_holds_up_no_other_that_shares_its_pre
     assert!(rig.admit(1, KEY, text(&[(1, 50), (3, 10)])));
     assert!(rig.cache.take_imports().is_none());
     assert_eq!(rig.cache.resume(rig.streams[&1].0), Some(0));
+}
+
+#[test]
+fn a_table_or_an_index_that_has_gone_bad_leads_no_stream_to_another_block() {
+    let (mut rig, scope, prompt) = (Rig::new(32), CacheScope::default(), text(&[(300, 40)]));
+    assert!(rig.admit(1, scope, prompt.clone()));
+    rig.pass(usize::MAX);
+    let table = rig.streams[&1].0;
+    rig.cache.running.get_mut(&table).unwrap().blocks.damage()[0].0 ^= 1;
+    assert!(stops(|| rig.cache.blocks(table)));
+    rig.cache.pool.damage_index();
+    assert!(stops(|| rig.admit(2, scope, prompt)));
 }
