@@ -31,12 +31,40 @@ repairs a keyring. That was the worst case: copies of a key are merged by taking
 operator's, on every server and for good. Each record is also verified as it is encoded. So the damage reaches no snapshot, on a disk or for another replica,
 and the node is sound when it has restarted, even if it is a lone anchor.
 
-## What is still open
-What remains is memory that is being worked on: a field between its check and its use, a request or a round of decisions before it is encoded, the leader's own settings and estimates of load, the pass loop's copy of a stream,
-a gateway's copy of a reply, the KV cache in use and the model's weights. The ledger's indexes have no checksums either, but damage to one can only delay a stream or an expiry.
+### The model, the KV cache and the working copies of a reply
+A checksum that is verified now and then would let wrong tokens out until its next turn. So these are verified at each use, before the result can leave the node. A node that finds damage exits here too.
 
-More checksums could narrow this, for what stays in memory for long, such as the weights, the KV cache and a gateway's copy of a reply. None has been tried.
-But no check that a node makes by itself can close it. Whatever it checks last, it must then read or compute the answer from the same memory, and damage at that moment looks like a sound result. The test that is expected to fail
+| what | when it is verified |
+|---|---|
+| each strip of 32 rows of the target model's weights | just after each product with it, while it is still in the processor's cache |
+| its norms, biases, routers and RoPE frequencies | at the end of each pass |
+| the text of each token in its vocabulary | at every read |
+| each page of its KV cache, which is one head's share of one layer of a block | just after attention has read it, before it is changed, and as it is exported |
+| a stream's block table, and the prefix cache's index | whenever a pass, an import or an export takes the table, and at each hit |
+| the pass loop's copy of a prompt and its reply | as its tokens are put into a pass |
+| a stream's sampling settings, biases and counts for penalties, and its stop strings and remaining length | before each token is drawn, and before a pass's tokens are added |
+| a gateway's copy of each token, and of the reply's end | at every read |
+| the text that a gateway holds back, or gathers for a whole completion or for a response's last events | before it is extended or written |
+
+A damaged KV block is not dropped and computed again, because the pass that finds it has already used it. The exit has the same effect: the streams move, and their new owners import copies that were verified as they were exported.
+Damage used to get a valid checksum at the export, and so could reach the standby and outlive a restart. Draft models verify no weights and no KV pages, since no draft can change a token.
+
+On three real anchors with SmolLM2-135M, one bit of one anchor's weights was flipped, and 12 seeded requests were repeated. Before this change, 4 of them got another text and nothing noticed.
+After it, that anchor exited, and all 12 got the same text and log probabilities as before the flip.
+
+## What is still open
+Most of what remains is memory that is being worked on: a field between its check and its use, a request or a round of decisions before it is encoded, a pass's activations and logits, and an event on its way to a socket.
+
+Some things stay in memory for longer and still have no checksum.
+
+| what | why |
+|---|---|
+| the program's code, its pointers and its allocator | A check would be made of the same. |
+| the tables that turn text into tokens, a compiled chat template and a grammar's state | They are private to the libraries that build them. |
+| the ledger's indexes, and the leader's estimates of load | Damage can only delay a stream or an expiry, or misjudge a placement. |
+| small fields: a node's settings, the model's sizes, the pass loop's positions and ids, the states of KV blocks, and a gateway's copy of a stream's description | Checksums could cover them one by one, and that has not been tried. They are a few hundred bytes for each stream, beside the megabytes of its KV cache and of the weights. |
+
+No check that a node makes by itself can close this bug. Whatever it checks last, it must then read or compute the answer from the same memory, and damage at that moment looks like a sound result. The test that is expected to fail
 changes a state that no one is reading, and asks that its replica stop at once. Having two replicas agree
 on every answer would cover the ledger, but then a lost link would [pause replies](bug-77-lost-link-pauses-replies.md), which is promised not to happen.
 To cover the tokens too, two anchors would have to compute each one.
@@ -49,9 +77,14 @@ The full remedy is memory that corrects its errors.
 - `no_owner_runs_a_prompt_a_setting_or_a_privacy_that_has_gone_bad`, and the other tests in `ledger/src/tests/integrity.rs`
 - `a_key_or_a_revocation_that_has_gone_bad_is_neither_acted_on_nor_passed_on`
 - `a_leader_whose_clock_has_gone_bad_abandons_no_stream_early`, which used to be expected to fail, and the five tests that follow it. All six fail with their checksums switched off.
+- `no_logits_come_from_weights_that_have_gone_bad`, and the other tests in `cpu/src/damage_tests.rs`, which run a real model
+- `no_pass_reads_a_prompt_or_a_newest_token_that_has_gone_bad`, and the other tests in `speculation/src/engine/damage_tests.rs`
+- `a_table_or_an_index_that_has_gone_bad_leads_no_stream_to_another_block`
+- in the gateway, `a_piece_that_has_gone_bad_is_never_unpacked`, `an_end_that_has_gone_bad_is_never_told`, `text_that_has_gone_bad_while_it_was_held_back_is_never_sent`,
+  `a_completion_is_not_written_from_text_that_has_gone_bad_while_it_was_gathered` and `a_response_does_not_end_with_text_or_an_item_that_has_gone_bad`
 - `a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again` shows the rest, and is expected to fail.
 
-These alter a stream at each step of its life, in tests of the ledger. The random histories, which now have erasures, private chats and keys too, verify every record
+The first of these alter a stream at each step of its life, in tests of the ledger. The random histories, which now have erasures, private chats and keys too, verify every record
 after every command and across a snapshot.
 
 ## Cost
@@ -81,6 +114,22 @@ The checksums of the clock, the placements and the charges came last, and change
 | applying an empty heartbeat | 0.06 µs | 1.3 µs |
 | planning a round | 4.5 µs | 5.2 µs |
 | verifying the small fields, whenever the state is locked for reading | none | 0.6 µs |
+
+The checksums of the weights and the KV cache slow every real model, and change no format. These figures are for SmolLM2-135M in Q4_0, on one thread of a very busy machine. Each is the median of ten runs,
+which took turns, and a run's figure is its quickest of several passes. Runs differed by more than these columns do, so the figures are rough. No larger model and no other number of threads was measured.
+
+| | before | after |
+|---|---|---|
+| decoding a token after 100 | 6.4 ms | 7.2 ms |
+| decoding a token after 2,000 | 11.9 ms | 13.4 ms |
+| prefilling the first 96 tokens | 69 ms | 70 ms |
+| prefilling 96 tokens after 2,000 | 201 ms | 240 ms |
+| keeping a draft token that was right | 5 µs | 20 µs |
+| exporting a block | 14 µs | 23 µs |
+| importing a block | 13 µs | 31 µs |
+
+The pass loop's checks take about 0.2 µs for each token, and 1.2 µs in each pass for a table of 500 blocks. With a penalty or a bias, drawing a token from a vocabulary of 49,152 takes 50 µs more, where it took 205.
+A gateway keeps 8 bytes more for each token, and verifies it in 0.02 µs, or in about 0.4 µs with 20 log probabilities.
 
 ## Independent check
 The first was of the checksums of replies.

@@ -76,6 +76,7 @@ Some costs show only under other loads:
 - After a change to a model of another family, peers [take up to a minute](bug-252-peers-exit-for-the-anchors-mistake.md) to ask for the new draft model.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 7% of the storage for replies, and a quarter more memory is set aside for tombstones. A node that finds other damage with them exits. Those of the clock and the placements add about 1 µs to each command and 0.5 µs to each token.
+  Those of the weights and the KV cache slow a real model's decoding by about 13%, and its prefill of a long prompt by about 20%. They do not apply to the stand-in.
 - A leader whose memory and stored snapshot have both gone bad [is not copied](bug-236-damage-that-a-replay-repeats.md) until another voter returns or a recovery is forced. Each command has 8 bytes more.
 - Each anchor [keeps the last agreed state and up to 128 MiB of commands](bug-236-damage-that-a-replay-repeats.md) in memory, and an anchor that needs a snapshot applies those commands and hashes its state once more.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).
