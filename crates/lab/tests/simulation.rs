@@ -5,7 +5,9 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::process::Command;
 
-use draftmesh_lab::simulation::{ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, Outcome, run_all};
+use draftmesh_lab::simulation::{
+    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, LATE_READER_SEEDS, Outcome, run_all,
+};
 
 fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
     let mut by_seed = BTreeMap::new();
@@ -53,6 +55,17 @@ fn clients_get_their_whole_replies_though_their_gateways_are_away_for_longer_tha
     }
     let abandoning = outcomes.iter().filter(|outcome| outcome.evidence["streams abandoned"] > 0);
     assert!(abandoning.count() > outcomes.len() / 2, "too few runs had a stream abandoned");
+}
+
+/// Bug 374.
+#[test]
+fn an_unstored_response_is_kept_until_it_is_sent_however_late_its_first_reader_is_reported() {
+    let first = LATE_READER_SEEDS.start;
+    let outcomes = outcomes(first..first + 12, std::thread::available_parallelism().unwrap());
+    let failures = outcomes.iter().filter(|outcome| outcome.violation.is_some());
+    let failures: String = failures.map(|outcome| format!("\n{outcome}")).collect();
+    assert!(failures.is_empty(), "{failures}");
+    assert!(outcomes.iter().all(|it| it.evidence["unstored responses erased once sent"] > 0));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod absent_gateways;
 mod changing_keys;
+mod late_readers;
 
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::absent_gateways::ABSENT_GATEWAY_SEEDS;
 use self::absent_gateways::SHORT_GRACE;
 pub use self::changing_keys::CHANGING_KEY_SEEDS;
+pub use self::late_readers::LATE_READER_SEEDS;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
 use super::panics;
@@ -51,11 +53,12 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     // The retention time is short, since it also decides how often the ledger takes a snapshot.
     let retention = 1_000 * rng.random_range(6..20);
     let has_absent_gateways = ABSENT_GATEWAY_SEEDS.contains(&seed);
+    let has_late_readers = LATE_READER_SEEDS.contains(&seed);
     let setup = Setup {
         seed,
         load: Load::Tiny,
         anchors,
-        grace: if has_absent_gateways { SHORT_GRACE } else { GRACE },
+        grace: if has_absent_gateways || has_late_readers { SHORT_GRACE } else { GRACE },
         retention,
         prefill_tokens_per_s: None,
         tpot_ms: None,
@@ -67,6 +70,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     _ = match seed {
         _ if has_absent_gateways => scenario.play_absent_gateways(),
         _ if CHANGING_KEY_SEEDS.contains(&seed) => scenario.play_changing_keys(),
+        _ if has_late_readers => scenario.play_late_readers(),
         _ => scenario.play(),
     };
     scenario.record_faults(now());
