@@ -53,15 +53,19 @@ impl Upstream {
         stream: StreamId,
         request: impl Fn(u64) -> FromGateway,
     ) -> Result<Opened, Refusal> {
-        let mut was_paused = false;
         loop {
             let asking = retry::ask::<Opened>(self, &request, self.round_robin());
             let (outcome, woke) = pauses::watch(asking).await;
-            was_paused |= woke.is_some();
+            // The sweep notes the same pause, but perhaps only after this answer has been judged.
+            if woke.is_some()
+                && let Some(wait) = self.router().openings.get_mut(&stream.completion())
+            {
+                wait.was_paused = true;
+            }
             match outcome {
                 Err(Refusal::Unavailable) if woke.is_some_and(|it| it.elapsed() < TIME_TO_WAKE) => {
                 }
-                Ok(opened) if self.router().counts_as_running(stream, &opened, was_paused) => {
+                Ok(opened) if self.router().counts_as_running(stream, &opened) => {
                     return Ok(Opened { ended: false, abandoned: false, ..opened });
                 }
                 outcome => return outcome,
@@ -91,11 +95,10 @@ impl AnchorRouter {
     }
 
     /// Whether this answer is of a stream that may have been abandoned while its client waited here.
-    fn counts_as_running(&self, stream: StreamId, opened: &Opened, was_paused: bool) -> bool {
+    fn counts_as_running(&self, stream: StreamId, opened: &Opened) -> bool {
         let Some(wait) = self.openings.get(&stream.completion()) else { return false };
         let was_cut_off =
             self.links_broken() > wait.links_broken && self.is_beyond_grace(wait.began.elapsed());
-        let was_away = was_paused || wait.was_paused || was_cut_off;
-        opened.held_by_asker && was_away
+        opened.held_by_asker && (wait.was_paused || was_cut_off)
     }
 }
