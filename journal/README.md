@@ -334,13 +334,14 @@ since changed; [a table below](#old-words) translates them.
 - [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has restarted is still copied, and can overwrite a sound voter that is away.
 - [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
 - [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
-- [374](bug-374-late-news-of-an-earlier-reader.md) (open): late news of an earlier reader displaces the one that has an unstored response.
+- [374](bug-374-late-news-of-an-earlier-reader.md): late news of an earlier reader displaced the one that had an unstored response.
 - [379](bug-379-endless-grace-stops-every-anchor.md): the longest possible grace stopped every anchor for good.
 - [380](bug-380-damaged-count-erases-replies.md): one bad bit in a leader's count of the time erased every finished reply.
 - [377](bug-377-later-slow-prompts-go-first.md): slow prompts that came later got ordinary ones refused.
 - [388](bug-388-late-opening-keeps-an-unstored-response.md) (open): an unstored response that is opened too late for its client is kept.
 - [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
 - [390](bug-390-slow-commits-stretch-a-lease.md) (open): slow commits stretch a silent anchor's lease, so its replies pause for over 5 s.
+- [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (open): a dead gateway's reader that is attached late keeps a response that has been sent.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
 - [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
 

@@ -11,7 +11,7 @@ A gateway erased an unstored stream whenever any reader of it was dropped.
 For a request with a key, the gateway tells the ledger when a reader begins and when it is done, and whether it was sent the
 end (`upstream/unstored.rs`). The ledger heeds only the latest reader (`state/unstored.rs`). It erases the stream at once if that
 reader was sent everything, and otherwise once no one has wanted the stream for `--grace`. Without a key, the stream is erased
-when its reader goes, as before.
+when its reader goes, as before. [Bug 374](bug-374-late-news-of-an-earlier-reader.md) later changed which reader counts.
 
 "Sent" means that the gateway has handed the last event to the connection. HTTP does not tell it whether that event arrived.
 So a reply that fits in the sockets' buffers is erased even if its client never reads it, and a repeat then gets 410. That is correct:

@@ -22,4 +22,4 @@ A gateway took up to 0.2 s longer to exit, and 1.2 s after new links. With an er
 ## Independent check
 Three real gateways got SIGTERM while each sent an unstored response with an `Idempotency-Key`. Each exited about 0.1 s or less after its client had finished or left. Two of the clients resumed at another gateway and read to the end,
 and each response was then erased. `a_stopping_gateway_leaves_a_client_that_can_come_back_its_grace_and_does_not_wait_for_it` is that case in simulated time. The tests fail with the fix switched off.
-The check found two older faults, [bug 372](bug-372-departed-client-displaces-a-reader.md) and the open [bug 374](bug-374-late-news-of-an-earlier-reader.md).
+The check found two older faults, [bug 372](bug-372-departed-client-displaces-a-reader.md) and [bug 374](bug-374-late-news-of-an-earlier-reader.md).

@@ -19,7 +19,7 @@ It is not sent for a reader that has already gone without its reply. The gateway
 
 ## Cost
 A repeat that is given up before it is answered counts as no return. So if the client's first gateway has died, its response is kept for `--retention`. No format has changed.
-News that is already on its way can still come late, which is [bug 374](bug-374-late-news-of-an-earlier-reader.md).
+News that is already on its way could still come late, which was [bug 374](bug-374-late-news-of-an-earlier-reader.md).
 
 ## Independent check
 The test fails with the fix switched off. An ordinary client that gives up does not leave its text behind, because the ledger needs no earlier news of a reader to accept that it has left.

@@ -1,17 +1,33 @@
-# Bug 374 (open): late news of an earlier reader displaces the one that has an unstored response
+# Bug 374: late news of an earlier reader displaced the one that had an unstored response
 
-It was found by reading, beside [bug 372](bug-372-departed-client-displaces-a-reader.md), and came with the fix of [bug 10](bug-10-unstored-response-erased-early.md). It is shown in the ledger alone, and not with whole anchors.
+It was found by reading, beside [bug 372](bug-372-departed-client-displaces-a-reader.md), and came with the fix of [bug 10](bug-10-unstored-response-erased-early.md).
 
-## How it shows
-A client reads a response with `store: false` and an `Idempotency-Key`, leaves, and repeats its request. The news of its first reading is committed after that of its second, because a gateway or an anchor was slow.
-The second reader's word then counts for nothing. The response is not erased when it has been sent, but a grace later, or when `--retention` ends if the first reader's departure had been committed already.
-If that departure comes last, and the second gateway is paused for longer than `--grace`, the response is erased while its client waits.
+## How it showed
+A client asked for a response with `store: false` and an `Idempotency-Key`, left, and repeated its request. The news of its first reading was committed after that of its second, because a gateway or an anchor was slow.
+The second reader's word then counted for nothing, so the response was not erased when it had been sent. If the second gateway was paused for longer than `--grace`, the response was erased while its client waited.
+
+With whole anchors and gateways in simulated time, the waiting client's response was cut off in 3 of 12 seeds.
 
 ## Cause
-The ledger takes the order of the readers from the order in which their news is committed, and remembers only the latest.
+The ledger took the order of the readers from the order in which their news was committed, and remembered only the latest.
 
-## What was considered
-Each reader needs a number that the ledger gives it when its stream is opened, so that a lower one can be ignored. That changes the link and the ledger's state, and has not been tried.
+## Fix
+The ledger remembers the readers of such a response, and erases nothing while one of them is present (`state/unstored.rs`). News that comes twice, or after its reader has left, changes nothing.
+
+A dead gateway's reader never leaves, so a later one must be able to supersede it. A gateway now answers its client only when the ledger has attached the reader (`upstream/unstored.rs`), and says afterwards whether the client was still there by then.
+Only such a reader supersedes those that were attached before it. A client that leaves and repeats its request was either answered, and then its readers are attached in the right order, or it was not, and then its first reader supersedes no one.
+
+Numbering the readers as their streams are opened would not have been enough, since an opening can be committed late too.
+
+Two limits remain, because a request that was held up cannot be told from one that was sent later. If a gateway has not heard that an unanswered client has gone, it serves that request like any other, and the response is erased once it has written the last event.
+And a repeat has only restarted the grace until its reader is attached, so it gets 410 if its gateway is paused for longer than the grace before that.
 
 ## Test
-`a_late_word_of_an_earlier_reader_does_not_keep_a_stream_that_has_been_sent` is expected to fail.
+`an_unstored_response_is_kept_until_it_is_sent_however_late_its_first_reader_is_reported` runs those 12 seeds, and fails without the fix. So do `a_late_word_of_an_earlier_reader_does_not_keep_a_stream_that_has_been_sent` and
+`a_reader_that_is_attached_late_does_not_displace_its_repeat_in_either_order` in the ledger, and `a_client_is_not_answered_and_supersedes_no_reader_until_the_ledger_knows_of_it` in the gateway.
+
+## Cost
+Such a response begins one commit later, although its stream runs meanwhile. If the quorum is lost within that commit, the client gets 503 where it used to wait. A repeat that is given up within that commit is now a case of
+[bug 389](bug-389-given-up-repeat-begins-no-grace.md). The link's `Detach` and the ledger's state have changed.
+
+If the first gateway dies while its news is on the way, the response is still kept too long, which is [bug 393](bug-393-dead-gateways-late-reader-keeps-a-response.md).

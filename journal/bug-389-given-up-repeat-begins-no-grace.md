@@ -7,10 +7,11 @@ A client reads a response with `store: false` and an `Idempotency-Key`, and its 
 The response is kept for `--retention`, as if the client had never returned. Before that fix it was erased after `--grace`, which is what [the API](../docs/api.md) promises when a connection breaks.
 
 ## Cause
-The dead gateway's reader is still the latest, so the ledger ignores the news that another has left. It cannot tell that news from the late news of an earlier request, while the latest reader waits on a paused gateway.
+The dead gateway's reader is still present, and one whose client was never answered does not supersede it. The ledger cannot tell that news from the late news of an earlier request, while the present reader waits on a paused gateway.
 
 ## What was considered
-Undoing the fix of bug 372 would erase a response that a client is waiting for, which is worse. The numbers for readers that [bug 374](bug-374-late-news-of-an-earlier-reader.md) needs would tell the two cases apart. That has not been tried.
+Undoing the fix of bug 372 would erase a response that a client is waiting for, which is worse. Numbering the readers as their streams are opened would not tell the two cases apart. A gateway that was paused opens the stream for
+an earlier request after the repeat has been attached, and the log then holds the same commands in the same order. Only knowing that the first gateway is dead would do, as for [bug 393](bug-393-dead-gateways-late-reader-keeps-a-response.md).
 
 ## Test
 `a_repeat_that_is_given_up_after_a_gateways_death_begins_the_grace` is expected to fail.

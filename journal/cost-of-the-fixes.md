@@ -66,6 +66,7 @@ Some costs show only under other loads:
 - After a running gateway has been [copied](bug-229-copy-speaks-for-a-silent-gateway.md), the exit of the process that keeps its id goes unseen. To expose a copy, a gateway sends each anchor ten small messages a second, and gets four.
 - A gateway that has just made all its links again [waits for a second](bug-295-copy-cancels-its-originals-replies.md) before it cancels or erases the stream of a client that has left.
 - A stopping gateway [waits for its last erasures](bug-332-stopping-gateway-erases-nothing.md), which takes the whole of `--drain` if there is no quorum.
+- An unstored response with an `Idempotency-Key` [begins one commit later](bug-374-late-news-of-an-earlier-reader.md), and gets 503 if the quorum is lost within that commit.
 - An unstored response whose gateway has died is kept for `--retention` if its client's repeat is [given up before it is answered](bug-372-departed-client-displaces-a-reader.md).
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
 - Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader, or did so [in the last 5 minutes](bug-238-damaged-voter-returns-to-a-copy.md) while the third had no vote. It [goes on](bug-181-sound-replica-is-overwritten.md) while a voter that differs is stopped. A follower installs a snapshot only after one more comparison, which takes a commit and a digest.

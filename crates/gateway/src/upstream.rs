@@ -292,7 +292,9 @@ impl Upstream {
     ) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Act { request_id, stream, action, caller };
         match action {
-            StreamAction::Hold(_) => self.ask_for_a_reader(stream, request).await,
+            StreamAction::Hold(_) | StreamAction::Attach(_) => {
+                self.ask_for_a_reader(stream, request).await
+            }
             _ => retry::ask(self, request, self.round_robin()).await,
         }
     }

@@ -52,7 +52,7 @@ pub(crate) enum Decision {
     Abandon { stream: StreamId, followed: Duration },
     /// Runs an abandoned stream again, if it still awaits that.
     Revive { stream: StreamId, to: Destination },
-    /// Erases an unstored stream whose reader has left, unless it has been wanted since
+    /// Erases an unstored stream whose readers have left, unless it has been wanted since
     /// `last_wanted`.
     Erase { stream: StreamId, last_wanted: Duration },
     /// Ends a stream that no anchor can run, unless it has migrated since `epoch`.

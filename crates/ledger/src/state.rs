@@ -62,7 +62,7 @@ pub(crate) use self::stream::{Alarm, Running};
 use self::stream::{Ended, Rejection};
 use self::target::Target;
 use self::terminals::TerminalTable;
-use self::unstored::LatestReader;
+use self::unstored::Readers;
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
 use crate::decision::Records;
 use crate::request::BodyDigest;
@@ -116,7 +116,7 @@ pub(crate) struct State {
     /// When each gateway was last heard, and whether it has exited.
     gateways: BTreeMap<GatewayId, Liveness>,
     /// The streams, running or ended, that are to be erased once their client is done with them.
-    unstored: CheckedMap<StreamId, LatestReader>,
+    unstored: CheckedMap<StreamId, Readers>,
     /// What has been erased or has expired, by [`StreamId::completion`].
     tombstones: Expiring<StreamId, ()>,
     /// What each account would be charged if its running and ended streams all left tombstones.
@@ -489,7 +489,7 @@ impl State {
             StreamAction::Cancel => self.cancel(stream),
             StreamAction::Erase => self.erase(stream, account),
             StreamAction::Attach(reader) => self.attach(stream, reader),
-            StreamAction::Detach { reader, was_sent } => self.detach(stream, reader, was_sent),
+            StreamAction::Detach { reader, sent } => self.detach(stream, reader, sent),
             StreamAction::Hold(gateway) => {
                 self.hold_for_a_reader(stream, gateway);
                 return self.describe_to(stream, gateway);

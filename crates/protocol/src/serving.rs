@@ -184,18 +184,30 @@ pub enum StreamAction {
     /// End it and forget it, with the other [choices](StreamId::choice) of its completion. An `Open`
     /// that is still on its way will not start any of them.
     Erase,
-    /// Note that it is not to be stored, and that this reader takes the place of any earlier one.
+    /// Note that it is not to be stored, and that it must be kept while this reader is present.
     Attach(ReaderId),
-    /// Note that a reader of an unstored stream is done. Ignored unless that is its latest reader.
+    /// Note that a reader of an unstored stream is done. Its `Attach` is ignored if it comes later.
     Detach {
         /// As in the `Attach`.
         reader: ReaderId,
-        /// If so, the stream is erased at once. Otherwise the client has the grace period to return.
-        was_sent: bool,
+        /// How far it got.
+        sent: Sent,
     },
     /// Note that a client of this gateway is about to read its tokens. If it is unfinished, it is then not
     /// given up before that gateway has been asked.
     Hold(GatewayId),
+}
+
+/// What a reader of an unstored stream had been sent when it was done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sent {
+    /// Its client left, or was refused, before the [`StreamAction::Attach`] had been answered. So it may be
+    /// older than any other reader.
+    Nothing,
+    /// Its client was still there when it had been attached, and has the grace period to return.
+    Part,
+    /// The whole reply, so the stream can be erased.
+    Everything,
 }
 
 /// A caller's request for a stream.

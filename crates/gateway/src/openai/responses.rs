@@ -80,6 +80,9 @@ pub(crate) async fn create(
         }
         Err(error) => return Err(error),
     };
+    if let Some(receipt) = &reply.receipt {
+        receipt.attach().await?;
+    }
     let receipt = reply.receipt.take().map(Extension);
     let stream_headers = stream_headers(&head.opened);
     let response = if streamed {

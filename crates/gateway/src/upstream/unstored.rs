@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use protocol::serving::{FromGateway, Opened, Refusal, StreamAction};
+use protocol::serving::{FromGateway, Opened, Refusal, Sent, StreamAction};
 use protocol::{ReaderId, StreamId};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -18,7 +18,13 @@ const MOST_ATTEMPTS: usize = 200;
 /// Held by one reader of an unstored stream, and then by the answer that is made from it. The reader is
 /// done when this is dropped.
 #[derive(Clone)]
-pub(crate) struct Receipt(watch::Sender<bool>);
+pub(crate) struct Receipt {
+    upstream: Arc<Upstream>,
+    stream: StreamId,
+    /// Set if the client can come back, so that the stream may have other readers.
+    reader: Option<ReaderId>,
+    sent: watch::Sender<Sent>,
+}
 
 impl Receipt {
     pub(super) fn new(
@@ -27,38 +33,39 @@ impl Receipt {
         repeatable: bool,
         arrived: Instant,
     ) -> Self {
-        let (sender, was_sent) = watch::channel(false);
-        let erasure = erase_after_reading(upstream.clone(), stream, repeatable, arrived, was_sent);
+        let reader = repeatable.then(|| ReaderId(upstream.fresh_id().0 as u64));
+        let (sent, progress) = watch::channel(Sent::Nothing);
+        let erasure = erase_after_reading(upstream.clone(), stream, reader, arrived, progress);
         upstream.outliving_clients.spawn(erasure);
-        Self(sender)
+        Self { upstream, stream, reader, sent }
+    }
+
+    /// Waits until the ledger knows of this reader, which must be before its client is answered. A client
+    /// that leaves meanwhile may be reading through another gateway, so the caller must then drop this future.
+    pub(crate) async fn attach(&self) -> Result<(), Refusal> {
+        if let Some(reader) = self.reader {
+            self.upstream.act(self.stream, StreamAction::Attach(reader), None).await?;
+        }
+        self.sent.send_replace(Sent::Part);
+        Ok(())
     }
 
     /// Notes that the whole answer has been handed to the client's connection.
     pub(crate) fn confirm(self) {
-        self.0.send_replace(true);
+        self.sent.send_replace(Sent::Everything);
     }
 }
 
 async fn erase_after_reading(
     upstream: Arc<Upstream>,
     stream: StreamId,
-    repeatable: bool,
+    reader: Option<ReaderId>,
     arrived: Instant,
-    mut was_sent: watch::Receiver<bool>,
+    mut progress: watch::Receiver<Sent>,
 ) {
-    let is_unheard =
-        async |action| upstream.act(stream, action, None).await == Err(Refusal::Unavailable);
-    let reader = ReaderId(upstream.fresh_id().0 as u64);
-    let has_given_up = was_sent.has_changed().is_err() && !*was_sent.borrow();
-    if repeatable && !has_given_up {
-        // Stop once the reader has gone, since it would then displace a later one.
-        while is_unheard(StreamAction::Attach(reader)).await && was_sent.has_changed().is_ok() {}
-    }
-    while was_sent.changed().await.is_ok() {}
-    let action = match repeatable {
-        true => StreamAction::Detach { reader, was_sent: *was_sent.borrow() },
-        false => StreamAction::Erase,
-    };
+    while progress.changed().await.is_ok() {}
+    let sent = *progress.borrow();
+    let action = reader.map_or(StreamAction::Erase, |reader| StreamAction::Detach { reader, sent });
     let request = |request_id| FromGateway::Act { request_id, stream, action, caller: None };
     let is_fit = |router: &AnchorRouter, it| router.may_report_departure(it, arrived);
     for _ in 0..MOST_ATTEMPTS {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use protocol::StreamId;
-use protocol::serving::{FromGateway, Refusal, StreamAction, ToGateway};
+use protocol::serving::{FromGateway, Refusal, Sent, StreamAction, ToGateway};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -196,7 +196,7 @@ async fn actions_until_exit(leaves_early: bool) -> Vec<StreamAction> {
     settle().await;
     rig.answer(&asked, Ok(opened()));
     rig.stop();
-    drop(client.await);
+    tokio::spawn(async { drop(client.await) });
     let mut actions = Vec::new();
     while !matches!(actions.last(), Some(StreamAction::Detach { .. })) {
         if let (anchor, FromGateway::Act { request_id, action, .. }) = rig.hear().await {
@@ -215,7 +215,7 @@ async fn a_stopping_gateway_leaves_a_client_that_can_come_back_its_grace_and_doe
     assert!(
         matches!(
             actions[..],
-            [StreamAction::Attach(_), StreamAction::Detach { was_sent: false, .. }]
+            [StreamAction::Attach(_), StreamAction::Detach { sent: Sent::Part, .. }]
         ),
         "{actions:?}"
     );
@@ -225,7 +225,34 @@ async fn a_stopping_gateway_leaves_a_client_that_can_come_back_its_grace_and_doe
 #[tokio::test(start_paused = true)]
 async fn a_client_that_left_before_its_response_was_opened_does_not_become_its_latest_reader() {
     let actions = actions_until_exit(true).await;
-    assert!(matches!(actions[..], [StreamAction::Detach { was_sent: false, .. }]), "{actions:?}");
+    assert!(
+        matches!(actions[..], [StreamAction::Detach { sent: Sent::Nothing, .. }]),
+        "{actions:?}"
+    );
+}
+
+/// Bug 374. The client gives up while its reader is being attached, or is refused because that takes too long.
+#[tokio::test(start_paused = true)]
+async fn a_client_is_not_answered_and_supersedes_no_reader_until_the_ledger_knows_of_it() {
+    for gives_up in [false, true] {
+        let mut rig = Rig::start().await;
+        let body = json!({"model": "default", "input": "Hello", "stream": true, "store": false});
+        let client =
+            rig.send("POST /v1/responses", &[("idempotency-key", "k")], body.to_string().into());
+        rig.admit().await;
+        sleep(SECOND).await;
+        match gives_up {
+            true => client.abort(),
+            false => assert_eq!(client.await.unwrap().status, 503),
+        }
+        loop {
+            if let FromGateway::Act { action: StreamAction::Detach { sent, .. }, .. } =
+                rig.hear().await.1
+            {
+                break assert_eq!(sent, Sent::Nothing);
+            }
+        }
+    }
 }
 
 /// Whether a gateway says within a minute that an unstored response is done with, if its client has

@@ -1,62 +1,117 @@
 //! Erasing a stream that is not to be stored, but whose client may come back for it.
 //!
-//! Such a client may read through several connections in turn, and the gateway of an earlier one may
-//! notice late that it has gone. So only the latest reader's word counts. If that reader was sent the
-//! whole reply, the stream is erased at once. If it left, the leader erases the stream once no one has
-//! wanted it for the grace period. A gateway that says nothing may only be paused, with its client
-//! still waiting, so its stream is kept for the retention.
+//! Such a client may read through several connections in turn, and the news of each may come late or
+//! twice. So the ledger remembers the readers, and erases nothing while one of them is present. A gateway
+//! that says nothing may only be paused, with its client still waiting.
+//!
+//! It may also be dead. So a reader whose client was answered supersedes those that were attached before it.
+//! A gateway answers only once its reader is attached, so late news of a client that has already gone
+//! supersedes no one.
+//!
+//! When no reader is present, the stream is erased at once if one was sent the whole reply. Otherwise the
+//! leader erases it once no one has wanted it for the grace period.
 
 use std::time::Duration;
 
 use protocol::integrity::checksum;
+use protocol::serving::Sent;
 use protocol::{AccountId, ReaderId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::checked_map::Checksummed;
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct LatestReader {
-    id: ReaderId,
-    /// Once the reader has left, when anyone last followed the stream or asked for it.
+/// How many readers that have gone are remembered. Late news of one that has been forgotten can only
+/// keep the stream for longer.
+const MOST_GONE: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Readers {
+    /// In the order in which the ledger first heard of them.
+    all: Vec<(ReaderId, Presence)>,
+    /// While no reader is present, when anyone last followed the stream or asked for it.
     pub last_wanted: Option<Duration>,
 }
 
-impl Checksummed for LatestReader {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Presence {
+    Present,
+    /// It has been sent the whole reply.
+    Finished,
+    /// It has left, or has been superseded.
+    Gone,
+}
+
+impl Checksummed for Readers {
     fn checksum(&self) -> u64 {
         checksum(self)
     }
 }
 
+impl Readers {
+    fn place_of(&self, reader: ReaderId) -> Option<usize> {
+        self.all.iter().position(|&(id, _)| id == reader)
+    }
+
+    fn count(&self, presence: Presence) -> usize {
+        self.all.iter().filter(|(_, it)| *it == presence).count()
+    }
+
+    /// Returns `None` if the reader's word no longer counts.
+    fn detach(&mut self, reader: ReaderId, sent: Sent) -> Option<()> {
+        match self.place_of(reader) {
+            Some(place) if self.all[place].1 != Presence::Present => return None,
+            Some(place) => {
+                let first = if sent == Sent::Nothing { place } else { 0 };
+                self.all[first..=place].iter_mut().for_each(|(_, it)| *it = Presence::Gone);
+                if sent == Sent::Everything {
+                    self.all[place].1 = Presence::Finished;
+                }
+            }
+            // A forced recovery may have lost the news that it was attached.
+            None if self.all.is_empty() && sent == Sent::Everything => {
+                self.all.push((reader, Presence::Finished));
+            }
+            None => self.all.push((reader, Presence::Gone)),
+        }
+        let excess = self.count(Presence::Gone).saturating_sub(MOST_GONE);
+        self.all.extract_if(.., |(_, it)| *it == Presence::Gone).take(excess).for_each(drop);
+        Some(())
+    }
+}
+
 impl State {
-    /// The unstored streams whose latest reader has left, and when each was last wanted.
+    /// The unstored streams whose readers have all left, and when each was last wanted.
     pub(crate) fn unwanted(&self) -> impl Iterator<Item = (StreamId, Duration)> {
-        self.unstored.iter().filter_map(|(&stream, reader)| Some((stream, reader.last_wanted?)))
+        self.unstored.iter().filter_map(|(&stream, readers)| Some((stream, readers.last_wanted?)))
     }
 
     pub(super) fn mark_wanted(&mut self, stream: StreamId) {
-        if let Some(&reader) = self.unstored.get(&stream).filter(|it| it.last_wanted.is_some()) {
-            self.unstored.insert(stream, LatestReader { last_wanted: Some(self.now), ..reader });
+        if let Some(readers) = self.unstored.get(&stream).filter(|it| it.last_wanted.is_some()) {
+            let readers = Readers { last_wanted: Some(self.now), ..readers.clone() };
+            self.unstored.insert(stream, readers);
         }
     }
 
-    pub(super) fn attach(&mut self, stream: StreamId, id: ReaderId) {
-        // A second copy of the command may be applied after the reader has left.
-        let is_known = self.unstored.get(&stream).is_some_and(|latest| latest.id == id);
-        if !is_known && self.reply(stream).is_some() {
-            self.unstored.insert(stream, LatestReader { id, last_wanted: None });
+    pub(super) fn attach(&mut self, stream: StreamId, reader: ReaderId) {
+        let mut readers = self.unstored.get(&stream).cloned().unwrap_or_default();
+        if readers.place_of(reader).is_none() && self.reply(stream).is_some() {
+            readers.all.push((reader, Presence::Present));
+            self.unstored.insert(stream, Readers { last_wanted: None, ..readers });
         }
     }
 
-    pub(super) fn detach(&mut self, stream: StreamId, id: ReaderId, was_sent: bool) {
-        let is_latest = self.unstored.get(&stream).is_none_or(|latest| latest.id == id);
-        if !is_latest || self.reply(stream).is_none() {
+    pub(super) fn detach(&mut self, stream: StreamId, reader: ReaderId, sent: Sent) {
+        let mut readers = self.unstored.get(&stream).cloned().unwrap_or_default();
+        if self.reply(stream).is_none() || readers.detach(reader, sent).is_none() {
             return;
         }
-        if was_sent {
+        let is_unread = readers.count(Presence::Present) == 0;
+        if is_unread && readers.count(Presence::Finished) > 0 {
             self.erase(stream, AccountId::default());
         } else {
-            self.unstored.insert(stream, LatestReader { id, last_wanted: Some(self.now) });
+            let last_wanted = is_unread.then_some(self.now);
+            self.unstored.insert(stream, Readers { last_wanted, ..readers });
         }
     }
 }

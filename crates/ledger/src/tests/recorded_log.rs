@@ -11,6 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::operator::{NEW, OLD, loaded};
+use protocol::serving::Sent;
+
 use super::*;
 use crate::command::LoadedModel;
 use crate::decision::{Decision, Expired, Records};
@@ -127,9 +129,9 @@ fn history() -> Vec<Command> {
         _ = cluster.act(stream, action);
     }
     let reader = protocol::ReaderId(1);
-    for (stream, was_sent) in [(2, false), (5, true)] {
+    for (stream, sent) in [(2, Sent::Part), (5, Sent::Everything)] {
         _ = cluster.act(stream, StreamAction::Attach(reader));
-        _ = cluster.act(stream, StreamAction::Detach { reader, was_sent });
+        _ = cluster.act(stream, StreamAction::Detach { reader, sent });
     }
     cluster.apply(Command::Resume(StreamId(10), AccountId(0), holders::OPENER));
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));

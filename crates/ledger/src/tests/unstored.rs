@@ -1,6 +1,7 @@
-//! A stream that is not to be stored lasts for as long as its latest reader could want it.
+//! A stream that is not to be stored lasts for as long as one of its readers could want it.
 
 use protocol::ReaderId;
+use protocol::serving::Sent;
 
 use super::*;
 
@@ -9,15 +10,15 @@ fn attach(cluster: &mut Cluster, reader: u64) {
     cluster.act(1, StreamAction::Attach(ReaderId(reader))).unwrap();
 }
 
-fn detach(cluster: &mut Cluster, reader: u64, was_sent: bool) {
-    _ = cluster.act(1, StreamAction::Detach { reader: ReaderId(reader), was_sent });
+fn detach(cluster: &mut Cluster, reader: u64, sent: Sent) {
+    _ = cluster.act(1, StreamAction::Detach { reader: ReaderId(reader), sent });
 }
 
 /// That reader's gateway is first paused for twice the grace.
 fn assert_kept_until_the_second_reader_has_sent_it(cluster: &mut Cluster) {
     cluster.run(2 * GRACE, &[0, 1, 2]);
     assert!(cluster.progress(1).is_some());
-    detach(cluster, 2, true);
+    detach(cluster, 2, Sent::Everything);
     assert_eq!(cluster.progress(1), None);
 }
 
@@ -26,7 +27,7 @@ fn an_unstored_stream_is_erased_a_grace_period_after_its_reader_has_left() {
     for finishes in [false, true] {
         let mut cluster = Cluster::new();
         attach(&mut cluster, 1);
-        detach(&mut cluster, 1, false);
+        detach(&mut cluster, 1, Sent::Part);
         cluster.act(1, StreamAction::Attach(ReaderId(1))).unwrap();
         if finishes {
             cluster.finish(1);
@@ -41,10 +42,10 @@ fn an_unstored_stream_is_erased_a_grace_period_after_its_reader_has_left() {
 
 #[test]
 fn only_the_latest_reader_of_an_unstored_stream_can_have_it_erased() {
-    for was_sent in [false, true] {
+    for sent in [Sent::Nothing, Sent::Part, Sent::Everything] {
         let mut cluster = Cluster::new();
         (1..=2).for_each(|reader| attach(&mut cluster, reader));
-        detach(&mut cluster, 1, was_sent);
+        detach(&mut cluster, 1, sent);
         assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
     }
 }
@@ -54,7 +55,7 @@ fn a_repeat_voids_the_erasure_that_it_overtakes() {
     let mut cluster = Cluster::new();
     attach(&mut cluster, 1);
     cluster.finish(1);
-    detach(&mut cluster, 1, false);
+    detach(&mut cluster, 1, Sent::Part);
     cluster.run(GRACE, &[0, 1, 2]);
     let erasure = cluster.plan(TICK);
     cluster.open(&opening(1)).unwrap();
@@ -64,22 +65,83 @@ fn a_repeat_voids_the_erasure_that_it_overtakes() {
 
 /// Bug 374. The first reader's gateway asked two anchors, and one of them was slow.
 #[test]
-#[should_panic(expected = "the response was not erased")]
 fn a_late_word_of_an_earlier_reader_does_not_keep_a_stream_that_has_been_sent() {
     let mut cluster = Cluster::new();
     attach(&mut cluster, 1);
-    detach(&mut cluster, 1, false);
+    detach(&mut cluster, 1, Sent::Part);
     attach(&mut cluster, 2);
     cluster.act(1, StreamAction::Attach(ReaderId(1))).unwrap();
     cluster.finish(1);
-    detach(&mut cluster, 2, true);
+    detach(&mut cluster, 2, Sent::Everything);
+    assert!(cluster.progress(1).is_none(), "the response was not erased");
+}
+
+/// Bug 374. The first client was never answered, since its gateway's word was held up.
+#[test]
+fn a_reader_that_is_attached_late_does_not_displace_its_repeat_in_either_order() {
+    for has_left_first in [false, true] {
+        let mut cluster = Cluster::new();
+        attach(&mut cluster, 2);
+        if has_left_first {
+            detach(&mut cluster, 1, Sent::Nothing);
+        }
+        attach(&mut cluster, 1);
+        detach(&mut cluster, 1, Sent::Nothing);
+        assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
+    }
+}
+
+#[test]
+fn a_stream_that_has_been_sent_is_erased_as_soon_as_a_later_reader_has_given_up() {
+    let mut cluster = Cluster::new();
+    (1..=2).for_each(|reader| attach(&mut cluster, reader));
+    detach(&mut cluster, 1, Sent::Everything);
+    detach(&mut cluster, 2, Sent::Nothing);
+    assert_eq!(cluster.progress(1), None);
+}
+
+/// The first reader's gateway has died, and so says nothing more.
+#[test]
+fn a_reader_that_was_answered_supersedes_a_silent_one() {
+    for (sent, is_given_a_grace) in [(Sent::Part, true), (Sent::Everything, false)] {
+        let mut cluster = Cluster::new();
+        (1..=2).for_each(|reader| attach(&mut cluster, reader));
+        detach(&mut cluster, 2, sent);
+        cluster.run(GRACE, &[0, 1, 2]);
+        assert_eq!(cluster.progress(1).is_some(), is_given_a_grace);
+        cluster.run(TICK, &[0, 1, 2]);
+        assert_eq!(cluster.progress(1), None);
+    }
+}
+
+#[test]
+fn repeats_that_are_given_up_neither_grow_the_state_nor_crowd_out_a_reader() {
+    let mut cluster = Cluster::new();
+    attach(&mut cluster, 2);
+    let sizes = [1_000..1_100, 1_100..1_200].map(|readers| {
+        readers.for_each(|reader| give_up(&mut cluster, reader));
+        protocol::encoded_len(&cluster.state)
+    });
+    assert_eq!(sizes[0], sizes[1]);
+    assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
+}
+
+/// Bug 393. The first reader's gateway dies with its word still on the way.
+#[test]
+#[should_panic(expected = "the response was not erased")]
+fn a_stream_that_has_been_sent_is_erased_although_a_dead_gateways_reader_was_attached_late() {
+    let mut cluster = Cluster::new();
+    [2, 1].into_iter().for_each(|reader| attach(&mut cluster, reader));
+    cluster.finish(1);
+    detach(&mut cluster, 2, Sent::Everything);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
     assert!(cluster.progress(1).is_none(), "the response was not erased");
 }
 
 /// A client opens the stream and gives up before it is answered, so its gateway only says that it has left.
 fn give_up(cluster: &mut Cluster, reader: u64) {
     cluster.open(&opening(1)).unwrap();
-    detach(cluster, reader, false);
+    detach(cluster, reader, Sent::Nothing);
 }
 
 /// Bug 372.
@@ -90,7 +152,7 @@ fn an_unstored_stream_is_erased_a_grace_period_after_its_client_has_given_up_una
             let mut cluster = Cluster::new();
             if has_read_before {
                 attach(&mut cluster, 1);
-                detach(&mut cluster, 1, false);
+                detach(&mut cluster, 1, Sent::Part);
             }
             (2..=3).for_each(|reader| give_up(&mut cluster, reader));
             if finishes {
@@ -111,10 +173,10 @@ fn a_request_that_was_given_up_does_not_disturb_its_repeat_in_either_order() {
         let mut cluster = Cluster::new();
         cluster.open(&opening(1)).unwrap();
         if !is_reported_late {
-            detach(&mut cluster, 1, false);
+            detach(&mut cluster, 1, Sent::Nothing);
         }
         attach(&mut cluster, 2);
-        detach(&mut cluster, 1, false);
+        detach(&mut cluster, 1, Sent::Nothing);
         assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
     }
 }

@@ -6,7 +6,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use model::ReplyFormat;
 use protocol::serving::{
-    End, FromGateway, OpenStream, Opened, PieceLogprobs, Refusal, StreamAction, ToGateway,
+    End, FromGateway, OpenStream, Opened, PieceLogprobs, Refusal, Sent, StreamAction, ToGateway,
 };
 use protocol::{Position, Privacy, StreamId};
 use serde_json::Value;
@@ -118,7 +118,7 @@ impl Ledger {
     fn run(&mut self, rig: &Rig, stream: StreamId, action: StreamAction) {
         match (action, self.streams.get_mut(&stream)) {
             (StreamAction::Cancel, Some((_, end @ None))) => *end = Some(End::Cancelled),
-            (StreamAction::Erase | StreamAction::Detach { was_sent: true, .. }, _) => {
+            (StreamAction::Erase | StreamAction::Detach { sent: Sent::Everything, .. }, _) => {
                 self.streams.retain(|id, _| id.completion() != stream.completion())
             }
             _ => return,
