@@ -331,7 +331,7 @@ since changed; [a table below](#old-words) translates them.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
 - [365](bug-365-two-slow-voters-take-one-turn.md) (open): voters with very slow disks can set their logs aside together, again and again.
-- [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has restarted is still copied, and can overwrite a sound voter that is away.
+- [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has no history is still copied, and can overwrite a sound voter that is away.
 - [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
 - [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
 - [374](bug-374-late-news-of-an-earlier-reader.md): late news of an earlier reader displaced the one that had an unstored response.

@@ -37,7 +37,7 @@ That alone kept the sound state, but the service stayed stopped. The absent vote
 That comparison can wait a second for the absent voter. If either anchor compacts its log in that time, the returning voter may need a snapshot after the dispute has restarted both, and then copies whichever leads, damaged or not.
 The follower still has the sound state, but nothing is served until the operator chooses. No test shows this.
 
-A leader with no history is copied as before, which is [bug 370](bug-370-leader-with-no-history-is-copied.md).
+A leader with no history is copied as before, which is [bug 370](bug-370-leader-with-no-history-is-copied.md). The history has since been made to outlast a restart, as that entry describes.
 
 Compacting no further than the last agreed checkpoint would need less code, and was not built. Nothing is agreed while both followers are away, so it would keep erased text on the disk for longer, as this earlier attempt did.
 
@@ -67,7 +67,7 @@ A command takes 8 bytes more, and is hashed with BLAKE3 about seven times on a l
 If a leader's memory and its stored snapshot have both gone bad, no follower can copy it until another voter has compared its state. If none can return, the operator must [force a recovery](../docs/runbooks.md#only-two-anchors-vote) with that anchor alone.
 
 A history holds the commands of 2 to 10 s, and what the state has dropped in that time. While nothing is agreed it grows to at most 128 MiB of commands, and the agreed state may come to share nothing with the live one. Erased text stays in that memory until the next agreement.
-A follower applies those commands and hashes its state once more before it installs a snapshot. This was not measured. One that runs a faulty release repeats its mistake after it has been emptied, until the leader has agreed with another or has restarted. The link's version changes.
+A follower applies those commands and hashes its state once more before it installs a snapshot. This was not measured. One that runs a faulty release repeats its mistake after it has been emptied, until the leader has agreed with another or has restarted during the dispute. The link's version changes.
 
 ## Independent check
 The first test failed with the fix switched off. A damaged follower that had lost its vote was brought back in about 40 simulated runs, with the fix and without it. No single fault paused the service, and three together stop it, which is [bug 238](bug-238-damaged-voter-returns-to-a-copy.md).

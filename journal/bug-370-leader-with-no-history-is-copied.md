@@ -1,12 +1,36 @@
-# Bug 370: a damaged leader that has restarted is still copied (open)
+# Bug 370: a damaged leader that has no history is still copied (open)
 
 ## How it showed
 It is what the fix of [bug 236](bug-236-damage-that-a-replay-repeats.md) leaves. In simulated time, with `--trust-disk`, a leader was damaged in such a way that a replay of its disk gave the same wrong state. One voter went away before the next comparison.
 The leader stored a snapshot and restarted, and the other voter then needed a snapshot. Both served the damage, and the first copied it when it returned.
 
 ## Cause
-A follower can compute its own state only from the leader's history, which is the last agreed state and the commands since. That is kept in memory alone. A leader has none if it has agreed with no other replica since it started or installed a snapshot,
-if the commands have outgrown 128 MiB, or if the history has gone bad in its memory. It then sends its present state, which only its own replay has checked.
+A follower can compute its own state only from the leader's history, which is the last agreed state and the commands since. That was kept in memory alone.
+A leader with no history sends its present state, which only its own replay has checked.
+
+## What was fixed
+The history now outlasts a restart (`storage/history_file.rs`). The log already holds the commands since the stored snapshot, so only the start of the history was missing.
+
+- Once two replicas have agreed on a state that follows from the stored snapshot, an empty file named `agreed-*` says so. After a restart the history begins at that snapshot. No text stays on the disk for longer.
+- A new snapshot is ahead of the last agreed state. So before it replaces the log, that state and the commands between the two are written to a file named `history-*`. The file is deleted at the next agreement, which normally comes within 2 to 10 s.
+
+That file holds only text which was erased after its first state was reached. If nothing is agreed, it is deleted one and a half intervals of compaction after that moment, which is at most 7.5 minutes.
+After a restart its age is not known, so it stays no longer than the log may before the first compaction, and is never written again. No compaction is put off.
+
+Both files are named after the snapshot's index and digest, so they say nothing of an older disk's snapshot or of another branch's. They take no part in rejoining, and only their owner can read them.
+A history that cannot be written, or has gone bad on the disk, is done without. A replica that starts with a dispute on its disk does without it too. No copy is a witness in a dispute, and the operator must still be able to end one by emptying a replica that runs a faulty release.
+
+Keeping the previous snapshot and its log would have needed no further writing, and was not built. They hold text that was erased up to a whole interval earlier, or two on a follower that caught up from the log, so no time would be left in which to keep them.
+
+## What is left
+A leader still has no history in these cases:
+
+- It restarts after nothing has been agreed for one and a half intervals of compaction.
+- It restarts, compacts its log and restarts again, and nothing is agreed in between.
+- It restarts before its first snapshot or during a dispute, or has installed a snapshot, and has agreed with no other replica since.
+- The commands have outgrown 128 MiB, or the history has gone bad or could not be written.
+
+More bookkeeping on the disk could narrow the second and the third. Nothing can remove the first, since the history must be gone from the disk when its erased text is due, and the restart can always come later than that.
 
 ## Why it stays
 A replica that computes the same wrong state every time holds exactly what a sound one holds, as far as any check of its own can tell. Only another replica that has applied the same commands can contradict it.
@@ -16,7 +40,14 @@ The sound state is the absent voter's old state with all later commands applied.
 - They could keep the log. It holds erased text, which must leave within two compactions, and a voter can stay away for longer than any such limit.
 - The returning voter could refuse the snapshot, or set its old state aside. It cannot tell this snapshot from a sound one, so it would have to do so after every absence. Its old state lacks what was confirmed since, and holds erased text.
 
-The history could be kept on the disk, which has not been tried. It holds erased text, and nothing is agreed while both followers are away, so it would have to be deleted within the limit on that text. That would narrow the bug again, and not remove it.
-
 ## Test
-`a_sound_voter_that_is_away_keeps_its_state_although_the_damaged_leader_has_restarted` is expected to fail.
+`a_sound_voter_that_is_away_keeps_its_state_although_the_damaged_leader_has_restarted` was expected to fail, and now passes unchanged. `tests/scenarios/stored_histories.rs` has a restart with each of the two files, a file that has gone bad, and erased text while nothing is agreed.
+
+`a_sound_voter_keeps_its_state_although_the_damaged_leader_restarts_after_a_long_time_alone` shows the first case that is left, and is expected to fail.
+
+The first version failed `a_log_that_grows_fast_is_compacted_without_waiting_for_its_time`, because the history kept the end of the log for up to 2 s more. A leader now logs a checkpoint as soon as it has compacted a large log, and that test passes unchanged.
+The simulated disk no longer chooses an empty file to corrupt, since that would change nothing.
+
+## Cost
+Nearly every compaction writes the state twice, and the disk holds three states for that moment, where it held two. Erased text can stay on a disk for some seconds longer than before, or for up to 7.5 minutes in all while nothing is agreed.
+A leader that has restarted and has agreed with no one sends all the commands since its snapshot, so the follower applies up to 5 minutes of them. One that restarts with a `history-*` file holds that state's bytes in memory until the next agreement. None of this was measured.

@@ -15,7 +15,7 @@ use crate::history::{Derivation, History, derive};
 use crate::machine::{Encoder, ErasedMachine, digest_of};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
 use crate::rpc::messages::{Digest, Manifest};
-use crate::storage::{Check, Provenance, Snapshots, Source, Taken};
+use crate::storage::{Check, Provenance, Snapshots, Source, StoredSnapshot, Taken};
 use crate::{Error, IoMode, lock};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
@@ -123,6 +123,10 @@ impl Applier {
         drop(replaced);
     }
 
+    pub(crate) fn agreed_index(&self) -> Option<u64> {
+        lock(&self.applied).history.agreed_index()
+    }
+
     pub(crate) fn forget_history(&self) {
         lock(&self.applied).history.clear();
     }
@@ -138,7 +142,17 @@ impl Applier {
         self.snapshots.check(|| self.take()).await
     }
 
-    pub(crate) async fn restore(&self, meta: SnapshotMeta, snapshot: Bytes) -> Result<(), Error> {
+    /// Goes on from the stored snapshot, and with the history that leads to it.
+    pub(crate) async fn resume(&self, stored: StoredSnapshot) -> Result<(), Error> {
+        self.restore(stored.meta, stored.data).await?;
+        let Applied { machine, meta, history, .. } = &mut *lock(&self.applied);
+        if let Some((recalled, last)) = stored.history.zip(meta.last_log_id) {
+            history.resume(recalled, last.index, machine.shared_snapshot());
+        }
+        Ok(())
+    }
+
+    async fn restore(&self, meta: SnapshotMeta, snapshot: Bytes) -> Result<(), Error> {
         self.replace_state(meta, move |machine| machine.restore(&snapshot)).await
     }
 
@@ -188,9 +202,9 @@ impl Applier {
     }
 
     fn take(&self) -> Taken {
-        let Applied { machine, meta, .. } = &*lock(&self.applied);
+        let Applied { machine, meta, history, .. } = &*lock(&self.applied);
         let check = Check { twin: machine.twin(), state: machine.state() };
-        Taken { meta: meta.clone(), data: machine.snapshot(), check }
+        Taken { meta: meta.clone(), data: machine.snapshot(), check, history: history.for_disk() }
     }
 
     fn meta(&self) -> SnapshotMeta {
@@ -313,9 +327,9 @@ impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Taken { meta, data, check } =
+        let Taken { meta, data, check, history } =
             lock(&self.taken).take().expect("Raft uses a builder once");
-        self.applier.store(&meta, data, Source::Own(check)).await?;
+        self.applier.store(&meta, data, Source::Own(check, history)).await?;
         Ok(Snapshot { meta, snapshot: SnapshotData::Live })
     }
 }
@@ -374,7 +388,7 @@ mod tests {
         let inline = IoMode::Inline(Duration::ZERO);
         let mut applier = Applier::new(
             Box::new(Sum(0)),
-            History::new(0),
+            History::new(0, Duration::ZERO),
             snapshots,
             inline,
             FatalError::default(),

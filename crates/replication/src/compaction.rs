@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 
+use futures::FutureExt;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use tokio::time::{sleep, timeout};
@@ -29,6 +30,10 @@ pub(crate) async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> I
         if is_large {
             // Raft ignores the trigger while it writes an earlier snapshot, so it may need repeating.
             sleep(raft::HEARTBEAT).await;
+            // The snapshot's history holds the end of that large log, until a later state is agreed.
+            if node.applier.has_logged(node.settings.compact_after_bytes).now_or_never().is_none() {
+                node.connections.needs_checkpoint.notify_one();
+            }
         }
         share = 0.6..0.9;
     }

@@ -69,7 +69,7 @@ pub(crate) async fn log_checkpoints(node: &Node, raft: &Raft) -> Infallible {
         // voter, which can settle the dispute.
         let interval = MIN_INTERVAL.max(took * INTERVAL_PER_DIGEST);
         let is_urgent =
-            timeout(interval, node.connections.has_new_witness.notified()).await.is_ok();
+            timeout(interval, node.connections.needs_checkpoint.notified()).await.is_ok();
         let leads = |status: &Status| status.leader == Some(node.settings.id);
         if is_urgent {
             // A leader whose quorum depends on that witness has yet to hear from it.

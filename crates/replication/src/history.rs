@@ -4,23 +4,29 @@
 //! its state would share the fault. So a follower that needs a snapshot is sent this history instead,
 //! and applies the commands for itself. It is then as good a witness as one that never fell behind.
 //!
-//! The history may hold text that has since been erased, so it is never written to a disk. A replica
-//! that has restarted has none until it next agrees with another.
+//! The history may hold text that has since been erased, so a disk keeps it only for a time: see
+//! `storage::history_file`. A replica that restarts after that has none until it next agrees with another.
 
 use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
+use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use protocol::{Malformed, decode};
+use tokio::time::Instant;
 
 use crate::machine::{CHUNK_BYTES, ErasedMachine, SharedEncoder};
 use crate::raft::{Command, LogId};
 use crate::rpc::messages::Digest;
+use crate::storage::history_file::is_too_old;
 
 pub(crate) struct History {
     max_bytes: usize,
+    compact_every: Duration,
     agreed: Option<AgreedState>,
-    /// The latest checkpoint's index and state, until another replica has agreed with it.
-    candidate: Option<(u64, SharedEncoder)>,
+    /// The latest checkpoint's index, time and state, until another replica has agreed with it.
+    candidate: Option<(u64, Instant, SharedEncoder)>,
     /// Those after the agreed state, or after the candidate if there is no such state.
     commands: VecDeque<(LogId, Command)>,
     bytes: usize,
@@ -28,6 +34,9 @@ pub(crate) struct History {
 
 #[derive(Clone)]
 pub(crate) struct AgreedState {
+    pub(crate) index: u64,
+    /// When this replica reached it. `None` if that was before it restarted.
+    pub(crate) reached: Option<Instant>,
     /// It shares memory with the live state, so it may have gone bad since it had this digest.
     pub(crate) digest: Digest,
     pub(crate) encode: SharedEncoder,
@@ -39,13 +48,36 @@ pub(crate) struct Derivation {
     commands: Vec<(LogId, Command)>,
 }
 
+/// Where the history begins after a restart.
+pub(crate) enum Recalled {
+    /// At the stored snapshot, which has this digest, since a state that follows from it was agreed.
+    Snapshot(Digest),
+    /// At an earlier state, from which these commands lead to the stored snapshot.
+    Earlier(Derivation),
+}
+
 impl History {
-    pub(crate) fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, agreed: None, candidate: None, commands: VecDeque::new(), bytes: 0 }
+    pub(crate) fn new(max_bytes: usize, compact_every: Duration) -> Self {
+        let commands = VecDeque::new();
+        Self { max_bytes, compact_every, agreed: None, candidate: None, commands, bytes: 0 }
+    }
+
+    /// Goes on with an earlier run's history. The stored snapshot ends at `index`, and has just been
+    /// restored as `state`.
+    pub(crate) fn resume(&mut self, recalled: Recalled, index: u64, state: SharedEncoder) {
+        let Derivation { start, commands } = match recalled {
+            Recalled::Snapshot(digest) => {
+                let start = AgreedState { index, reached: None, digest, encode: state };
+                Derivation { start, commands: Vec::new() }
+            }
+            Recalled::Earlier(derivation) => derivation,
+        };
+        self.agreed = (self.max_bytes > 0).then_some(start);
+        commands.iter().for_each(|(entry, command)| self.add_command(*entry, command));
     }
 
     pub(crate) fn clear(&mut self) {
-        *self = Self::new(self.max_bytes);
+        *self = Self::new(self.max_bytes, self.compact_every);
     }
 
     pub(crate) fn add_command(&mut self, entry: LogId, command: &Command) {
@@ -63,16 +95,26 @@ impl History {
         if self.agreed.is_none() {
             self.clear();
         }
-        self.candidate = (self.max_bytes > 0).then_some((index, state));
+        self.candidate = (self.max_bytes > 0).then(|| (index, Instant::now(), state));
     }
 
     /// Begins the history at this checkpoint, unless a later one has replaced it. Returns the state
     /// at which it began before, which may take a while to free.
     pub(crate) fn agree(&mut self, index: u64, digest: Digest) -> Option<AgreedState> {
-        let (_, encode) = self.candidate.take_if(|(candidate, _)| *candidate == index)?;
+        let (_, reached, encode) = self.candidate.take_if(|(candidate, ..)| *candidate == index)?;
         let covered = self.commands.partition_point(|(entry, _)| entry.index < index);
         self.bytes -= self.commands.drain(..covered).map(|(_, it)| memory_of(&it)).sum::<usize>();
-        self.agreed.replace(AgreedState { digest, encode })
+        self.agreed.replace(AgreedState { index, reached: Some(reached), digest, encode })
+    }
+
+    pub(crate) fn agreed_index(&self) -> Option<u64> {
+        self.agreed.as_ref().map(|agreed| agreed.index)
+    }
+
+    /// The derivation, unless what it holds may have been erased too long ago to be written to a disk.
+    pub(crate) fn for_disk(&self) -> Option<Derivation> {
+        let reached = self.agreed.as_ref()?.reached?;
+        if is_too_old(reached, self.compact_every) { None } else { self.derivation() }
     }
 
     pub(crate) fn derivation(&self) -> Option<Derivation> {
@@ -95,6 +137,21 @@ impl Derivation {
         let buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
         postcard::to_io(&commands, buffered).map_err(io::Error::other)?.flush()
     }
+
+    /// Writes it as a disk keeps it. The first state's digest is verified when that is sent.
+    pub(crate) fn write(&self, sink: &mut dyn Write) -> io::Result<()> {
+        let head = (self.start.index, self.start.digest, &self.commands);
+        let buffered = BufWriter::with_capacity(CHUNK_BYTES, &mut *sink);
+        postcard::to_io(&head, buffered).map_err(io::Error::other)?.flush()?;
+        (self.start.encode)(sink)
+    }
+
+    pub(crate) fn read(bytes: Bytes) -> Option<Self> {
+        let ((index, digest, commands), state) = postcard::take_from_bytes(&bytes).ok()?;
+        let state = bytes.slice_ref(state);
+        let encode: SharedEncoder = Arc::new(move |sink| sink.write_all(&state));
+        Some(Self { start: AgreedState { index, reached: None, digest, encode }, commands })
+    }
 }
 
 /// Brings `twin` to the state that a [`Derivation`] leads to, given its two parts as they were sent.
@@ -110,8 +167,6 @@ pub(crate) fn derive(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use protocol::AnchorId;
 
     use super::*;
@@ -130,7 +185,7 @@ mod tests {
 
     #[test]
     fn a_history_begins_at_the_last_checkpoint_that_was_agreed() {
-        let mut history = History::new(10_000);
+        let mut history = History::new(10_000, Duration::ZERO);
         for index in [0, 3, 6] {
             history.add_checkpoint(index, Arc::new(|_| Ok(())));
             add_commands(&mut history, index + 1..index + 3);
@@ -143,7 +198,8 @@ mod tests {
 
     #[test]
     fn a_history_that_outgrows_its_limit_is_freed_and_no_late_agreement_revives_it() {
-        let (mut history, state): (_, SharedEncoder) = (History::new(10_000), Arc::new(|_| Ok(())));
+        let (mut history, state): (_, SharedEncoder) =
+            (History::new(10_000, Duration::ZERO), Arc::new(|_| Ok(())));
         history.add_checkpoint(0, state.clone());
         history.agree(0, [0; 32]);
         history.add_checkpoint(1, state.clone());

@@ -27,6 +27,7 @@ use crate::node::Node;
 use crate::preview::Stored;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
+use crate::storage::history_file::HistoryFiles;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer};
 use crate::{Disk, Error, Settings, Status, divergence, elections, health, lock, operator};
 
@@ -49,8 +50,9 @@ pub(crate) async fn start(
     }
     let has_aside = storage::has_aside(&disk).await?;
     let (machine_version, is_from_client) = (machine.version(), machine.client_test());
-    let stored = Stored::new(&log, data.as_ref().map(|(_, data)| data.clone()), machine_version);
-    let history = History::new(settings.max_history_bytes);
+    let stored = Stored::new(&log, data.as_ref().map(|it| it.data.clone()), machine_version);
+    let history = History::new(settings.max_history_bytes, settings.compact_every);
+    let history_files = snapshots.history_files.clone();
     let applier = Applier::new(machine, history, snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
     let (copies, pending) = mpsc::unbounded_channel();
@@ -63,7 +65,7 @@ pub(crate) async fn start(
         stop: stop.clone(),
         members: members.subscribe(),
         copies,
-        has_new_witness: Arc::default(),
+        needs_checkpoint: Arc::default(),
         known: Arc::default(),
         muted_until: Arc::default(),
     };
@@ -104,7 +106,7 @@ pub(crate) async fn start(
     });
     tokio::spawn(Runtime::scope(
         node.settings.seed,
-        run(node.clone(), disk, writer, data, pending),
+        run(node.clone(), disk, writer, data, history_files, pending),
     ));
     Ok(node)
 }
@@ -115,8 +117,10 @@ async fn run(
     disk: Arc<dyn Disk>,
     writer: Writer,
     data: Option<StoredSnapshot>,
+    history_files: HistoryFiles,
     copies: mpsc::UnboundedReceiver<PendingCopy>,
 ) {
+    let agreed = || node.applier.agreed_index();
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
@@ -125,6 +129,7 @@ async fn run(
         Err(error) = take_part(&node, data, copies) => Some(error),
         Err(error) = branches::watch_aside(&node, &disk) => Some(error),
         Err(error) = branches::watch_given_up(&node) => Some(error),
+        Err(error) = history_files.tend(&disk, node.settings.compact_every, agreed) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
     };
@@ -152,8 +157,8 @@ async fn take_part(
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
     // disk from another cluster, nor that of a log which has been cleared.
-    if let Some((meta, data)) = data.filter(|_| node.log.last().is_some()) {
-        node.applier.restore(meta, data).await?;
+    if let Some(stored) = data.filter(|_| node.log.last().is_some()) {
+        node.applier.resume(stored).await?;
     }
     let (connections, log, applier) =
         (node.connections.clone(), node.log.clone(), node.applier.clone());

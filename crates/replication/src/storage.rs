@@ -7,6 +7,7 @@
 mod aside;
 pub(crate) mod disk;
 pub(crate) mod given_up;
+pub(crate) mod history_file;
 #[cfg(feature = "simulation")]
 pub(crate) mod inspect_simulated;
 mod log;
@@ -24,7 +25,8 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use self::disk::{Disk, on_disk};
+use self::disk::{Disk, on_disk, remove_if_present};
+use self::history_file::HistoryFiles;
 pub(crate) use self::log::{Log, Writer};
 use self::log_file::{Contents, Header, LogFile};
 use self::replay::Replay;
@@ -32,6 +34,7 @@ pub(crate) use self::replay::{Baseline, Check};
 use self::snapshot_file::SnapshotFile;
 use crate::Error;
 use crate::clock::Clock;
+use crate::history::{Derivation, Recalled};
 use crate::machine::{Encoder, digest_of};
 use crate::raft::{LogId, SnapshotMeta};
 use crate::rpc::messages::Digest;
@@ -62,7 +65,11 @@ impl From<io::Error> for Unread {
     }
 }
 
-pub(crate) type StoredSnapshot = (SnapshotMeta, Bytes);
+pub(crate) struct StoredSnapshot {
+    pub(crate) meta: SnapshotMeta,
+    pub(crate) data: Bytes,
+    pub(crate) history: Option<Recalled>,
+}
 
 /// A disk's state when a replica starts.
 pub(crate) struct Recovered {
@@ -74,7 +81,30 @@ pub(crate) struct Recovered {
 
 /// Reads a disk. A corrupt one is emptied, since the other replicas have all that it held.
 pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recovered, Error> {
-    let (file, contents, data) = on_disk(&disk, |disk| match choose_and_read(disk) {
+    let ((file, contents, data), kept) = on_disk(&disk, |disk| {
+        let found = read_or_empty(disk)?;
+        let kept = found.1.header.snapshot.clone().map(|it| history_file::read(disk, it));
+        Ok::<_, Error>((found, kept.transpose()?))
+    })
+    .await?;
+    let history_files = HistoryFiles::default();
+    let history = kept.and_then(|(unagreed, recalled)| {
+        history_files.set(unagreed);
+        // An operator ends a dispute by having one replica copy another. One that computed its own
+        // state could repeat its mistake.
+        recalled.filter(|_| contents.header.dissenters.is_empty())
+    });
+    let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
+    let data =
+        meta.zip(data).map(|(meta, data)| StoredSnapshot { meta, data: data.into(), history });
+    let (log, writer) = Log::new(contents, file, disk.clone(), clock);
+    let (turn, baseline) = Default::default();
+    let snapshots = Snapshots { disk, log: log.clone(), turn, baseline, history_files };
+    Ok(Recovered { log, writer, snapshots, data })
+}
+
+fn read_or_empty(disk: &dyn Disk) -> Result<Found, Error> {
+    match choose_and_read(disk) {
         // The last run may have stopped before it repeated its last commit.
         Ok(Some(found)) => Ok(found.0.repeat_commit().map(|()| found)?),
         Ok(None) => Ok(start_afresh(disk, aside::exists(disk)? || was_discarded(disk)?)?),
@@ -83,13 +113,7 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recover
             Ok(start_afresh(disk, true)?)
         }
         Err(Unread::Failed(error)) => Err(error),
-    })
-    .await?;
-    let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
-    let (log, writer) = Log::new(contents, file, disk.clone(), clock);
-    let snapshots =
-        Snapshots { disk, log: log.clone(), turn: Arc::default(), baseline: Baseline::default() };
-    Ok(Recovered { log, writer, snapshots, data: meta.zip(data.map(Bytes::from)) })
+    }
 }
 
 /// Gives up all that a disk holds, because of `error`. The next start finds no log, and deletes
@@ -173,14 +197,16 @@ fn start_afresh(disk: &dyn Disk, was_used: bool) -> io::Result<Found> {
     Ok((file, Contents { header, entries: Vec::new() }, None))
 }
 
-/// Deletes this crate's files except the log and its snapshot. Files that an operator has put in
-/// the folder are left alone.
+/// Deletes this crate's files except the log, its snapshot and that snapshot's history. Files that an
+/// operator has put in the folder are left alone.
 fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Result<()> {
     let kept = snapshot.map(SnapshotFile::name);
     for name in disk.list()? {
         let ours = name == log_file::NEXT_NAME || name.starts_with(snapshot_file::PREFIX);
         if ours && Some(&name) != kept.as_ref() {
             disk.remove(&name)?;
+        } else if history_file::is_stale(&name, snapshot) {
+            remove_if_present(disk, &name)?;
         }
     }
     Ok(())
@@ -188,8 +214,9 @@ fn remove_all_but(snapshot: Option<&SnapshotFile>, disk: &dyn Disk) -> io::Resul
 
 /// Whose state a snapshot was taken of.
 pub(crate) enum Source {
-    /// This replica's, which is checked by a replay before it replaces the log.
-    Own(Check),
+    /// This replica's, which is checked by a replay before it replaces the log. The history that
+    /// leads to it is stored too.
+    Own(Check, Option<Derivation>),
     /// A leader's, which had this digest when it was encoded.
     Leader(Digest),
     /// One that this replica has computed from a leader's history, and which had this digest then.
@@ -214,6 +241,8 @@ pub(crate) struct Taken {
     pub(crate) meta: SnapshotMeta,
     pub(crate) data: Encoder,
     pub(crate) check: Check,
+    /// The history that leads to it, if that may be stored.
+    pub(crate) history: Option<Derivation>,
 }
 
 /// Stores snapshots, one at a time, while the log goes on being written.
@@ -223,6 +252,7 @@ pub(crate) struct Snapshots {
     log: Log,
     turn: Arc<Mutex<()>>,
     pub(crate) baseline: Baseline,
+    pub(crate) history_files: HistoryFiles,
 }
 
 impl Snapshots {
@@ -235,7 +265,7 @@ impl Snapshots {
     /// used, and may hang, as long as the [`Baseline`] is sound.
     pub(crate) async fn check(&self, take: impl FnOnce() -> Taken) -> Result<Provenance, Error> {
         let _turn = timeout(TURN_TIMEOUT, self.turn.lock()).await;
-        let Taken { meta, data, check } = take();
+        let Taken { meta, data, check, .. } = take();
         // A snapshot that has yet to be stored may be older than this state, and needs the baseline too.
         let baseline = self.baseline.copy(&*check.twin);
         let Some(replay) = Replay::new(&self.log, &baseline, &meta, check) else {
@@ -247,7 +277,7 @@ impl Snapshots {
         Ok(if was_unchecked { Provenance::Unchecked } else { found })
     }
 
-    /// Returns once the snapshot is durable, and nothing older than it is left on the disk.
+    /// Returns once the snapshot is durable, and nothing older is left on the disk but its history.
     pub(crate) async fn store(
         &self,
         meta: SnapshotMeta,
@@ -258,13 +288,15 @@ impl Snapshots {
         if self.covers(&meta) {
             return Ok(());
         }
-        let (replay, sent) = match source {
-            Source::Own(check) => (Replay::new(&self.log, &self.baseline, &meta, check), None),
-            Source::Leader(digest) => (None, Some((digest, Provenance::Copied))),
-            Source::Derived(digest) => (None, Some((digest, Provenance::Derived))),
+        let (replay, sent, history) = match source {
+            Source::Own(check, history) => {
+                (Replay::new(&self.log, &self.baseline, &meta, check), None, history)
+            }
+            Source::Leader(digest) => (None, Some((digest, Provenance::Copied)), None),
+            Source::Derived(digest) => (None, Some((digest, Provenance::Derived)), None),
         };
         let index = meta.last_log_id.map_or(0, |last| last.index);
-        let (snapshot, provenance, fresh) = on_disk(&self.disk, move |disk| {
+        let (snapshot, provenance, fresh, unagreed) = on_disk(&self.disk, move |disk| {
             let snapshot = SnapshotFile::write(disk, meta, data)?;
             let found = match (replay, sent) {
                 (Some(replay), _) => replay.check(disk, snapshot.digest)?,
@@ -272,10 +304,13 @@ impl Snapshots {
                 (None, Some((digest, provenance))) if digest == snapshot.digest => provenance,
                 (None, Some(_)) => return Err(Error::Damaged { index }),
             };
-            Ok::<_, Error>((snapshot, found, LogFile::create(disk)?))
+            let fresh = LogFile::create(disk)?;
+            let unagreed = history_file::write(disk, snapshot.clone(), history);
+            Ok::<_, Error>((snapshot, found, fresh, unagreed))
         })
         .await?;
         let old = self.log.move_to(fresh, snapshot.clone(), provenance).await?;
+        self.history_files.set(unagreed);
         // Freeing a large file's blocks is slow, so it is done here and not by the log's writer.
         on_disk(&self.disk, move |disk| {
             drop(old);

@@ -200,7 +200,7 @@ impl Client {
         let install = Request::Install(vote, meta, manifest, self.connections.log.dissenters());
         let reply = channel.call(install).await;
         if manifest.commands_at.is_some() {
-            self.connections.has_new_witness.notify_one();
+            self.connections.needs_checkpoint.notify_one();
         }
         reply
     }

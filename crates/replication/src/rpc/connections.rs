@@ -34,8 +34,9 @@ pub(crate) struct Connections {
     pub(crate) stop: CancellationToken,
     pub(crate) members: watch::Receiver<Membership<AnchorId, Member>>,
     pub(crate) copies: mpsc::UnboundedSender<PendingCopy>,
-    /// Notified when a follower has computed its state from this replica's history.
-    pub(crate) has_new_witness: Arc<Notify>,
+    /// Notified when a follower has computed its state from this replica's history, and when a large
+    /// log has been compacted.
+    pub(crate) needs_checkpoint: Arc<Notify>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
     pub(crate) muted_until: Arc<Mutex<Option<Instant>>>,
 }

@@ -76,6 +76,14 @@ pub(crate) async fn on_disk<T: Send + 'static>(
     disk.io_mode().run(move || work(&*disk)).await
 }
 
+/// Deletes a file that another task may be deleting too.
+pub(super) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
 /// A folder on a real disk. It is created when first listed, and then locked until it is dropped.
 /// Its files hold patrons' text, so only their owner can read them.
 #[derive(Debug)]

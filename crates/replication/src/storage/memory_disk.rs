@@ -131,8 +131,9 @@ impl MemoryDisk {
     pub fn corrupt(&self, choice: u64) {
         let mut copy = self.copy();
         let choice = choice as usize;
-        let files = copy.0.len().max(1);
-        if let Some(file) = copy.0.values_mut().nth(choice % files) {
+        let mut filled = Vec::from_iter(copy.0.values_mut().filter(|file| !file.is_empty()));
+        let files = filled.len().max(1);
+        if let Some(file) = filled.get_mut(choice % files) {
             let mut used: Vec<_> = file.iter_mut().filter(|byte| **byte != 0).collect();
             let place = choice / files / 8 % used.len().max(1);
             if let Some(byte) = used.get_mut(place) {

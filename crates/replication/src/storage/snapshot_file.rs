@@ -30,11 +30,8 @@ impl SnapshotFile {
     }
 
     pub(super) fn write(disk: &dyn Disk, meta: SnapshotMeta, data: Encoder) -> io::Result<Self> {
-        let file = disk.open(&name(&meta))?;
-        let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, error: None };
-        data(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
-        sink.file.sync_data()?;
-        Ok(Self { meta, length: sink.hasher.count(), digest: sink.hasher.finalize().into() })
+        let (length, digest) = write_synced(disk, &name(&meta), data)?;
+        Ok(Self { meta, length, digest })
     }
 
     pub(super) fn copy_to(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -62,6 +59,19 @@ impl SnapshotFile {
 
 fn name(meta: &SnapshotMeta) -> String {
     format!("{PREFIX}{}", meta.last_log_id.next_index())
+}
+
+/// Returns the file's length and digest.
+pub(super) fn write_synced(
+    disk: &dyn Disk,
+    name: &str,
+    data: Encoder,
+) -> io::Result<(u64, [u8; 32])> {
+    let file = disk.open(name)?;
+    let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, error: None };
+    data(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
+    sink.file.sync_data()?;
+    Ok((sink.hasher.count(), sink.hasher.finalize().into()))
 }
 
 struct Sink {

@@ -8,7 +8,7 @@ use crate::notes::Command;
 use crate::random_faults::for_seeds;
 
 /// Returns the leader, a follower that is cut off and will need a snapshot, and the other follower.
-fn with_a_follower_left_behind(seed: u64, trust_disk: bool) -> (Cluster, [usize; 3]) {
+pub(crate) fn with_a_follower_left_behind(seed: u64, trust_disk: bool) -> (Cluster, [usize; 3]) {
     let mut cluster = Cluster::new(3, seed);
     cluster.anchors().for_each(|anchor| cluster.configure(anchor, |it| it.trust_disk = trust_disk));
     cluster.recovers();
@@ -83,9 +83,7 @@ fn a_leader_whose_history_has_outgrown_its_limit_is_copied_with_the_third_voter_
     cluster.recovers_on(&[leader, behind]);
 }
 
-/// Bug 370.
 #[test]
-#[should_panic(expected = "the sound copy was lost")]
 fn a_sound_voter_that_is_away_keeps_its_state_although_the_damaged_leader_has_restarted() {
     let (mut cluster, [corrupt, _, sound]) = with_a_follower_left_behind(0, true);
     cluster.corrupt_for_good(corrupt);

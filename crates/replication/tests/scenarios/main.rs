@@ -25,3 +25,4 @@ mod replays;
 mod restored_pilots;
 mod returning_voters;
 mod sockets;
+mod stored_histories;
