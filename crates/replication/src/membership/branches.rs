@@ -62,8 +62,14 @@ pub(super) fn may_interrupt(node: &Node, other: &Report) -> bool {
 /// The entries up to the point at which the branches part are kept, as Raft's own argument for
 /// elections shows that the other branch has all of them that were committed. Until the log has an
 /// entry beyond that point it still counts as a log of the old branch, and a restart takes it back
-/// there. No command is dropped before the disk has a copy of the log: see [`given_up`].
-pub(super) async fn follow(node: &Node, best: &LogSummary, can_copy: bool) -> Result<bool, Error> {
+/// there. No command is dropped before the disk has a copy of the log: see [`given_up`]. A call
+/// that returns false has made that copy, so the next may be told that the log `is_copied`.
+pub(super) async fn follow(
+    node: &Node,
+    best: &LogSummary,
+    is_copied: bool,
+    can_copy: bool,
+) -> Result<bool, Error> {
     let own = node.log.summary();
     let (Some(ours), Some(theirs)) = (node.log.branch(), &best.lineage) else { return Ok(true) };
     if ours == theirs.branch() || ours.ledger.cluster != theirs.cluster {
@@ -87,7 +93,9 @@ pub(super) async fn follow(node: &Node, best: &LogSummary, can_copy: bool) -> Re
         return Ok(true);
     };
     let kept = own.end_after(shared).min(best.end_after(shared));
-    storage::copy_before_giving_up(&node.disk, &node.log, kept).await?;
+    if !is_copied {
+        storage::copy_before_giving_up(&node.disk, &node.log, kept).await?;
+    }
     if node.log.move_to_branch(theirs.clone(), kept) {
         let generation = theirs.branch().ledger.generation;
         tracing::info!(generation, "{} follows another branch of the ledger", node.settings.id);

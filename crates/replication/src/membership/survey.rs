@@ -47,6 +47,8 @@ pub(super) struct Survey<'a> {
     best: LogSummary,
     /// Whether this replica's log has been moved to that branch.
     is_following: bool,
+    /// The last entry of the log that could not be moved in the latest round. The disk has a copy of it.
+    copied: Option<LogId>,
     /// When this voter could first have set its log aside, if it had not allowed for others.
     ready_since: Option<Instant>,
     /// The replicas that answered the latest round with a log that is a rival of `best`.
@@ -72,6 +74,7 @@ impl<'a> Survey<'a> {
             node,
             best,
             is_following: true,
+            copied: None,
             ready_since: None,
             rivals: BTreeSet::new(),
             successors: Successors::default(),
@@ -154,8 +157,11 @@ impl<'a> Survey<'a> {
         self.unchanged = boots(&reports) == boots(&self.reports);
         (self.reports, self.learners) = (reports, learners);
         self.check_version()?;
-        let can_copy = is_served || self.takes_its_turn();
-        self.is_following = follow(node, &self.best, can_copy).await?;
+        let last = node.log.last();
+        let is_copied = last.is_some() && self.copied == last;
+        let can_copy = is_served || self.takes_its_turn(is_copied);
+        self.is_following = follow(node, &self.best, is_copied, can_copy).await?;
+        self.copied = last.filter(|_| !self.is_following);
         self.stuck = self.awaited().is_some();
         Ok(())
     }
@@ -165,8 +171,11 @@ impl<'a> Survey<'a> {
     /// Voters that are mostly empty elect no one, so it allows for every voter with a lower id that
     /// may be about to do the same. The rest copy once those serve. But such a voter may be unable
     /// to, so after each [`TURN`] one more of them is passed over.
-    fn takes_its_turn(&mut self) -> bool {
-        let is_ready = self.may_elect_with_empty_logs(&[]);
+    ///
+    /// It decides only once its log `is_copied`, or the others' turns could come while it waits for
+    /// its disk.
+    fn takes_its_turn(&mut self, is_copied: bool) -> bool {
+        let is_ready = is_copied && self.may_elect_with_empty_logs(&[]);
         let since = self.ready_since.filter(|_| !self.is_following);
         self.ready_since = since.or(is_ready.then(Instant::now));
         let passed_over = since.map_or(0, |it| it.elapsed().div_duration_f32(TURN) as usize);

@@ -356,7 +356,6 @@ fn a_recovery_completes_although_the_voters_that_must_copy_the_ledger_have_slow_
 
 /// See `journal/bug-365-two-slow-voters-take-one-turn.md`.
 #[test]
-#[should_panic(expected = "the voters keep taking their logs back")]
 fn a_recovery_completes_although_a_voter_takes_longer_than_a_turn_to_set_its_log_aside() {
     let (mut cluster, source) = ordered_beside_voters_that_must_copy(3, 12);
     for (anchor, delay) in cluster.others(source).zip([2_500, 900]) {

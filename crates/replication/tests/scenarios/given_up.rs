@@ -5,7 +5,7 @@ use std::time::Duration;
 use draftmesh_replication::{Disk, Error, Machine, MemoryDisk};
 use protocol::cluster::Awaited;
 
-use crate::branches::{force_recovery, keep, keep_unasked};
+use crate::branches::{force_recovery, keep, keep_unasked, ordered_beside_voters_that_must_copy};
 use crate::clocks::part;
 use crate::cluster::{COMPACT_EVERY, Cluster, ms};
 use crate::lone_anchors::about_to_grow;
@@ -287,4 +287,21 @@ fn commits_that_a_wrong_clock_dated_before_the_order_are_kept_although_no_operat
     let mut cluster = misled_by_a_clock(COMPACT_EVERY);
     cluster.run(2 * COMPACT_EVERY);
     assert!(is_kept(&cluster, "after the order"), "a commit from after the order was given up");
+}
+
+/// Bug 365. The power fails at each step of the first attempt, and then the voter goes on.
+#[test]
+fn a_voter_that_waits_for_its_turn_has_copied_its_log_by_the_time_that_it_sets_it_aside() {
+    for power_fails_after in (0..1_500).step_by(100) {
+        let (mut cluster, source) = ordered_beside_voters_that_must_copy(3, 12);
+        let others = Vec::from_iter(cluster.others(source));
+        others.iter().for_each(|&anchor| cluster.disk(anchor).set_delay(ms(100)));
+        cluster.heal();
+        cluster.run(ms(power_fails_after));
+        cluster.restart_after(others[0], |_| {});
+        cluster.commits_through(&[source]);
+        cluster.until(|it| it.stored(others[0]).kept == ["on every disk", "alone"]);
+        assert_eq!(copies(&cluster.disk(others[0])).len(), 1);
+        cluster.take_restarts();
+    }
 }
