@@ -4,6 +4,7 @@
 //! commit, so a slow disk makes larger batches and no queue.
 
 mod branch;
+mod compaction_wait;
 #[cfg(feature = "simulation")]
 mod damage;
 mod promotion;

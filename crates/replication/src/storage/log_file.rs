@@ -57,6 +57,8 @@ pub(super) struct Header {
     pub(super) unchecked_at: Option<u64>,
     /// The voters whose states differ from this replica's, with no majority to say which is right.
     pub(super) dissenters: BTreeSet<AnchorId>,
+    /// How long the latest runs have served while they waited for their first compaction.
+    pub(super) compaction_awaited_for: Duration,
 }
 
 impl Header {

@@ -170,6 +170,11 @@ impl Cluster {
         self.world.borrow().hosts[anchor].notes.state.lock().unwrap().clone()
     }
 
+    /// How many commands an anchor has applied since it started.
+    pub(crate) fn applied(&self, anchor: usize) -> u32 {
+        self.world.borrow().hosts[anchor].notes.applied.load(Relaxed)
+    }
+
     /// The state that all the commands on an anchor's disk would give, committed or not.
     pub(crate) fn stored(&self, anchor: usize) -> State {
         let mut notes = Notes::default();

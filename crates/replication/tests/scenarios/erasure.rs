@@ -1,7 +1,10 @@
 //! What the machine drops leaves every disk.
 
+use std::time::Duration;
+
 use draftmesh_replication::{Disk, MemoryDisk};
 
+use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
 use crate::random_faults::for_seeds;
@@ -88,6 +91,24 @@ fn erased_text_that_a_returning_follower_gets_from_the_log_leaves_its_disk_in_ti
             "it is still there"
         );
     });
+}
+
+/// Bug 421. No run lasts for the tenth of the interval that a first compaction waits at least.
+#[test]
+fn erased_text_leaves_the_disks_of_anchors_that_keep_restarting() {
+    let (mut cluster, interval) = (Cluster::new(3, 5), ms(20_000));
+    cluster.anchors().for_each(|it| cluster.configure(it, |it| it.compact_every = interval));
+    cluster.recovers();
+    keep(&mut cluster, 0, SECRET);
+    erase(&mut cluster, 0);
+    let mut served = Duration::ZERO;
+    while served < interval {
+        cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+        cluster.recovers();
+        cluster.run(ms(1_000));
+        served += ms(1_000);
+    }
+    assert!(!cluster.anchors().any(|anchor| holds_secret(&cluster, anchor)), "it is still there");
 }
 
 #[test]

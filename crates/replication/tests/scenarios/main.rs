@@ -13,6 +13,7 @@ mod founding;
 mod given_up;
 mod histories;
 mod lone_anchors;
+mod long_logs;
 mod membership;
 mod notes;
 mod old_orders;

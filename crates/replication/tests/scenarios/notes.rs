@@ -1,8 +1,8 @@
 //! A machine that numbers notes, and a record that catches any two replicas disagreeing.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use draftmesh_replication::Machine;
@@ -84,6 +84,8 @@ pub(crate) struct Notes {
     pub(crate) agreed: Agreed,
     /// Whether this is the twin of a machine that has [`LASTING_DAMAGE`].
     pub(crate) repeats_damage: bool,
+    /// How many commands this machine has applied, not counting its twins.
+    pub(crate) applied: Arc<AtomicU32>,
 }
 
 impl Machine for Notes {
@@ -95,6 +97,7 @@ impl Machine for Notes {
     fn apply(&mut self, command: Command) -> usize {
         let mut state = self.state.lock().unwrap();
         let place = state.notes.len();
+        self.applied.fetch_add(1, Relaxed);
         match command {
             Command::Note(note) => {
                 self.agreed.check(place, note);
