@@ -170,7 +170,7 @@ since changed; [a table below](#old-words) translates them.
 - [72](bug-72-pongs-of-zeros.md): pongs of zeros escaped the limit on messages that were not asked for.
 - [73](bug-73-slow-anchors-admit-too-much.md): under overload, slow anchors admitted too much.
 - [74](bug-74-slow-disks-stretch-retention.md): on slow disks, text was kept four times as long as `--retention`.
-- [75](bug-75-long-pause-after-forced-recovery.md): a forced recovery paused replies for over 8.5 s.
+- [75](bug-75-long-pause-after-forced-recovery.md) (open): a forced recovery paused replies for over 8.5 s.
 - [76](bug-76-long-failover-on-gigabit-ethernet.md): on Gigabit Ethernet, one anchor's loss paused replies for about 2 s.
 - [77](bug-77-lost-link-pauses-replies.md): the loss of one gateway's link to one anchor paused replies.
 - [78](bug-78-two-voters-then-a-crash.md) (open): after one anchor's long absence, another's crash stopped the service.
@@ -330,7 +330,7 @@ since changed; [a table below](#old-words) translates them.
 - [359](bug-359-new-accounts-pass-a-quick-one.md): new accounts' slow prompts went ahead of a quick one that had come first.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
-- [365](bug-365-two-slow-voters-take-one-turn.md) (open): voters with very slow disks can set their logs aside together, again and again.
+- [365](bug-365-two-slow-voters-take-one-turn.md): voters with very slow disks could set their logs aside together, again and again.
 - [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has no history is still copied, and can overwrite a sound voter that is away.
 - [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
 - [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
@@ -342,6 +342,7 @@ since changed; [a table below](#old-words) translates them.
 - [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
 - [390](bug-390-slow-commits-stretch-a-lease.md) (open): slow commits stretch a silent anchor's lease, so its replies pause for over 5 s.
 - [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (open): a dead gateway's reader that is attached late keeps a response that has been sent.
+- [421](bug-421-restarts-put-off-compaction.md): an anchor that kept restarting never compacted its log, and kept erased text.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
 - [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
 

@@ -24,4 +24,4 @@ The test fails without the fix. A search in simulated time ordered this recovery
 the source was killed or isolated, a voter lost power or was isolated, or their link was cut in one direction or both. Then the disks were made fast again.
 In all 96 seeds the recovery completed with no second order, and every anchor had the source's commands. The same was true without the fix, so the search shows only that the fix broke none of these cases.
 
-By reading, the protection cannot outlast the copy, since `watch_aside` runs for as long as the replica does. No real processes were run. [Bug 365](bug-365-two-slow-voters-take-one-turn.md) is still open.
+By reading, the protection cannot outlast the copy, since `watch_aside` runs for as long as the replica does. No real processes were run. [Bug 365](bug-365-two-slow-voters-take-one-turn.md) was fixed later.

@@ -1,5 +1,7 @@
 # Bug 75: a forced recovery paused replies for over 8.5 s
 
+This bug is only partly fixed: see [the later breach](#a-later-breach).
+
 ## How it showed
 In an independent check at peak load, all three anchors lost power and two returned. After `draftmesh anchors recover`, replies
 stayed paused for up to 9.3 s, against a limit of 8.5 s. Under half of all such losses passed the limit.
@@ -66,4 +68,32 @@ while one anchor has an older disk. Every reply equalled the oracle's, and no KV
 
 ## A later breach
 On 924c784, beside the test suite, the fourth of four losses paused 7 of 418 replies for over 8.5 s, and for 8.63 s at most. In a second run, while that load ended, the longest pause was 7.65 s, and 7.34 s for 7f62e5f beside it.
-In all three runs the command took longer at each recovery. In the run that failed, it went from 0.7 to 3.0 s. That has not been traced, and no test shows it yet.
+In all three runs the command took longer at each recovery. In the run that failed, it went from 0.7 to 3.0 s.
+
+### Its cause
+An anchor builds its state only once it has rejoined. So after the order it applies every entry since its last snapshot, at about 0.11 ms each on a busy machine. Its prefill during the outage begins with the same work, and so is late too.
+The logs of 4949b8c show this, on a machine with about three times as much work as cores:
+
+| loss of power | entries since the oldest snapshot | the command, s | longest pause, s |
+|---|---|---|---|
+| first of four | 5,534 | 0.85 | 7.56 |
+| second | 9,496 | 1.25 | 7.41 |
+| third | 13,534 | 1.53 | 7.17 |
+| fourth | 17,671 | 2.36 | 8.63 |
+| the only one, after 200 s of load | those of about 150 s | 2.73 | 9.38 |
+
+In the run with four losses no anchor ever took a snapshot, because each restart began the wait for one afresh. That was [bug 421](bug-421-restarts-put-off-compaction.md), which is fixed.
+But the last row needs no restart. Snapshots are up to 270 s apart, so any forced recovery at peak load can meet a log that is too long.
+
+With bug 421 fixed, and on a still busier machine, the four losses paused replies for 8.65, 7.65, 7.04 and 8.19 s. At the first, the command took 1.57 s with only 5,211 entries. So on such a machine a short log can be too long as well.
+
+### What was considered
+Neither of these was built.
+
+- Snapshots could be taken every 45 s or so at peak. An anchor that is away would then need a snapshot far more often, which is one of the conditions under which [bug 370](bug-370-leader-with-no-history-is-copied.md) loses data.
+  With full storage, each snapshot also writes and checks about 120 MiB.
+- The state that is computed during the outage could become the anchor's own. No disk records how much of its log is committed, so that state could be taken only in the middle of applying the log, and only if the log had not changed.
+  A mistake there would give wrong answers. It would also not help a recovery that is forced at once.
+
+### Its test
+`a_forced_recovery_takes_at_most_a_second_although_the_last_snapshot_is_two_minutes_old` is expected to fail. Simulated time does not pass while commands are applied, so it counts those after the order and charges the measured time for each.

@@ -54,6 +54,7 @@ Some costs show only under other loads:
 - After a recovery on an anchor whose clock was ahead of another's when they were last compared, [more of the anchors that return wait for an operator](bug-93-wrong-clock-in-a-recovery.md#cost).
 - If every surviving log predates the last change of members, or [most voters have lost their disks](bug-145-two-lost-disks-need-an-operator.md), the anchors wait for `anchors recover`. A disk counts as lost [until its anchor has caught up](bug-172-partial-copy-hides-a-lost-disk.md).
 - If most voters of a recovery must copy the ledger afresh, they [do so in two turns](bug-274-restarts-while-a-recovery-waits.md). Each that cannot take its turn [delays the recovery by 2 s](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md). If the source dies meanwhile, a voter [may take 5 s longer to take its log back](bug-364-slow-disk-hides-the-leader-of-a-copy.md).
+- A voter that must copy the ledger afresh [takes its turn 0.2 s later](bug-365-two-slow-voters-take-one-turn.md#cost). An anchor that has restarted several times [may compact its log as soon as it serves](bug-421-restarts-put-off-compaction.md#cost), so one that was away needs a snapshot sooner.
 - If most voters restart while they are still empty, after `anchors found` or `anchors recover` has ended, [the command must be repeated](bug-138-retired-anchors-with-no-record.md).
 - An anchor whose process is gone for over a second loses its vote, so [another's death just after its return](bug-146-death-while-a-vote-is-returned.md) stops the service.
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.

@@ -31,7 +31,7 @@ it ran in simulated time.
 | 326c769, 69dac82 | 90 s for a real model's whole reply | **Not put back.** The old test was wrong, since an 8B model can pass 90 s with no fault. The reply that first failed needed only 65 s. Running it again needs that model on separate machines. |
 | a638cb5, f47bfb0 | seed 4110 under overload | It passes since [bug 73](bug-73-slow-anchors-admit-too-much.md). |
 | 32a1227 | the least speed from 128 streams an anchor, now 200 | **Not put back.** The old figure was wrong, since it refused some of the 600 streams that are promised. The harm of the new one was [bug 55](bug-55-short-streams-starve-other-keys.md). |
-| f68fe6d, 939ad0b | 6 s after an outage, or 8.5 s | Both are now in the table of promised pauses. What still failed was [bug 75](bug-75-long-pause-after-forced-recovery.md), which has been fixed. |
+| f68fe6d, 939ad0b | 6 s after an outage, or 8.5 s | Both are now in the table of promised pauses. What still failed was [bug 75](bug-75-long-pause-after-forced-recovery.md), which is only partly fixed. |
 | 06c6018, f983de6 | 1 s, on any link | Put back by [bug 76](bug-76-long-failover-on-gigabit-ethernet.md). The 3 s for a silent anchor replaced a looser limit of 5 s. |
 | 03bafcf, e573b6d | any anchor may restart | No longer listed as not promised. It is [bug 79](bug-79-restart-after-a-death.md). The exceptions for a forced recovery and `--trust-disk` stay, since the operator chooses those risks. |
 | 879dad0, 067fc37 | retired machines found no second cluster | Put back for erased disks by [bug 23](bug-23-retired-anchors-form-a-second-cluster.md). **Not put back** for full copies of a majority, which hold nothing that says they were retired. |
