@@ -12,6 +12,7 @@ pub(crate) mod failure_detector;
 mod least_speed;
 mod loads;
 mod migration;
+mod missed_rounds;
 mod model_change;
 mod policy_panics;
 mod prefix_index;

@@ -17,7 +17,7 @@ impl Cluster {
         (0..3).find(|&id| self.metrics.read(id, "draftmesh_ledger_leader") > 0.0).unwrap()
     }
 
-    fn evictions(&self) -> f64 {
+    pub(crate) fn evictions(&self) -> f64 {
         self.metrics.read(self.leader(), "draftmesh_ledger_evictions_total")
     }
 

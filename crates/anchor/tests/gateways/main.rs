@@ -13,6 +13,7 @@ mod other_model;
 mod pauses;
 mod pilots;
 mod repeats;
+mod slow_disks;
 mod stale_copies;
 mod stuck;
 mod timing;

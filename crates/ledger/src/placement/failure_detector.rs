@@ -11,6 +11,10 @@
 //! An anchor's heartbeats travel on one connection, which can stall while all else works. So the
 //! leader also watches whether a silent anchor still stores the entries that it is sent. One that
 //! does is certainly running, and is given time to dial again.
+//!
+//! When commits are slow, the ledger's clock runs several times too slowly, and even healthy anchors
+//! look overdue on it. So a silence is also measured in [missed rounds](super::missed_rounds), which
+//! can end a lease sooner.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -19,6 +23,7 @@ use protocol::AnchorId;
 
 use super::Round;
 use super::loads::{Speeds, failures_to_survive};
+use super::missed_rounds::MissedRounds;
 use crate::command::Session;
 use crate::decision::Decision;
 use crate::state::{Anchor, State};
@@ -28,6 +33,9 @@ pub(crate) const LEASE: Duration = Duration::from_millis(400);
 /// The lease of an anchor that still stores entries. It takes 500 ms to give up on a stalled
 /// connection, and then needs to dial and send its heartbeat again.
 pub(crate) const REDIAL_LEASE: Duration = Duration::from_secs(1);
+/// The shortest lease when missed rounds are counted. An anchor whose disk stalls during an election
+/// is as silent as a dead one, so this is as long as it can be if replies are to resume within 5 s.
+const SLOW_LEASE: Duration = Duration::from_millis(1_400);
 /// The most that a lease can grow to. A longer silence counts as an outage and not as a stall, so
 /// it does not lengthen later leases.
 pub(crate) const LONGEST_LEASE: Duration = Duration::from_secs(2);
@@ -46,6 +54,7 @@ pub(super) struct FailureDetector {
     seen: BTreeMap<AnchorId, (Session, u64, Duration)>,
     /// How many entries each anchor has stored, and when that number last changed.
     stored: BTreeMap<AnchorId, (u64, Duration)>,
+    missed_rounds: MissedRounds,
     /// When each recent stall ended, and its length.
     stalls: VecDeque<(Duration, Duration)>,
     /// The last leader before this one, and when it was replaced.
@@ -85,16 +94,29 @@ impl FailureDetector {
         // If more anchors are silent than the cluster is built to lose, the network is the likelier
         // cause, so every anchor gets the longest lease.
         let spare = failures_to_survive(state.anchors().iter().count());
+        self.missed_rounds.observe(state, round.elapsed, spare);
         let lease =
             |anchor| if overdue > spare { LONGEST_LEASE } else { self.lease(state, anchor) };
         let is_dead = |anchor: &&Anchor| {
             let (id, silence) = (anchor.member.id, self.silence(anchor, now));
             let shortest = if self.is_storing(id, now) { REDIAL_LEASE } else { LEASE };
-            round.crashed.contains(&id) || (silence >= shortest && silence >= lease(id))
+            round.crashed.contains(&id)
+                || (silence >= shortest && silence >= lease(id))
+                || self.has_missed_too_much(state, anchor, now)
         };
         let evict =
             |it: &Anchor| Decision::Evict { anchor: it.member.id, heartbeats: it.heartbeats };
         alive().filter(is_dead).map(evict).collect()
+    }
+
+    /// Whether `anchor` missed the last round, and has outlasted its lease if the rounds that it
+    /// missed are counted. One that still stores entries may only be slow, so it has the longest.
+    fn has_missed_too_much(&self, state: &State, anchor: &Anchor, now: Duration) -> bool {
+        let id = anchor.member.id;
+        let Some(overrun) = self.missed_rounds.overrun(id) else { return false };
+        let shortest = if self.is_storing(id, now) { LONGEST_LEASE } else { SLOW_LEASE };
+        let silence = self.silence(anchor, now) + overrun;
+        silence >= shortest && silence >= self.lease(state, id)
     }
 
     fn observe_stored(&mut self, stored_entries: &BTreeMap<AnchorId, u64>, now: Duration) {

@@ -91,7 +91,6 @@ fn an_anchor_that_is_cheap_to_replace_is_not_waited_for_even_then() {
 
 /// Bug 390.
 #[test]
-#[should_panic(expected = "its replies paused")]
 fn a_silent_anchor_is_evicted_within_5_s_although_commits_are_slow_and_uneven() {
     let mut cluster = Cluster::new();
     assert!((0..2).all(|_| stall(&mut cluster, 3 * SECOND / 2, false)));
@@ -103,6 +102,41 @@ fn a_silent_anchor_is_evicted_within_5_s_although_commits_are_slow_and_uneven() 
         silence += round;
     }
     assert!(silence <= 5 * SECOND, "its replies paused for {silence:?}");
+}
+
+/// A round that takes `length`, in which only the anchors in `heard` have a heartbeat committed. As
+/// on slow disks, those are in the same commit as the round's own entry.
+fn slow_round(cluster: &mut Cluster, length: Duration, heard: &[u32]) {
+    let round = cluster.plan(length);
+    heard.iter().for_each(|&anchor| drop(cluster.send(anchor, |_| {})));
+    cluster.apply(round);
+}
+
+/// Bug 390.
+#[test]
+fn an_anchor_is_evicted_once_it_has_missed_three_slow_rounds_or_four_if_it_stores_entries() {
+    for (is_storing, rounds_to_evict) in [(false, 3), (true, 4)] {
+        let mut cluster = Cluster::new();
+        cluster.storing.extend(is_storing.then_some((AnchorId(2), 0)));
+        slow_round(&mut cluster, TICK, &[0, 1, 2]);
+        slow_round(&mut cluster, SECOND, &[0, 1, 2]);
+        // The leader learns who was heard in a round when it plans the next.
+        for _ in 0..=rounds_to_evict {
+            assert_eq!(cluster.alive(), [0, 1, 2]);
+            slow_round(&mut cluster, SECOND, &[0, 1]);
+        }
+        assert_eq!(cluster.alive(), [0, 1]);
+    }
+}
+
+#[test]
+fn slow_rounds_in_which_most_anchors_were_silent_do_not_count_against_the_last_to_return() {
+    let mut cluster = Cluster::new();
+    cluster.storing.insert(AnchorId(2), 0);
+    for heard in [&[0][..]; 6].into_iter().chain([&[0, 1][..], &[0, 1, 2], &[0, 1, 2]]) {
+        slow_round(&mut cluster, 2 * SECOND, heard);
+    }
+    assert_eq!(cluster.alive(), [0, 1, 2]);
 }
 
 /// Gives each anchor about as much text as it has at the peak.

@@ -1,0 +1,97 @@
+//! Failover while every commit is slow.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use model::Chat;
+use protocol::serving::OpenStream;
+
+use crate::cluster::{Cluster, Gateway, host, opening};
+
+/// The longest pause that a failure of one anchor may cause.
+const PROMISED: Duration = Duration::from_secs(5);
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    /// Lets `time` pass, while each disk's delay wanders within its range of milliseconds.
+    fn run_on_slow_disks(&mut self, time: Duration, delays_ms: &[Range<u64>; 3]) {
+        let end = self.sim.elapsed() + time;
+        while self.sim.elapsed() < end {
+            let now_ms = self.sim.elapsed().as_millis() as u64;
+            for ((disk, range), stride) in self.disks.iter().zip(delays_ms).zip([101, 179, 233]) {
+                let delay_ms = range.start + now_ms * stride % (range.end - range.start);
+                disk.set_delay(Duration::from_millis(delay_ms));
+            }
+            self.sim.step().unwrap();
+        }
+    }
+}
+
+/// Runs a long stream on each anchor, and cuts one anchor off from the others. Returns the longest
+/// time for which any of the streams had no token.
+fn pause_after_a_cut(delay_ms: Range<u64>, cuts_leader: bool) -> Duration {
+    let mut cluster = Cluster::start_with(|settings| settings.ledger.grace = 100 * SECOND);
+    let cut = (cluster.leader() + u32::from(!cuts_leader)) % 3;
+    let arrivals: [Rc<RefCell<Vec<Duration>>>; 3] = Default::default();
+    for (stream, arrivals) in (0..).zip(arrivals.clone()) {
+        let chat = Chat { max_tokens: Some(3000), ..opening(stream).chat };
+        let long = OpenStream { chat, ..opening(stream) };
+        cluster.with_gateway(0, async |gateway| gateway.open(long).await.unwrap());
+        cluster.sim.host(format!("reader-{stream}"), move || {
+            let arrivals = arrivals.clone();
+            async move {
+                let mut gateway = Gateway::served_by((cut + 1) % 3).await;
+                gateway.follow(stream).await;
+                loop {
+                    let read = gateway.replies[&stream].tokens.len();
+                    gateway.until(|it| it.replies[&stream].tokens.len() > read).await;
+                    arrivals.borrow_mut().push(turmoil::sim_elapsed().unwrap());
+                }
+            }
+        });
+    }
+    let delays_ms = [(); 3].map(|()| delay_ms.clone());
+    cluster.run_on_slow_disks(5 * SECOND, &delays_ms);
+    (0..3).filter(|&id| id != cut).for_each(|id| cluster.sim.hold(host(id), host(cut)));
+    cluster.run_on_slow_disks(20 * SECOND, &delays_ms);
+    let longest_pause = |arrivals: Rc<RefCell<Vec<Duration>>>| {
+        let mut times = arrivals.take();
+        times.push(cluster.sim.elapsed());
+        times.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap()
+    };
+    arrivals.map(longest_pause).into_iter().max().unwrap()
+}
+
+/// Bug 390.
+#[test]
+fn replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_syncs_are_slow() {
+    for cuts_leader in [false, true] {
+        let pause = pause_after_a_cut(150..450, cuts_leader);
+        assert!((SECOND..PROMISED).contains(&pause), "the pause was {pause:?}");
+    }
+}
+
+/// Bug 414.
+#[test]
+#[should_panic(expected = "replies paused")]
+fn replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_commits_take_a_second() {
+    let pause = pause_after_a_cut(500..501, false);
+    assert!(pause < PROMISED, "replies paused for {pause:?}");
+}
+
+#[test]
+fn no_anchor_is_evicted_because_its_own_disk_or_the_quorum_is_slow() {
+    for delays_ms in [
+        [150..450, 150..450, 150..450],
+        [0..1000, 0..1000, 0..1000],
+        [150..450, 150..450, 500..3000],
+        [0..10, 150..900, 150..900],
+    ] {
+        let mut cluster = Cluster::start();
+        cluster.run_on_slow_disks(30 * SECOND, &delays_ms);
+        cluster.run_on_slow_disks(5 * SECOND, &[0..1, 0..1, 0..1]);
+        assert_eq!(cluster.evictions(), 0.0, "with delays of {delays_ms:?} ms");
+    }
+}
