@@ -340,8 +340,9 @@ since changed; [a table below](#old-words) translates them.
 - [377](bug-377-later-slow-prompts-go-first.md): slow prompts that came later got ordinary ones refused.
 - [388](bug-388-late-opening-keeps-an-unstored-response.md) (open): an unstored response that is opened too late for its client is kept.
 - [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
-- [390](bug-390-slow-commits-stretch-a-lease.md) (open): slow commits stretch a silent anchor's lease, so its replies pause for over 5 s.
+- [390](bug-390-slow-commits-stretch-a-lease.md): slow commits stretched a silent anchor's lease, so its replies paused for up to 12 s.
 - [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (open): a dead gateway's reader that is attached late keeps a response that has been sent.
+- [414](bug-414-failover-takes-many-slow-commits.md) (open): a failover takes over 5 s where commits take about a second.
 - [421](bug-421-restarts-put-off-compaction.md): an anchor that kept restarting never compacted its log, and kept erased text.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
 - [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.

@@ -1,4 +1,4 @@
-# Bug 390 (open): slow commits stretch a silent anchor's lease
+# Bug 390: slow commits stretch a silent anchor's lease
 
 ## How it showed
 In [the eighth check](check-after-the-fixes.md#an-eighth-check), with seed 104004 of `jumbo_frames`, the leader stopped getting frames of over 1,500 bytes. Another anchor led and served 1.1 s later, but evicted the first only 7.0 s after the fault.
@@ -8,14 +8,32 @@ It was then provoked with seed 104012, by adding 150 to 450 ms to each sync of t
 No token was wrong or lost.
 
 ## Cause
-This comes from reading the code, and fits the times. The failure detector measures silence on the ledger's clock, which a round of the leader moves by 100 ms at most (`LONGEST_TICK`), however long its commit took.
-Uneven commits also look like stalls, which lengthen a busy anchor's lease to as much as 2 s. That is up to 20 rounds, or 7 s if each takes 350 ms.
+The failure detector measures silence on the ledger's clock, which a round of the leader moves by 100 ms at most (`LONGEST_TICK`), however long its commit took.
+When commits are slow, each anchor has one heartbeat in each round, and so is usually two ticks old when the leader looks. That is half a lease, so all three looked overdue. The leader took that for a fault of the network,
+and gave every anchor the longest lease, of 2 s on that clock. That is 18 more rounds, or 12 s if each takes 650 ms. A trace of the leader's rounds showed this both in simulated time and on real processes.
 The same clock stretched retention in [bug 74](bug-74-slow-disks-stretch-retention.md) and the grace in [bug 194](bug-194-slow-disks-stretch-the-grace.md).
-A paused or cut-off anchor should be affected in the same way, though that was not run.
 
 ## Fix
-None has been tried. Counting a slow round in full would also count a stall of the quorum against an anchor whose heartbeat is waiting for that same commit.
-A fix could count only the rounds in which other anchors' heartbeats were committed.
+An anchor has *missed* a round if the other anchors' heartbeats were committed in it and its own were not (`placement/missed_rounds.rs`). Such a round counts against it in full, up to 500 ms.
+By that count it is evicted after 1.4 s, or after its lease if stalls have made that longer, or after 2 s if it still stores entries. The count is kept by the leader alone, so no format changes.
+Where commits are slower still, replies can pause for over 5 s all the same, which is [bug 414](bug-414-failover-takes-many-slow-commits.md).
 
 ## Test
-`a_silent_anchor_is_evicted_within_5_s_although_commits_are_slow_and_uneven` is expected to fail. It shows the cause in the ledger alone.
+`a_silent_anchor_is_evicted_within_5_s_although_commits_are_slow_and_uneven` was expected to fail, and now passes unchanged.
+`replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_syncs_are_slow` runs whole anchors in simulated time, with syncs of 150 to 450 ms. Without the fix, replies paused for 14.1 s when a follower was cut off, and for 12.7 s
+when the leader was. With it, the longest pause in twelve runs was 4.5 s. REAL
+
+`no_anchor_is_evicted_because_its_own_disk_or_the_quorum_is_slow` and `slow_rounds_in_which_most_anchors_were_silent_do_not_count_against_the_last_to_return` guard the other side.
+
+## Cost
+A running anchor that answers nothing for 1.4 s, while the others commit slowly, is now evicted. With fast commits that has always taken 400 ms. It joins again, and no token is lost.
+Whole anchors were run for a minute of simulated time from each seed, with no anchor killed or cut off, and their evictions were counted:
+
+| conditions | runs | before | with 0.8 s | with 1.4 s, as chosen | with 2 s |
+|---|---|---|---|---|---|
+| ten mixes of slow disks: all, two or one of them, with syncs of up to 3 s, in bursts, or beside slow links | 6 to 10 of each | 0 | | 0 | |
+| one sync in ten stalls for 1 to 2.5 s, on every disk | 40 | 2 | 14 | 5 | 4 |
+| syncs of 150 to 450 ms, and links whose delay leaps to 200 to 600 ms | 40 | 1 | 15 | 3 | 3 |
+
+The stalled syncs cause elections, and in the cases that were traced, the evicted anchor had answered nothing since one. Giving 2 s to every anchor that still answers Raft's heartbeats therefore hardly helped, and was left out.
+With 2 s for all, replies paused for up to 5.04 s in simulated time and 5.7 s on real processes.

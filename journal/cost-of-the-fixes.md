@@ -57,6 +57,7 @@ Some costs show only under other loads:
 - A voter that must copy the ledger afresh [takes its turn 0.2 s later](bug-365-two-slow-voters-take-one-turn.md#cost). An anchor that has restarted several times [may compact its log as soon as it serves](bug-421-restarts-put-off-compaction.md#cost), so one that was away needs a snapshot sooner.
 - If most voters restart while they are still empty, after `anchors found` or `anchors recover` has ended, [the command must be repeated](bug-138-retired-anchors-with-no-record.md).
 - An anchor whose process is gone for over a second loses its vote, so [another's death just after its return](bug-146-death-while-a-vote-is-returned.md) stops the service.
+- While commits are slow, a running anchor that answers nothing for 1.4 s [is now evicted](bug-390-slow-commits-stretch-a-lease.md#cost), and must join again.
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.
 - A gateway that cannot reach a quorum gives 503 for the lists of models and keys, the page's settings, and keys that it has never heard of.
 - The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.
