@@ -28,6 +28,8 @@ Rounds of 3 s or more were counted in four ways, each of which was taken out. Wi
 So each takes the reply from a client that returns in time, and none meets the limit. Telling a slow commit from an outage would not meet it either. The ledger hears a commit late that a client has left,
 can date that only to within a round, and needs a further commit to stop the stream. Such rounds also are outages in practice: with [1.7 s or more added to each sync](bug-74-slow-disks-stretch-retention.md#test), no anchor served for most of the time.
 
+Counting only the rounds in which heartbeats were committed, as the fix of [bug 390](bug-390-slow-commits-stretch-a-lease.md) does, was not built. It can count no more than all rounds, and that already misses the limit.
+
 ## Test
 `a_stream_stops_on_time_on_slow_disks_although_the_leader_has_just_restarted` was expected to fail, and now passes unchanged. `a_leader_with_a_longer_grace_does_not_go_by_the_notes_of_a_shorter_one` and
 `no_mix_of_stalls_elections_and_restarts_shortens_the_grace` guard against stopping too early. `a_stream_stops_on_time_although_every_commit_takes_seconds` is still expected to fail.

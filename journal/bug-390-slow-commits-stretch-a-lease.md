@@ -21,7 +21,8 @@ Where commits are slower still, replies can pause for over 5 s all the same, whi
 ## Test
 `a_silent_anchor_is_evicted_within_5_s_although_commits_are_slow_and_uneven` was expected to fail, and now passes unchanged.
 `replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_syncs_are_slow` runs whole anchors in simulated time, with syncs of 150 to 450 ms. Without the fix, replies paused for 14.1 s when a follower was cut off, and for 12.7 s
-when the leader was. With it, the longest pause in twelve runs was 4.5 s. REAL
+when the leader was. With it, the longest pause in twelve runs was 4.5 s.
+Seed 104012 was run again on real processes. Its two faults paused replies for 10.5 and 12.2 s before the fix. In two runs after it, they paused them for 3.0 to 4.4 s, and only the faulty anchor was evicted.
 
 `no_anchor_is_evicted_because_its_own_disk_or_the_quorum_is_slow` and `slow_rounds_in_which_most_anchors_were_silent_do_not_count_against_the_last_to_return` guard the other side.
 
