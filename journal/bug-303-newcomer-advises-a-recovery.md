@@ -14,7 +14,8 @@ If the voters really have no quorum, they say so themselves.
 
 ## Test
 `a_newcomer_that_has_no_log_yet_waits_for_the_leader_and_advises_no_recovery` closes the newcomer's port, in simulated time. Without the fix, the newcomer waits for a quorum of no voters.
-No case is known in which the survey finds a log that lists no voters, so no test shows that half.
+No case is known in which the survey finds a log that lists no voters: every log begins with a membership, and is purged only once a snapshot holds one.
+So `a_newcomer_advises_no_recovery_if_the_newest_log_lists_no_voters` gives the survey such a log directly. It fails without that half of the fix.
 
 ## Cost
 None. No format has changed.

@@ -335,7 +335,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::time::{Duration, UNIX_EPOCH};
 
     use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -349,7 +349,7 @@ mod tests {
     use crate::storage::{Log, Recovered, recover};
     use crate::{Disk, Machine, MemoryDisk};
 
-    struct Sum(u64);
+    pub(crate) struct Sum(pub(crate) u64);
 
     impl Machine for Sum {
         type Command = u64;

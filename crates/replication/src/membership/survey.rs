@@ -417,3 +417,28 @@ impl<'a> Survey<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use link::{Identity, Links, Tcp};
+    use model::Fingerprint;
+
+    use super::*;
+    use crate::applier::tests::Sum;
+    use crate::{MemoryDisk, Settings, lifecycle};
+
+    /// Bug 303. No replica is known to report such a log, so the test makes one up.
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_advises_no_recovery_if_the_newest_log_lists_no_voters() {
+        let id = AnchorId(3);
+        let settings = Settings::new(id, [(id, "unused".into())].into(), Fingerprint([0; 16]));
+        let links = Links::new(Arc::new(Tcp), Identity::unchecked());
+        let (machine, disk) = (Box::new(Sum(0)), Arc::new(MemoryDisk::new()));
+        let node = lifecycle::start(settings, machine, links, disk, <_>::default()).await.unwrap();
+        let mut survey = Survey::new(&node);
+        survey.best.last = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
+        assert_eq!(survey.awaited(), Some(Awaited::CatchUp));
+    }
+}
