@@ -16,7 +16,8 @@ Cancellations are given only to a link whose queue is less than half full. With 
 
 ## Test
 `a_cancellation_that_was_given_to_a_dead_link_is_sent_again_once` fails without the fix. With real processes, all of 46 such streams were cancelled within the 8 s that the check allowed, against a grace of 30 s.
-The test after it shows that the cancellations of a long outage all arrive. It passes without the limit of half a queue too, probably because three links share them, so that limit rests on reading alone.
+`the_cancellations_of_a_long_outage_all_arrive_although_they_exceed_a_links_queue` fails without the limit of half a queue, in its case in which only one anchor returns.
+The link then overflows and closes again and again, and 6,000 cancellations become over 50,000 messages in 10 s.
 
 ## Cost
 An anchor may be told twice to cancel a stream, which changes nothing. A cancellation is still lost if its anchor keeps it uncommitted for over 5 s and then dies, and the grace then ends the stream.

@@ -165,21 +165,24 @@ async fn a_cancellation_that_was_given_to_a_dead_link_is_sent_again_once() {
     }
 }
 
+/// With one anchor back, a single queue has to take them all.
 #[tokio::test(start_paused = true)]
 async fn the_cancellations_of_a_long_outage_all_arrive_although_they_exceed_a_links_queue() {
-    let mut rig = Rig::with(|settings| settings.max_connections = 16).await;
-    let (rounds, at_once) = (1500, 4);
-    (0..3).for_each(|anchor| rig.set_health(anchor, Health::Killed));
-    for _ in 0..rounds {
-        for refused in Vec::from_iter((0..at_once).map(|_| rig.ask(&[], json!({})))) {
-            refused.await.unwrap();
+    for returning in [&[0, 1, 2][..], &[0]] {
+        let mut rig = Rig::with(|settings| settings.max_connections = 16).await;
+        let (rounds, at_once) = (1500, 4);
+        (0..3).for_each(|anchor| rig.set_health(anchor, Health::Killed));
+        for _ in 0..rounds {
+            for refused in Vec::from_iter((0..at_once).map(|_| rig.ask(&[], json!({})))) {
+                refused.await.unwrap();
+            }
         }
+        remake_links(&rig, returning).await;
+        sleep(10 * SECOND).await;
+        let heard = rig.all_heard().await;
+        let cancellations = heard.iter().filter(|(_, it)| matches!(it, FromGateway::Cancel(_)));
+        assert_eq!(cancellations.count(), rounds * at_once, "through anchors {returning:?}");
     }
-    remake_links(&rig, &[0, 1, 2]).await;
-    sleep(10 * SECOND).await;
-    let heard = rig.all_heard().await;
-    let cancellations = heard.iter().filter(|(_, it)| matches!(it, FromGateway::Cancel(_)));
-    assert_eq!(cancellations.count(), rounds * at_once);
 }
 
 /// What a gateway does to a stream that it opens for an unstored response with an `Idempotency-Key`,
