@@ -29,7 +29,7 @@ A record of every pass showed three causes.
 All three parts are in `speculation/src/scheduler`.
 - A stream with less slack than two passes take may catch up by its peers' drafts (`Scheduler::catch_up`). Those are limited as before, except that the limit does not count the prefill which earlier drafts brought sooner.
   So a stream whose slack went on the drafts themselves still bars all peers, and streams that are ahead are still barred, which stems the prompts.
-- The price of a delay counts peers' tokens only as far as they are on offer for the next pass (`Averages::weighted_tokens_given`).
+- The price of a delay counts peers' tokens only as far as they are on offer for the next pass (`Averages::weighted_tokens_given`). The offer includes the one token that needs no draft, so up to one token a pass is still counted after peers have stopped.
 - While a stream is out of slack, verifying the anchor's own drafts may take half of what one level of them should save, however long drafting took.
 
 These are rehearsals. The figures are TPOT at p99, divided by that of the anchors with no peers before the fix. No bound has been proved.
@@ -64,6 +64,11 @@ which is when [bug 245](bug-245-own-drafts-that-turn-costly.md) has its smaller 
 - `prefill_that_took_a_streams_slack_bars_peers_drafts_only_for_the_streams_that_are_ahead`
 - `peers_tokens_are_expected_only_while_they_are_on_offer`
 - `streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified`, which now also has a case in which drafting took long
+- `streams_that_catch_up_spend_no_more_than_one_token_earns` and `the_waste_cap_stops_the_wrong_drafts_of_a_stream_that_is_catching_up`
+- `catching_up_keeps_to_its_allowance_and_to_what_the_anchors_own_drafts_leave_of_the_limit`
+- `the_pass_that_gives_a_stream_its_first_token_excuses_none_of_its_time`
+- `the_anchor_drafts_as_soon_as_very_good_peers_offer_nothing`
+- `what_peers_offer_is_averaged_by_weight_and_leaves_out_the_anchors_own_drafts`
 
 ## Independent check
 It looked for a load in which `selective` peers could abuse the catching up, with fresh seeds and with the fix switched on and off. It tried long prompts, 200 clients, private chats, schemas, a fast model and one that pays for every token.
@@ -71,3 +76,9 @@ Only long prompts with short replies gave over 1.2 at p99, and they did so more 
 Single seeds moved both ways: with the `trace` lengths, one went from 0.52 to 1.198, and another from 1.27 to 0.50. Most other loads were run with one seed, and drafts that suddenly turn costly were not tried.
 
 The change to bug 111's tests is sound. Seed 502 kept its load and its limit and now has to pass, and a further seed showed that the bug was still open.
+
+A second check switched off fifteen pieces of the fix, one at a time, and ran the scheduler's unit tests. The three unit tests that came with the fix each failed without their part. Nine pieces failed no unit test, and the last six tests above were added for eight of them.
+The ninth still has no unit test: the line of `Engine::advance` that hands a pass's extra prefill to its streams. The rehearsals were not run without it.
+
+That check also found that the offer includes the token that needs no draft, although it is compared with an average that does not. So when very good peers stop, a draft pass can still seem twice as dear as it is.
+All the figures above were measured that way, and no load is known in which it breaks promise 4, so only the comments were corrected.

@@ -231,7 +231,8 @@ impl DraftPasses {
     }
 }
 
-/// The tokens that peers' drafts should add to a stream in the next pass, with each counted by its weight.
+/// The tokens that a stream should gain from the next pass with only its peers' drafts, with each stream
+/// counted by its weight. That includes the one token that needs no draft.
 pub(super) fn offered_by_peers(needs: &[Need]) -> f32 {
     let weight: f32 = needs.iter().map(|need| need.weight).sum();
     let tokens: f32 = needs.iter().map(|need| need.weight * need.tokens_from_peers()).sum();
@@ -263,7 +264,7 @@ impl Need<'_> {
         tree.nodes().filter(|node| depths[node.index()].is_some()).collect()
     }
 
-    /// The tokens that the next pass should gain from peers' drafts.
+    /// The tokens that the next pass should gain from peers' drafts, and one for the root.
     fn tokens_from_peers(&self) -> f32 {
         let chances = self.offers.products(NodeId::ROOT, |offer| offer.chance);
         let from_peers = self.within_reach().into_iter().filter(|&node| !self.offers[node].is_own);

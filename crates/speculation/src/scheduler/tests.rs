@@ -81,6 +81,14 @@ impl Anchor {
         *timing = Timing { first_token_at, tokens: 10, ..*timing };
     }
 
+    /// The stream has a peer as stream 0 may, but is 50 ms out of slack, and prefill has taken this long.
+    fn delay_by_prefill(&mut self, stream: u128, extra_prefill: Seconds) {
+        let peer = self.scene.hire(stream);
+        self.scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
+        self.set_slack(stream, ms(-50.0));
+        self.scene.stream(stream).timing.extra_prefill = extra_prefill;
+    }
+
     fn plan(&self) -> PassPlan {
         self.scheduler.plan(&self.scene.streams, &self.scene.peers, None, self.scene.now)
     }
@@ -160,14 +168,45 @@ fn one_stream_with_no_slack_stops_the_peers_drafts_for_all_but_not_the_anchors_o
 fn prefill_that_took_a_streams_slack_bars_peers_drafts_only_for_the_streams_that_are_ahead() {
     let drafts = |extra_prefill| {
         let mut anchor = Anchor::new(2).with_drafts();
-        let peer = anchor.scene.hire(1);
-        anchor.scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
-        anchor.set_slack(1, ms(-50.0));
-        anchor.scene.stream(1).timing.extra_prefill = extra_prefill;
+        anchor.delay_by_prefill(1, extra_prefill);
         Vec::from_iter(anchor.plan().batch.iter().map(|it| it.drafts.len()))
     };
     assert_eq!(drafts(ms(100.0)), [0, 3]);
     assert_eq!(drafts(ms(50.0)), [0, 0], "the drafts themselves have taken all its slack");
+}
+
+#[test]
+fn streams_that_catch_up_spend_no_more_than_one_token_earns() {
+    let mut anchor = Anchor::new(2);
+    (0..2).for_each(|stream| anchor.delay_by_prefill(stream, Seconds(10.0)));
+    assert_eq!(anchor.drafts(), 4, "a fifth of 22 ms buys 4 tokens of 1 ms each");
+}
+
+#[test]
+fn the_waste_cap_stops_the_wrong_drafts_of_a_stream_that_is_catching_up() {
+    let mut anchor = Anchor::new(1);
+    anchor.delay_by_prefill(0, Seconds(10.0));
+    let wasted_ms: usize = (0..1_000).map(|_| anchor.pass(false)).sum();
+    assert!((300..600).contains(&wasted_ms), "{wasted_ms} ms lost in 21 s");
+}
+
+#[test]
+fn the_pass_that_gives_a_stream_its_first_token_excuses_none_of_its_time() {
+    let mut timing = Timing::default();
+    for _ in 0..2 {
+        timing.add_extra_prefill(ms(30.0));
+        timing.record(1, ms(50.0), ms(20.0), Instant::now());
+    }
+    assert_near(timing.extra_prefill.0, 0.030);
+}
+
+#[test]
+fn the_anchor_drafts_as_soon_as_very_good_peers_offer_nothing() {
+    let mut anchor = Anchor::new(1);
+    let mut own = anchor.draft_model();
+    let counts = TokenCounts { decode: 1, draft_accepted: 99, ..Default::default() };
+    (0..200).for_each(|_| _ = anchor.scheduler.learn(&counts, 100.0, ms(120.0).duration()));
+    assert!(anchor.plans_own_drafts(&mut own));
 }
 
 #[test]

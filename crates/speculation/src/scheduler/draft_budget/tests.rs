@@ -18,6 +18,8 @@ struct Pass {
     trees: Vec<Tree<Offer>>,
     spent: Seconds,
     limit: Seconds,
+    /// If it is set, peers' drafts are bought only so that streams catch up, with this allowance.
+    catch_up: Option<Seconds>,
 }
 
 impl Pass {
@@ -29,6 +31,7 @@ impl Pass {
             trees,
             spent,
             limit: Seconds::FOREVER,
+            catch_up: None,
         }
     }
 
@@ -52,8 +55,11 @@ impl Pass {
         let Self { spent, limit, .. } = self;
         let weight = self.plan.parts.iter().map(|part| part.weight).sum();
         let cost = &self.cost;
-        let allowances = ByOrigin { own: Seconds::FOREVER, peers: Seconds::FOREVER };
-        DraftBudget { cost, weight, spent, limit, allowances, catch_up: CatchUp::default() }
+        let peers = if self.catch_up.is_some() { Seconds::ZERO } else { Seconds::FOREVER };
+        let allowances = ByOrigin { own: Seconds::FOREVER, peers };
+        let allowance = self.catch_up.unwrap_or_default();
+        let catch_up = CatchUp { streams: [StreamId(0)].into(), allowance };
+        DraftBudget { cost, weight, spent, limit, allowances, catch_up }
             .spend(&mut self.plan, &self.trees);
         let paths = |drafts: &[DraftNode]| {
             let path = |last: &DraftNode| {
@@ -164,4 +170,15 @@ fn a_prompt_whose_tokens_are_cheaper_than_others_does_not_make_drafts_look_dear(
         cost
     };
     assert_breaks_even_at(1.0 / 20.0, || Pass { cost: cost(), ..Pass::new() }.prefilling(200));
+}
+
+#[test]
+fn catching_up_keeps_to_its_allowance_and_to_what_the_anchors_own_drafts_leave_of_the_limit() {
+    let pass = || Pass { catch_up: Some(ms(2.5)), ..Pass::new() }.decoding(1.0, &SURE);
+    assert_eq!(pass().bought(), [["a", "ab"]]);
+
+    let mut pass = Pass { limit: ms(3.5), ..pass() }.decoding(2.0, &SURE);
+    let own = &mut pass.trees[1];
+    Vec::from_iter(own.nodes()).into_iter().for_each(|node| own[node].is_own = true);
+    assert_eq!(Vec::from_iter(pass.bought().iter().map(Vec::len)), [0, 3]);
 }

@@ -64,6 +64,16 @@ fn a_draft_pass_runs_only_while_the_token_that_it_gains_is_worth_the_delay() {
 }
 
 #[test]
+fn what_peers_offer_is_averaged_by_weight_and_leaves_out_the_anchors_own_drafts() {
+    let stream = stream(0, 20);
+    let mut offers = offers(&[("a", 0.8), ("ab", 0.5), ("x", 0.2)]);
+    let own = offers.find(&tokens("x")).unwrap();
+    offers[own].is_own = true;
+    let needs = [Need { offers, weight: 3.0, ..need(&stream) }, need(&stream)];
+    assert_near(offered_by_peers(&needs), 1.0 + 0.75 * (0.8 + 0.4));
+}
+
+#[test]
 fn streams_share_a_draft_passes_fixed_cost() {
     let streams: Vec<_> = (0..10).map(|id| stream(id, 20)).collect();
     let needs: Vec<_> = streams.iter().map(need).collect();
