@@ -344,6 +344,8 @@ since changed; [a table below](#old-words) translates them.
 - [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (open): a dead gateway's reader that is attached late keeps a response that has been sent.
 - [414](bug-414-failover-takes-many-slow-commits.md) (open): a failover takes over 5 s where commits take about a second.
 - [421](bug-421-restarts-put-off-compaction.md): an anchor that kept restarting never compacted its log, and kept erased text.
+- [435](bug-435-three-crashes-without-shared-memory.md) (open): without shared memory, three crashes in turn pause replies for over 5 s.
+- [436](bug-436-full-ledger-passes-the-memory-limit.md) (open): a full ledger takes an anchor past 1.5 GiB.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
 - [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
 

@@ -88,5 +88,5 @@ On real processes, five runs of 90 s with a retention of 25 s, with emptied disk
 
 Two anchors that make the same mistake outvote a sound one, and now do so even if one of them has no vote.
 
-With `--storage-mib 64` filled, a follower that installed a snapshot peaked at 258, 313 and 364 MiB, and at 237, 325 and 355 MiB before this fix. The default storage was not filled.
+With `--storage-mib 64` filled, a follower that installed a snapshot peaked at 258, 313 and 364 MiB, and at 237, 325 and 355 MiB before this fix. With the default storage filled, it peaked at 1,362 MiB, which is [bug 436](bug-436-full-ledger-passes-the-memory-limit.md).
 Such a follower keeps its last checked state until it has computed the new one. Freeing that first was tried, and gave 276, 356 and 351 MiB, so it was taken out again.

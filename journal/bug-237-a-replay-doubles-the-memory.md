@@ -27,7 +27,7 @@ A replay takes one more digest, and no decoding. What has changed since the last
 A replica whose memory has gone bad still decodes a second state, once, before it restarts.
 
 ## What was not shown
-The room for tombstones was not filled, and no grammars ran. The machine had five to ten times as much work as cores, and more in each later run, so the times say little. The copy with no witness took 16 s with a replay from the disk,
+The room for tombstones was not filled, and no grammars ran. A later run with both passed the limit, which is [bug 436](bug-436-full-ledger-passes-the-memory-limit.md). The machine had five to ten times as much work as cores, and more in each later run, so the times say little. The copy with no witness took 16 s with a replay from the disk,
 and 48 s with this fix, during which the leader had to be elected again. The last run also served nothing for 13 s while the shared disk did not sync.
 
 ## Independent check

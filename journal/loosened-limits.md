@@ -18,7 +18,7 @@ it ran in simulated time.
 | A restart just after a death; two voters, and then a crash | Bugs [79](bug-79-restart-after-a-death.md) and [78](bug-78-two-voters-then-a-crash.md). |
 | Restored anchors form a second cluster; a recovery loses tokens | Bugs [23](bug-23-retired-anchors-form-a-second-cluster.md), [138](bug-138-retired-anchors-with-no-record.md), [3](bug-03-returning-anchor.md) and [7](bug-07-flipped-bit.md). What only lost disks held cannot be recovered. |
 | Costly schemas get 429; many keys fill any budget | Not run. Neither loses data or gives a wrong answer. |
-| Three crashes in turn without shared memory | Not run, since its times need an idle machine. |
+| Three crashes in turn without shared memory | Reproduced, on real processes and in simulated time. Open: [bug 435](bug-435-three-crashes-without-shared-memory.md). |
 | The published `quiet` at the fast cost | It did not show in three runs on an idle machine: at p99, peers cost at most 1.11 times the anchors' own drafts. One run beside other work gave 1.25. |
 | The published `slow-peers` | It did not show in three runs on an idle machine: at p99, replies with peers took 0.98 to 1.03 times as long as with the anchors' own drafts alone. One run beside a build gave 1.24, and broke the benchmark's rule on TTFT. |
 

@@ -15,6 +15,8 @@ mod failure_detection;
 mod histories;
 mod holders;
 mod integrity;
+#[cfg(target_os = "linux")]
+mod memory;
 mod operator;
 mod private_chats;
 mod recorded_log;

@@ -86,6 +86,28 @@ fn on_gigabit_ethernet_one_anchors_crash_pauses_replies_for_under_a_second() {
     assert!(pause < Duration::from_secs(1), "replies paused for {pause:?}");
 }
 
+/// Bug 435. Each anchor crashes as soon as the one before it serves again, with as much text as is
+/// usual at peak load.
+#[test]
+#[should_panic(expected = "all the text was prefilled again")]
+fn without_shared_memory_three_crashes_in_turn_pause_replies_for_under_5_s() {
+    let mut cluster = Cluster::start();
+    let begun = begin(&mut cluster, 424, 470, 10);
+    let first_crash = cluster.sim.elapsed();
+    for anchor in 0..3 {
+        cluster.cut_power(anchor);
+        cluster.sim.bounce(host(anchor));
+        cluster.with_gateway(anchor, async |_| {});
+    }
+    // Tokens that came meanwhile are seen only now, so this must be within the limit.
+    let unwatched = cluster.sim.elapsed() - first_crash;
+    assert!(unwatched < Duration::from_secs(4), "the crashes took {unwatched:?}");
+    let pause = cluster.with_gateway(0, async move |gateway| {
+        longest_pause(gateway, begun, Instant::now() - unwatched).await
+    });
+    assert!(pause < Duration::from_secs(5), "all the text was prefilled again, in {pause:?}");
+}
+
 async fn recover_two() {
     let links = Links::new(Arc::new(Simulated), Identity::unchecked());
     let anchors = [0, 1].map(address);

@@ -66,7 +66,8 @@ impl GrammarLimits {
     }
 
     /// The most that all workers may hold together: about 740 MiB with a small vocabulary. Beside
-    /// a full ledger and KV cache, that keeps an anchor with the stand-in under 1.5 GiB.
+    /// a full KV cache, that keeps an anchor with the stand-in under 1.5 GiB, unless its ledger is
+    /// nearly full too (bug 436).
     pub(super) fn total_bytes(self) -> usize {
         45 * self.reply_bytes
     }

@@ -1,0 +1,93 @@
+//! The memory that a full ledger really takes. It is measured in a process that runs no other test.
+
+use std::ops::RangeFrom;
+use std::{env, fs, process};
+
+use super::*;
+use crate::decision::Records;
+
+/// The ledger is given this fraction of the default room, and what it takes is multiplied again.
+const SCALE: u64 = 16;
+/// What an anchor's 1.5 GiB leave, beside its grammars' 740 MiB.
+const OWN_MIB: u64 = 1536 - 740;
+const IS_CHILD: &str = "DRAFTMESH_TEST_MEASURES_MEMORY";
+
+fn resident_kib() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse().unwrap()
+}
+
+/// Ids are digests or random, so new entries are spread over the whole of each map.
+fn scattered(number: u64) -> u128 {
+    u128::from(number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
+fn account(number: u64) -> AccountId {
+    AccountId(1 + number % 64)
+}
+
+impl Cluster {
+    fn charged(&self, records: Records) -> u64 {
+        self.state.records(records).1.total()
+    }
+
+    /// Stores streams until the storage is nearly full. They are private while there is room for that.
+    fn fill_storage(&mut self, numbers: &mut RangeFrom<u64>) {
+        let room = self.settings.storage_bytes * 95 / 100;
+        while self.charged(Records::EndedStreams) < room {
+            let is_private = self.charged(Records::PrivateChats) < room / 4;
+            let round = Vec::from_iter(numbers.take(32).map(|number| OpenStream {
+                account: account(number),
+                privacy: if is_private { Privacy::Private } else { Privacy::Open },
+                ..opening(scattered(number))
+            }));
+            let admitted = self.submit_all(round.iter().map(|it| request_with(it, vec![Token(7)])));
+            assert!(admitted > 0, "the storage could not be filled");
+            round.iter().for_each(|it| drop(self.act(it.stream.0, StreamAction::Cancel)));
+        }
+    }
+
+    fn fill_tombstones(&mut self, numbers: &mut RangeFrom<u64>, percent: u64) {
+        let room = self.settings.tombstone_bytes * percent / 100;
+        while self.charged(Records::Tombstones) + self.state.tombstones_to_come().total() < room {
+            let number = numbers.next().unwrap();
+            let stream = StreamId(scattered(number));
+            self.apply(Command::Act(stream, StreamAction::Erase, Some(account(number))));
+        }
+    }
+}
+
+/// A follower holds its live state, the one at its last compaction, the bytes that it has received,
+/// and the state that they encode.
+fn mib_to_install_a_snapshot() -> u64 {
+    let mut cluster = Cluster::with(|cluster| {
+        cluster.settings.storage_bytes /= SCALE;
+        cluster.settings.tombstone_bytes /= SCALE;
+    });
+    // The first request loads the tokenizer, which must not be counted.
+    request(&opening(0));
+    let (before, numbers) = (resident_kib(), &mut (0..));
+    cluster.fill_storage(numbers);
+    cluster.fill_tombstones(numbers, 91);
+    let _last_checked = cluster.state.clone();
+    cluster.fill_tombstones(numbers, 98);
+    let received = protocol::encode(&cluster.state);
+    let _installed: State = protocol::decode(&received).unwrap();
+    (resident_kib() - before) * SCALE / 1024
+}
+
+/// Bug 436.
+#[test]
+#[should_panic(expected = "which leaves too little for full grammars")]
+fn a_follower_with_a_full_ledger_installs_a_snapshot_within_the_anchors_memory() {
+    if env::var_os(IS_CHILD).is_some() {
+        eprintln!("{}", mib_to_install_a_snapshot());
+        process::exit(0);
+    }
+    let mut child = process::Command::new(env::current_exe().unwrap());
+    child.args(["tests::memory::a_follower", "--nocapture"]).env(IS_CHILD, "1");
+    let said = String::from_utf8(child.output().unwrap().stderr).unwrap();
+    let mib: u64 = said.trim().parse().expect(&said);
+    assert!(mib <= OWN_MIB, "it takes {mib} MiB, which leaves too little for full grammars");
+}
