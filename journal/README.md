@@ -311,7 +311,7 @@ since changed; [a table below](#old-words) translates them.
 - [300](bug-300-pause-between-the-choices-of-a-resume.md): a resume with several choices lost its reply if its gateway was paused before it had asked for them all.
 - [301](bug-301-pause-before-a-read-of-events.md): a client that resumed a response's events lost them if its gateway was paused before the answer.
 - [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
-- [311](bug-311-slower-anchor-is-crowded.md) (open): beside very good peers, an anchor that falls behind the others can be crowded.
+- [311](bug-311-slower-anchor-is-crowded.md): beside very good peers, an anchor that fell behind the others was crowded.
 - [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
 - [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.
 - [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.
@@ -326,7 +326,7 @@ since changed; [a table below](#old-words) translates them.
 - [345](bug-345-timely-resume-taken-for-late.md): a fix for bug 230 refused some clients that had come back in time, and was undone.
 - [346](bug-346-long-grace-slows-every-round.md): with a very long grace, the fix of bug 231 made every round of the ledger slower and slower.
 - [350](bug-350-corrected-clock-keeps-anchors-out.md): after a suspension or a corrected clock, the anchors that a recovery left out did not rejoin.
-- [355](bug-355-short-replies-to-long-prompts.md) (open): peers that rush short replies to long prompts can slow the replies that they fail.
+- [355](bug-355-short-replies-to-long-prompts.md): peers that rushed short replies to long prompts slowed the replies that they failed.
 - [359](bug-359-new-accounts-pass-a-quick-one.md): new accounts' slow prompts went ahead of a quick one that had come first.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.

@@ -1,6 +1,6 @@
-# Bug 355 (open): peers that rush short replies to long prompts can slow the replies that they fail
+# Bug 355: peers that rushed short replies to long prompts slowed the replies that they failed
 
-No token is wrong. The slowest replies take over 1.2 times as long as with no peers, which breaks promise 4.
+No token was wrong. The slowest replies took over 1.2 times as long as with no peers, which broke promise 4.
 
 ## How it showed
 An independent check of [bug 244](bug-244-anchor-takes-up-drafting-too-late.md) rehearsed 24 clients with prompts of about 1,000 tokens, replies of about 48, and `selective` peers.
@@ -15,12 +15,35 @@ The figures are TPOT at p99, divided by that with no peers. The bug is older tha
 | no | that of bug 244 | 3 | 1 | 1.26 |
 | no | those of bugs 244 and 311 | 3 | 0 | 1.00 |
 
-## Cause
-It has not been traced. The likely cause is that rushed replies bring their clients' next prompts sooner, and that a stream which the peers fail bears that prefill. Slack can bar further drafts, but cannot hold back a prompt that has already come.
+The first fix of [bug 311](bug-311-slower-anchor-is-crowded.md) made it rarer. In an independent check of 24 fresh seeds, ten gave over 1.2 without that fix and five with it.
 
-## What was tried
-Only the fix of [bug 311](bug-311-slower-anchor-is-crowded.md), which makes it rarer. In an independent check of 24 fresh seeds, with the anchors drafting, ten gave over 1.2 without that fix and five with it.
-The worst gave 1.39 without it and 1.34 with it, and one seed rose from 1.21 to 1.31.
+## Cause
+It was that of bug 311. In a record of every pass of the test's seed, the ten slowest replies all ran on one anchor. That anchor had taken up drafting for itself, for about 27 ms a pass,
+and its streams gained 3 to 4 tokens a pass where the others' gained 5 to 6. Its replies lasted longer, but placement still gave it nearly a third of the prompts, since prefill outweighs the number of streams in the estimate.
+
+So for 7 s it ran 11 of the 24 streams, where an anchor with no peers runs 8. Its slowest streams were within their slack, which compares with the same anchor's passes.
+The rule for an anchor that has fallen behind began only above 1.1 times the mean number of streams and three more, which is about 13 here.
+
+## Fix
+An anchor has now fallen behind as soon as it runs more than the mean number of streams, while its measured speed-up is under 0.97 of the mean (`best_offer` in `ledger/src/placement/tpot_estimate.rs`).
+With an even share of the streams, an anchor that gains nothing from its peers is about as busy as it would be with none.
+
+These are rehearsals with the anchors drafting. The figures are TPOT at p99, divided by that with no peers. No seed in the second row was used to choose the rule. No bound has been proved.
+
+| | seeds | how many gave over 1.2 | the mean | the worst | the worst, timed from the request |
+|---|---|---|---|---|---|
+| before | 18 | 5 | 1.05 | 1.29 | 1.33 |
+| after | 44 | 0 | 0.78 | 1.07 | 1.07 |
+
+The test's seed now gives 0.93. In one of the 44 runs, the slowest single reply took 1.22 times as long as the slowest with no peers. Those are different replies among different neighbours.
+The load in which the anchors do not draft was not rehearsed again.
+
+## Cost
+TPOT at p50 was 0.57 of that with no peers before, and is 0.58 now. Six seeds with the `trace` lengths and honest peers gave the same p50 as before, and a p99 that was 3% lower.
+A request is more often sent away from an anchor that has its prefix cached, which was not measured. Nothing was measured with real processes.
 
 ## Test
-`peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others` is expected to fail.
+`peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others`, with its seed, load and limit unchanged.
+
+## Independent check
+There has been none yet.

@@ -23,7 +23,7 @@ mod waste_cap;
 use std::ops::Add;
 use std::time::{Duration, Instant};
 
-use protocol::LoadReport;
+use protocol::{LoadReport, Privacy};
 
 use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
@@ -186,7 +186,8 @@ impl Scheduler {
         let mut allowances = self.allowances();
         let for_peers =
             self.limit_on_drafts(streams, &drafted, Debts::All).min(self.least_earned(streams));
-        allowances.peers = allowances.peers.min(for_peers);
+        allowances.peers =
+            allowances.peers.min(for_peers).min(self.pace_beside_private_streams(streams, own));
         // The reserve for errors would leave a stream with no slack only a tenth of what its own drafts
         // save. Few of them could be verified, so it would pay for drafting and fall further behind.
         // For the same reason, the time that drafting has already taken is not deducted.
@@ -217,11 +218,28 @@ impl Scheduler {
     fn catch_up(&self, streams: &Streams, own: Option<&OwnDrafts>) -> CatchUp {
         let drafted = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
         let low = streams.values().filter(|it| self.slack(it) < self.usual.pass * CATCH_UP_PASSES);
-        let limit = self.limit_on_drafts(streams, &drafted, Debts::ApartFromPrefill);
+        let limit = self
+            .limit_on_drafts(streams, &drafted, Debts::ApartFromPrefill)
+            .min(self.pace_beside_private_streams(streams, own));
         CatchUp {
             streams: low.map(|stream| stream.id).collect(),
             allowance: limit.min(self.least_earned(streams)).min(self.allowances().peers),
         }
+    }
+
+    /// What peers' drafts may add to the next pass, if it has a private stream and the anchor has no draft model.
+    ///
+    /// Such a stream can never catch up. Its slack pays for the prompts that drafts bring sooner only when
+    /// those come, which is too late to bar the drafts. So a pass may not spend more than the slack that it
+    /// earns, on verifying and on that prefill together.
+    fn pace_beside_private_streams(&self, streams: &Streams, own: Option<&OwnDrafts>) -> Seconds {
+        let is_private = |it: &Stream| it.is_decoding() && it.privacy == Privacy::Private;
+        if own.is_some() || !streams.values().any(is_private) {
+            return Seconds::FOREVER;
+        }
+        let verifying = self.cost.further_token(self.usual.tokens_in_all as usize);
+        let share = verifying / (verifying + self.usual.prefill_brought_by_peers_token());
+        self.usual.baseline * self.policy.tolerance * share
     }
 
     /// The streams whose prompts the next pass works on, and how many tokens of each.

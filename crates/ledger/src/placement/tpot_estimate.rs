@@ -27,11 +27,9 @@ const GREATEST_HANDICAP: f64 = 1.2;
 /// there. A stream's slack does not see that, since it compares with the same anchor. This is what
 /// promise 4 leaves beyond the default slack.
 const GREATEST_EXTRA_PREFILL: f64 = 1.2 / 1.14 - 1.0;
-/// An anchor has fallen behind if it runs this many times the mean number of streams, and a few more, while
-/// its measured speed-up is under this share of the mean. All three were chosen in rehearsals.
-const BEHIND_STREAMS: f64 = 1.1;
-const BEHIND_EXTRA_STREAMS: f64 = 3.0;
-const BEHIND_SPEED_UP: f64 = 0.9;
+/// An anchor has fallen behind if it runs more than the mean number of streams, while its measured speed-up
+/// is under this share of the mean. The margin keeps anchors that gain alike from being told apart by noise.
+const BEHIND_SPEED_UP: f64 = 0.97;
 
 /// What a new stream would find on one anchor.
 pub(super) struct Offer {
@@ -64,13 +62,14 @@ impl Offer {
 ///
 /// Above all it avoids one that has fallen behind. The others' quick replies bring more prompts than there
 /// would be with no peers, and the estimate would give an even share of them to an anchor that gains little.
+/// Held to an even share of the streams, such an anchor is no busier than it would be with no peers.
 pub(super) fn best_offer(offers: &[Offer], hosts: Option<&[AnchorId]>) -> Option<(AnchorId, u64)> {
     let mean = |part: fn(&Offer) -> f64| offers.iter().map(part).sum::<f64>() / offers.len() as f64;
     let (whole, prefill) = (mean(|it| it.pass.whole), mean(|it| it.pass.prefill));
     let (streams, speed_up) = (mean(|it| it.streams.into()), mean(Offer::measured_speed_up));
     let is_behind = |offer: &Offer| {
         hosts.is_none()
-            && f64::from(offer.streams) > BEHIND_STREAMS * streams + BEHIND_EXTRA_STREAMS
+            && f64::from(offer.streams) > streams
             && offer.measured_speed_up() < BEHIND_SPEED_UP * speed_up
     };
     let is_avoided = |Offer { anchor, pass, .. }: &Offer| match hosts {

@@ -19,6 +19,8 @@ pub(super) struct Averages {
     pub(super) weighted_tokens: f32,
     /// The part of `tokens_each` that is owed to peers.
     from_peers: f32,
+    /// The draft tokens that are verified for one stream in a pass, and would not be with no peers.
+    verified_for_peers: f32,
     /// The tokens that all streams together gain in a pass.
     pub(super) tokens_in_all: f32,
     /// The TPOT that streams would have with no drafts.
@@ -38,6 +40,13 @@ impl Averages {
         self.weighted_tokens * (1.0 - missing / self.tokens_each.max(1.0))
     }
 
+    /// The prefill that verifying one of the peers' tokens brings sooner. If the token is right, its reply
+    /// ends earlier, and so does the wait for that client's next prompt.
+    pub(super) fn prefill_brought_by_peers_token(&self) -> Seconds {
+        let accepted = self.from_peers / self.verified_for_peers.max(f32::EPSILON);
+        (self.pass - self.decoding) * (accepted / self.tokens_in_all.max(1.0))
+    }
+
     pub(super) fn add(&mut self, counts: &TokenCounts, weighted_tokens: f32, time: &PassTime) {
         let decoding = time.plain + time.drafts_expected + time.own_drafts;
         // Peers are valued by how much they can draft during a usual pass. One long prompt must not
@@ -52,6 +61,8 @@ impl Averages {
         mix(&mut self.weighted_tokens, weighted_tokens);
         let from_peers = counts.draft_accepted - counts.unaided_accepted;
         mix(&mut self.from_peers, from_peers as f32 / counts.decode as f32);
+        let verified = counts.drafts() - counts.unaided_drafts;
+        mix(&mut self.verified_for_peers, verified as f32 / counts.decode as f32);
         mix(&mut self.tokens_in_all, counts.tokens_each() * counts.decode as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }
@@ -88,6 +99,16 @@ mod tests {
         for (offered, tokens) in [(0.0, 1.0), (0.5, 1.5), (6.0, 2.0)] {
             assert_near(usual.weighted_tokens_given(offered), tokens);
         }
+    }
+
+    #[test]
+    fn a_peers_token_brings_its_share_of_the_prefill_only_if_it_is_right() {
+        let mut usual = Averages::default();
+        assert_eq!(usual.prefill_brought_by_peers_token(), Seconds::ZERO);
+        add(&mut usual, 40, 100);
+        assert_near(usual.prefill_brought_by_peers_token().0, 0.040 / 20.0);
+        usual.verified_for_peers *= 4.0;
+        assert_near(usual.prefill_brought_by_peers_token().0, 0.040 / 20.0 / 4.0);
     }
 
     #[test]
