@@ -94,6 +94,7 @@ mod linux {
     use std::sync::OnceLock;
 
     use protocol::GatewayId;
+    use rustix::fs::{Mode, OFlags, open};
 
     use super::{Lock, Locks};
 
@@ -217,8 +218,13 @@ mod linux {
         }
 
         fn ticks(&self, gateway: GatewayId) -> Option<u64> {
-            let bytes = read(Path::new(MARKERS).join(marker(gateway))).ok()?;
-            u64::from_le_bytes(*bytes.first_chunk()?).checked_sub(1)
+            // Another user could have left a pipe here, or a link to a file that only this one may read.
+            let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+            let marker =
+                open(Path::new(MARKERS).join(marker(gateway)), flags, Mode::empty()).ok()?;
+            let mut bytes = [0; COUNT_BYTES as usize];
+            File::from(marker).read_exact_at(&mut bytes, 0).ok()?;
+            u64::from_le_bytes(bytes).checked_sub(1)
         }
     }
 
@@ -247,6 +253,23 @@ mod linux {
         let mode = path.metadata().unwrap().permissions().mode();
         remove_file(path).unwrap();
         assert_eq!(mode & 0o777, 0o444);
+    }
+
+    /// Bug 449.
+    #[test]
+    fn a_link_or_a_pipe_in_the_place_of_a_marker_has_no_count() {
+        let locks = of_this_machine().unwrap();
+        let gateway = GatewayId::new(Some(locks.machine()), 5 << 29 | std::process::id());
+        let path = Path::new(MARKERS).join(marker(gateway));
+        std::os::unix::fs::symlink("/proc/self/exe", &path).unwrap();
+        let through_a_link = locks.ticks(gateway);
+        remove_file(&path).unwrap();
+        assert_eq!(through_a_link, None);
+
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, Mode::RUSR).unwrap();
+        let from_a_pipe = locks.ticks(gateway);
+        remove_file(&path).unwrap();
+        assert_eq!(from_a_pipe, None);
     }
 
     #[test]
