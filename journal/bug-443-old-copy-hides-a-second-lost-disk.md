@@ -19,3 +19,11 @@ Waiting for all three disks before each commit would not help, since a cluster m
 ## Test
 `an_old_disk_and_an_empty_one_do_not_serve_without_what_only_they_had_committed` is expected to fail.
 `a_disk_that_has_missed_nothing_serves_beside_an_empty_one_and_one_that_was_cut_off` has the same steps without the text, and passes.
+
+## Independent check
+The argument holds. With 12 seeds, all three served without the text, both from an old disk and an empty one and from two old disks.
+
+The check added two steps. Real anchors commit heartbeats all the time, so in the second history the two must lose power as the copy is made, and stay down until the same moment. No clock then tells the histories apart, and nor does a file's inode or age, since a copy of the whole device keeps those.
+
+The anchors could also give up D4 and wait for an operator beside an empty disk, as they do for two in bug 145. That would turn one lost disk into an outage, and still leave this bug.
+Two old copies look exactly like a power cut of those two anchors, with no disk lost at all. To refuse that, the anchors would have to wait for an operator whenever a majority had restarted, and that operator would know no more than whoever put the copies back.
