@@ -11,7 +11,7 @@ A node looks at the lock of any gateway that has its own boot id, host name and 
 
 ## Fix
 A gateway that takes its lock also leaves an empty file in `/dev/shm`, and a lock counts as free only if that file is there. A gateway that starts after the copy was made leaves none on the other machine.
-Containers do not share that folder, so an anchor makes the file too, when a gateway links to it and it finds that gateway's lock held.
+Containers need not share that folder, so an anchor makes the file too, when a gateway links to it and it finds that gateway's lock held.
 
 ## Test
 - `a_lock_that_was_taken_on_a_copy_of_this_machine_is_not_free`, with the kernel's own sockets

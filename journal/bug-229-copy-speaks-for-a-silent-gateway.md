@@ -31,6 +31,15 @@ That left two ways to lose a reply although the original had been heard long aft
 
 A copy could also cancel its original's streams while that was not silent at all, which was [bug 295](bug-295-copy-cancels-its-originals-replies.md).
 
+### An exit whose count is unknown
+A neighbour that could not read the copy's file reported an exit with no count, and that was believed. It was so under the Debian package, which was [bug 442](bug-442-anchor-cannot-read-the-count.md), and under `compose.yml`,
+where each container had its own `/dev/shm`. A file that has been deleted, or a full `/dev/shm`, had the same effect.
+
+Now the ledger releases a gateway's streams only if its exit is known to have reached every count that was heard (`ledger/src/state/exits.rs`). An exit with no count still begins the grace of [bug 195](bug-195-hung-gateway-is-killed.md),
+so a client that waited on a hung gateway can resume. After that, the gateway counts as silent.
+
+So that an ordinary crash in a container still ends its responses, the two containers share a volume in memory as their `/dev/shm`. The anchor's copies of KV blocks have a mount of their own, which the gateway does not get.
+
 ## What is left
 The original falls silent as the copy is made, or before the ledger has a count that the copy will not reach. That takes about half a second, for which a copy goes on counting before it finds its links dead. The copy then releases or cancels the original's streams, or exits.
 
@@ -38,33 +47,47 @@ No node can tell this from a machine that was moved and not copied. Take two run
 The anchors, the new process and its neighbours get exactly the same messages in both, so they act alike. In the first run the streams whose clients have left are promised to end after `--grace`, and in the second those streams are promised to go on.
 Nor can the new process tell by itself. Its clocks, its lost links and its random numbers are the same in both runs. A gateway that took a new id whenever it had lost its links would keep the second promise by breaking the first after every pause.
 
-A VM generation ID, which some hypervisors offer and draftmesh does not read, would not tell the runs apart either. It changes whenever saved memory is started, whether or not the old machine still runs.
-A gateway that took a new id at that change would keep the second promise on those hypervisors, and break the first there. Stopping the gateway before its machine is copied prevents the bug.
+Stopping the gateway before its machine is copied prevents the bug. No fix is left to try, and the last two that were considered follow.
 
-Two smaller gaps remain, which that argument does not cover.
+### A count that was heard and not committed
+It is lost if the anchors that heard it restart, and is of no use while they are cut off. In simulation, a count was lost if every anchor lost power up to 50 ms after it was sent, and kept from 75 ms on.
+An anchor that was cut off from the others said so after 0.3 s, and a gateway that has no serving anchor stops counting. So this adds little to that half second, unless commits are slow.
 
-- A count that no anchor had committed is lost if those that heard it restart. They then know no more than if they had never heard it.
-- A neighbour that cannot read the copy's file reports an exit with no count, and that is believed. That was so under the Debian package, which was [bug 442](bug-442-anchor-cannot-read-the-count.md).
-  It is still so under `compose.yml`, where each container has its own `/dev/shm`.
+No fix can close this gap. An anchor may lose power between receiving a count and storing it, and then every disk and every later message is the same as if the network had dropped that count. That is the case above.
+Syncing each count to the anchor's own disk has the same gap before the sync, and the others still could not learn of it from an anchor that stays down.
+A count that does arrive late, after the exit, now keeps whatever has not yet been released.
 
-The second gap has a fix left to try. The containers could share a folder in memory that the gateway's user can write to, also after a reboot. Or the anchor could pass the gateway its own file, open for writing, through the lock's socket.
-Neither has been built, since the containers have never been run, and the second would have a gateway write to files that any local process can send it.
-Disbelieving every exit that has no count would be worse: a client that waited on a hung gateway in a container would lose its reply, as in [bug 195](bug-195-hung-gateway-is-killed.md), with no copy at all.
+### The VM generation ID
+It was not built, for three reasons.
+
+- A process cannot read it on Linux. The driver only reseeds the kernel's random numbers, and on a virtual machine that has the device, no file under `/sys` held the value. Some kernels announce a change as a device event.
+  The newer VMClock device has a counter for processes, but that machine's kernel was built without it, and the units hide such devices.
+- It would not tell the two runs apart. It changes whenever saved memory is started, whether or not the old machine still runs. A gateway that took a new id at that change would keep the second promise on the hypervisors that offer it, and break the first there.
+- It could not be tested, since only a hypervisor can change it.
 
 ## Test
 - With real gateways and whole anchors, `a_gateway_and_its_copy_each_keep_their_replies_while_only_the_other_is_heard` and `a_gateway_keeps_its_reply_if_its_copy_starts_while_it_is_cut_off`.
 - With whole anchors, `a_copy_that_has_been_heard_beside_its_original_cannot_end_the_originals_streams` and the test after it. The next shows that one process is not taken for two.
 - For the ledger's counts, `a_gateway_keeps_its_reply_if_every_anchor_has_restarted_before_its_copy_starts`, `a_gateway_keeps_its_reply_if_no_anchor_hears_both_it_and_its_copy`,
   `a_gateway_that_was_heard_after_it_was_copied_is_not_taken_for_dead_when_the_copy_exits` and the test after it.
+- For an unknown count, `nor_is_it_if_the_copys_count_cannot_be_read` and the test after it, `an_exit_whose_count_is_unknown_ends_no_stream` and `the_containers_share_the_gateways_markers_and_not_the_copies_of_kv_blocks`.
+  No container engine has run the new `compose.yml`. Real processes were given its shared folder, its users and no capabilities. A crash ended its response. An exit with a count that had been put back did not,
+  and with a `/dev/shm` each it did so only before this fix.
+- For a count that is late or at risk, `an_exit_ends_no_stream_once_a_higher_count_has_come_late` and `a_count_outlasts_a_power_cut_of_every_anchor_a_quarter_of_a_second_later`.
 - In the gateway, `a_gateway_that_has_been_copied_takes_one_new_id_and_makes_other_ids_for_its_streams` and the test after it.
-- For what is left, `a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent` and `a_silent_gateway_keeps_its_streams_while_its_copy_runs` are expected to fail.
+- For what is left, `a_gateway_is_not_taken_for_dead_when_its_copy_exits_while_it_is_silent`, `a_silent_gateway_keeps_its_streams_while_its_copy_runs`
+  and `a_count_outlasts_a_power_cut_of_every_anchor_as_it_arrives` are expected to fail.
 
 ## Cost
 The link has three more messages, of which one is sent ten times a second and one four times, and `Hello` has two more fields. A heartbeat has about 15 more bytes for each gateway, and the ledger gets no more commands.
 The real exit of the process that keeps the old id goes unseen, as in [bug 150](bug-150-lost-gateway-leaves-responses-in-progress.md).
 If both take new ids, or the other is gone for good, as when a machine is put back to a snapshot of its memory, no one answers for the old id. Those of its streams that are then abandoned stay `in_progress` in the same way.
+So do those of any dead gateway whose count cannot be read, as under an older `compose.yml`. The containers' volume is emptied when both are down at once, and an exit at that time goes unseen.
+The ledger keeps the count of each exit, which changes its state.
 
 ## Independent check
+The rule for an exit whose count is unknown or late came after all of these checks.
+
 Two real gateways were given one seed and one lock. With the first form of the fix, each kept its reply through a pause if both had been heard together, and the streams whose clients had left were released.
 A copy that started while its original was paused cancelled a reply after 81 of 300 tokens. The check therefore replaced the 2 s by the count, with which that reply came whole and the other results stayed the same.
 

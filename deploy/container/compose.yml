@@ -18,7 +18,7 @@ x-node: &node
 services:
   anchor:
     <<: *node
-    command: [anchor, --config, /etc/draftmesh/draftmesh.toml]
+    command: [anchor, --config, /etc/draftmesh/draftmesh.toml, --shared-memory, /kv-copies]
     # Time to hand its streams to the other anchors.
     stop_grace_period: 30s
     volumes:
@@ -27,7 +27,8 @@ services:
       - ledger:/var/lib/draftmesh
       # Copies of KV blocks are kept here, so that they outlive a crash. A container's own /dev/shm
       # would not do: it holds only 64 MB, and is emptied at every restart.
-      - /dev/shm/draftmesh:/dev/shm
+      - /dev/shm/draftmesh:/kv-copies
+      - markers:/dev/shm:nocopy
 
   gateway:
     <<: *node
@@ -39,6 +40,7 @@ services:
     stop_grace_period: 40s
     volumes:
       - settings:/etc/draftmesh
+      - markers:/dev/shm:nocopy
 
   # Opens a secrets folder of an earlier release to the gateway's group. The folder is made sticky, so
   # that the gateway can replace none of the anchor's files. That also marks this as done.
@@ -71,3 +73,7 @@ volumes:
   settings:
   models:
   ledger:
+  # The gateway keeps a count here, by which the anchor tells its exit from that of a copy of it. The
+  # folder is in memory, and `nocopy` keeps the image's /dev/shm from changing its mode.
+  markers:
+    driver_opts: { type: tmpfs, device: tmpfs, o: "mode=1777,size=128m,nosuid,nodev,noexec" }

@@ -1,6 +1,7 @@
 //! Clients of a gateway that hangs and then dies, and gateways on a copy of a virtual machine.
 
 use std::iter::repeat_n;
+use std::time::Duration;
 
 use link::{GatewayLock, Simulated};
 use protocol::serving::{End, FromGateway, OpenStream, Opened, StreamAction};
@@ -301,6 +302,39 @@ fn a_gateway_that_was_heard_after_it_was_copied_is_not_taken_for_dead_when_the_c
     });
 }
 
+/// As [`hang`], after the ledger has heard a count that the gateway's lock does not show.
+async fn hang_with_an_unreadable_count(gateway: GatewayId) {
+    let mut link = holding_a_stream(gateway).await;
+    link.send(FromGateway::Ticks(6)).await;
+    sleep(GRACE / 4).await;
+    drop(link);
+    sleep(GRACE + GRACE / 2).await;
+}
+
+/// Bug 229.
+#[test]
+fn nor_is_it_if_the_copys_count_cannot_be_read() {
+    Cluster::start().run(async {
+        let copy = GatewayLock::take(&Simulated, 7);
+        hang_with_an_unreadable_count(copy.gateway).await;
+        drop(copy);
+        sleep(2 * GRACE).await;
+        assert!(!is_read_as_ended().await);
+    });
+}
+
+/// Bug 195. No anchor can tell this exit from that in the test above.
+#[test]
+fn a_client_can_resume_when_a_hung_gateway_whose_count_cannot_be_read_is_killed() {
+    Cluster::start().run(async {
+        let lock = GatewayLock::take(&Simulated, 7);
+        let mut other = linked(elsewhere(8)).await;
+        hang_with_an_unreadable_count(lock.gateway).await;
+        drop(lock);
+        assert!(!is_stopped(&other.open(opening(1)).await.unwrap()));
+    });
+}
+
 /// Bug 229. No anchor has heard both. The copy has found that it is behind the ledger.
 #[test]
 fn a_gateway_is_not_taken_for_dead_when_a_copy_that_has_taken_a_new_id_exits() {
@@ -314,6 +348,42 @@ fn a_gateway_is_not_taken_for_dead_when_a_copy_that_has_taken_a_new_id_exits() {
         sleep(2 * GRACE).await;
         assert!(!is_read_as_ended().await);
     });
+}
+
+/// Whether a copy's exit ends the original's stream, if every anchor loses power `delay` after the
+/// original has sent its only count above the copy's.
+fn is_ended_after_a_power_cut(delay: Duration) -> bool {
+    let mut cluster = Cluster::start();
+    let copy = cluster.run(async move {
+        let copy = GatewayLock::take(&Simulated, 7);
+        copy.note_ticks(5);
+        let mut original = holding_a_stream(copy.gateway).await;
+        original.send(FromGateway::Ticks(6)).await;
+        sleep(delay).await;
+        copy
+    });
+    (0..3).for_each(|anchor| cluster.cut_power(anchor));
+    (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+    cluster.run(async {
+        sleep(GRACE + GRACE / 2).await;
+        drop(copy);
+        sleep(GRACE + GRACE / 2).await;
+        is_read_as_ended().await
+    })
+}
+
+/// Bug 229.
+#[test]
+fn a_count_outlasts_a_power_cut_of_every_anchor_a_quarter_of_a_second_later() {
+    assert!(!is_ended_after_a_power_cut(Duration::from_millis(250)));
+}
+
+/// Bug 229. The anchors end up as if the count had been lost on its way.
+#[test]
+#[should_panic(expected = "the exit of its copy was taken for its own")]
+fn a_count_outlasts_a_power_cut_of_every_anchor_as_it_arrives() {
+    let has_ended = is_ended_after_a_power_cut(Duration::from_millis(3));
+    assert!(!has_ended, "the exit of its copy was taken for its own");
 }
 
 /// Bug 229. Neither is heard after the copy is made.

@@ -119,6 +119,19 @@ async fn a_gateway_can_read_its_own_key_and_not_the_anchors_before_and_after_a_r
     }
 }
 
+/// Bug 229. Without the gateway's count, the anchor could not have a dead gateway's streams released.
+#[test]
+fn the_containers_share_the_gateways_markers_and_not_the_copies_of_kv_blocks() {
+    let compose = include_str!("../../../../deploy/container/compose.yml");
+    let (anchor, rest) = compose.split_once("\n  gateway:").unwrap();
+    let (gateway, rest) = rest.split_once("\n  permissions:").unwrap();
+    assert!([anchor, gateway].iter().all(|it| it.contains("- markers:/dev/shm:nocopy\n")));
+    assert!(rest.contains("type: tmpfs") && rest.contains("mode=1777"));
+    assert!(anchor.contains("--shared-memory, /kv-copies]"));
+    assert!(anchor.contains("- /dev/shm/draftmesh:/kv-copies\n"));
+    assert!(!gateway.contains("/dev/shm/draftmesh"));
+}
+
 /// Otherwise it could put an authority of its own in the place of `authority.pem`, or give the anchor's
 /// key the name of a file that others may read.
 #[tokio::test]

@@ -14,7 +14,8 @@
 //!
 //! A copy of a running virtual machine has the same gateway id, and its exit looks like the original's.
 //! So an exit is disbelieved, for good, if that gateway is heard for a while afterwards, or has already
-//! been heard with a higher count of ticks than the process that exited had reached.
+//! been heard with a higher count of ticks than the process that exited had reached. If that count
+//! could not be read, the exit still begins a grace period, but releases nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,6 +48,8 @@ pub(super) struct Liveness {
     timed_out: Option<Duration>,
     /// The highest count that has been heard on each of its connections.
     ticks: BTreeMap<usize, u64>,
+    /// The count that was reported with its exit.
+    reached: Option<u64>,
     fate: Fate,
 }
 
@@ -58,6 +61,7 @@ impl Liveness {
             closed: None,
             timed_out: None,
             ticks: BTreeMap::new(),
+            reached: None,
             fate: Fate::Unseen,
         }
     }
@@ -72,6 +76,16 @@ impl Liveness {
         {
             self.fate = Fate::Disproved;
         }
+    }
+
+    /// Whether the process that exited is known to have reached every count that has been heard. Counts
+    /// can still come after the exit, from an anchor that was paused or cut off.
+    fn has_reached_every_count(&self) -> bool {
+        self.ticks.values().all(|&heard| self.reached >= Some(heard))
+    }
+
+    fn is_gone(&self) -> bool {
+        matches!(self.fate, Fate::Final(_)) && self.has_reached_every_count()
     }
 
     /// Whether the gateway followed its clients' streams until an exit that is reported at `now`.
@@ -93,7 +107,7 @@ enum Fate {
     InGrace(Duration),
     /// Its exit was seen at this time, and its abandoned streams are released for it.
     Final(Duration),
-    /// It has been copied, so its lock shows nothing.
+    /// It has been copied, or may have been, so its lock shows nothing.
     Disproved,
 }
 
@@ -156,7 +170,8 @@ impl State {
         else {
             return;
         };
-        if exit.ticks.is_some_and(|reached| liveness.ticks.values().any(|&heard| heard > reached)) {
+        liveness.reached = exit.ticks;
+        if exit.ticks.is_some() && !liveness.has_reached_every_count() {
             liveness.fate = Fate::Disproved;
             return;
         }
@@ -177,6 +192,10 @@ impl State {
     pub(super) fn end_grace(&mut self, gateway: GatewayId) -> Option<()> {
         let liveness = self.gateways.get_mut(&gateway)?;
         let Fate::InGrace(seen) = liveness.fate else { return None };
+        if !liveness.has_reached_every_count() {
+            liveness.fate = Fate::Disproved;
+            return Some(());
+        }
         liveness.fate = Fate::Final(seen);
         for (stream, epoch) in Vec::from_iter(self.abandoned_by(gateway)) {
             self.release(stream, epoch, gateway);
@@ -188,7 +207,7 @@ impl State {
     pub(super) fn release_for_exited(&mut self, stream: StreamId) -> Option<()> {
         let epoch = self.abandoned(stream)?.epoch;
         for gateway in self.holders.get(&stream)?.clone() {
-            if self.gateways.get(&gateway).is_some_and(|it| matches!(it.fate, Fate::Final(_))) {
+            if self.gateways.get(&gateway).is_some_and(Liveness::is_gone) {
                 self.release(stream, epoch, gateway);
             }
         }

@@ -195,6 +195,35 @@ fn an_exit_is_disbelieved_if_its_gateway_was_heard_with_a_higher_count() {
     }
 }
 
+/// Bug 229. Had the count been read, it might have shown that a copy exited.
+#[test]
+fn an_exit_whose_count_is_unknown_ends_no_stream() {
+    for silence in [Duration::ZERO, GRACE + SECOND] {
+        let mut cluster = with_a_stream_followed_until_now();
+        cluster.send(2, |it| it.ticks = vec![((OPENER, 0), 3)]);
+        cluster.run(silence, ALL);
+        report_exit(&mut cluster);
+        cluster.run(GRACE + 2 * SECOND, ALL);
+        assert_eq!(end(&cluster), Some(End::Abandoned));
+        assert!(!cluster.state.awaits_its_client(opening(1).stream));
+    }
+}
+
+/// Bug 229. The anchor that heard the count was cut off until after the exit.
+#[test]
+fn an_exit_ends_no_stream_once_a_higher_count_has_come_late() {
+    for silence in [Duration::ZERO, GRACE + SECOND] {
+        let mut cluster = with_a_stream_followed_until_now();
+        cluster.run(silence, ALL);
+        let exit = Exit { gateway: OPENER, was_linked: true, ticks: Some(8) };
+        cluster.send(1, |it| it.exited = vec![exit]);
+        cluster.run(SECOND, ALL);
+        cluster.send(2, |it| it.ticks = vec![((OPENER, 2), 9)]);
+        cluster.run(GRACE + 2 * SECOND, ALL);
+        assert_eq!(end(&cluster), Some(End::Abandoned));
+    }
+}
+
 #[test]
 fn a_link_that_outlasts_its_gateway_by_a_moment_disproves_nothing() {
     let mut cluster = with_a_stream_followed_until_now();
