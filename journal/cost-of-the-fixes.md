@@ -95,7 +95,7 @@ Some costs show only under other loads:
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).
 
 ## Formats and protocols
-The link's version is 12, the ledger's 18, and the disk's format 8. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.
+The link's version is 13, the ledger's 19, and the disk's format 9. So efa2275 cannot be rolled to this version. Its data folder is refused with both numbers and left as it is, and the old program still serves from it.
 To upgrade, [start afresh](../docs/runbooks.md#starting-afresh). The peer protocol is unchanged. A secrets folder may have four more files, and older folders still work.
 Each entry of `grants.json` has one more field, so an older program cannot read a folder that this one has written.
 An abandoned stream now keeps its prompt for as long as it may be revived.

@@ -46,4 +46,4 @@ pub use unreplicated::Unreplicated;
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas
 /// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 18;
+pub const VERSION: u32 = 19;

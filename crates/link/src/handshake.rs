@@ -15,7 +15,7 @@ use crate::{Error, Identity, Io, Link, Purpose};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// Raised whenever anything that travels over a link changes.
-const VERSION: u8 = 12;
+const VERSION: u8 = 13;
 
 pub(crate) async fn as_dialler(
     io: Box<dyn Io>,

@@ -23,7 +23,7 @@ pub(super) const NAME: &str = "log";
 pub(super) const NEXT_NAME: &str = "log.next";
 
 /// Raised whenever the meaning of any byte on the disk changes. A machine has its own version.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 /// The size of redb's cache. It can be small, since only the end of the log is ever written, and
 /// the whole log is in memory already.
 const CACHE_BYTES: usize = 4 << 20;
