@@ -22,13 +22,54 @@ The grammars' 740 MiB leave an anchor 796 MiB. That figure dates from when tombs
   but ids are random, so some thousands of new tombstones change most nodes of their maps.
 - A follower that installs a snapshot holds the bytes and the new state beside all of those.
 
-The parts come from reading the code, and were not measured one by one.
+These parts come from reading the code. The tests measure some of them, as shown below.
 
-## Fix
-None has been built. Less room for tombstones would refuse keys that are promised 145 streams a second, and less for grammars would pause replies with schemas. Even with no grammars, that follower came within 174 MiB of the limit.
-A fix needs tombstones that take less memory and are not copied as the state changes, such as sorted runs that are never modified, and a snapshot that is decoded as it arrives. That changes how the ledger is stored and checked.
+## What is fixed
+A record is kept in four ordered maps: the entries, their checksums, and the indexes by age and by account. The leaves of those maps had a fixed size, and a third to a half of each was empty.
+They are now [sorted runs](../crates/ledger/src/state/compact_map.rs) of at most 32 entries, each allocated at its exact length and shared between versions of the state until it changes.
+A snapshot is decoded straight into them, where each map used to be held twice for a moment. The encoding, the charges and [the checks for damage](bug-164-corrupt-replica-serves-until-a-checkpoint.md) are the same, so no caller is refused sooner.
 
-A smaller `--storage-mib` helps only in part, since tombstones keep their 240 MiB.
+| in a ledger that is full of the smallest streams | before, MiB | after, MiB |
+|---|---|---|
+| 289,000 ended streams and 249,000 private chats | 248 | 226 |
+| tombstones, until their room is 91% full | 112 | 74 |
+| filling it to 98%, which makes 481,000, while the last checked state is held | 162 | 85 |
+| the snapshot's bytes | 65 | 66 |
+| the state that they encode | 308 | 283 |
+| in all | 895 | 734 |
+
+With streams that each have 4 KiB of metadata, the total fell from 1,243 MiB to 1,080. All these figures are sixteen times what was measured with a sixteenth of the room.
+
+A map of 750,000 tombstones was also measured at its full size. When it had been filled, each took 200 bytes, where it took 350. Then all of them were replaced twice, while an older version was held.
+That left the process with 210 MiB, where it had 388, so the runs of many lengths do not fragment the heap much. Both kinds of map then had the same encoding.
+
+## What is still open
+Large streams take nearly all that they are charged, and a follower holds them three times: in its old state, in the snapshot's bytes, and in the new state. Three times the 256 MiB of storage is nearly all of its 796 MiB.
+The run on real anchors was not repeated. A saving of 160 to 180 MiB would leave that follower above 1 GiB.
+
+A fix needs a snapshot that is decoded as it arrives, or from the disk. That has not been built. A follower already drops its last checked and agreed states before it decodes a plain snapshot,
+but it drops them only afterwards if it derives the state from a leader's commands. Dropping them sooner was not tried: a check that ran meanwhile would decode one more state from the disk.
+
+Less room for tombstones would refuse keys that are promised 145 streams a second, and less for grammars would pause replies with schemas. A smaller `--storage-mib` helps only in part, since tombstones keep their room.
 
 ## Test
-`a_follower_with_a_full_ledger_installs_a_snapshot_within_the_anchors_memory` is expected to fail. It fills a sixteenth of the default room, and measures what the follower then holds, in a process of its own.
+Two tests fill a sixteenth of the default room, and measure what the follower then holds, in a process of its own.
+
+- `a_follower_with_a_full_ledger_installs_a_snapshot_within_the_anchors_memory` has the smallest streams. It used to be expected to fail, and passes with the same load and limit.
+- `a_ledger_that_is_full_of_large_streams_is_installed_within_the_anchors_memory` shows the rest, and is expected to fail.
+
+`a_map_and_its_earlier_clones_behave_and_are_encoded_as_standard_maps_are` compares the new map with the standard library's, through random changes and snapshots.
+
+## Cost
+Each change copies a run. These times are from one run with 750,000 tombstones, in the tests' build on a busy machine, so they are rough.
+
+| | before | after |
+|---|---|---|
+| adding a tombstone | 5 µs | 13 µs |
+| finding one | 4 µs | 5 µs |
+| expiring one | 12 µs | 15 µs |
+| encoding all of them | 0.63 s | 0.48 s |
+| decoding all of them | 0.43 s | 0.32 s |
+
+## Independent check
+The smaller maps have had none.

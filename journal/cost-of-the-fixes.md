@@ -49,6 +49,8 @@ Some costs show only under other loads:
   So do [later reads](bug-216-read-of-events-leaves-the-grace-running.md), unless it runs in the background, and a read that is refused still starts its grace again.
 - A chat with the operator's system prompt, and a use of the tokenizer, first wait for a round trip to the leader.
 
+The ledger's [smaller maps](bug-436-full-ledger-passes-the-memory-limit.md) take longer to change. Among 750,000 tombstones, adding one took 13 µs where it took 5, in the tests' build on a busy machine.
+
 ## Availability
 - Two sides that may each have committed since they parted now wait for an operator to choose, where one used to erase its disks.
 - So does [a restored pilot](bug-137-restored-pilot-gives-up-its-commits.md) that served a client, or [changed a key on its dashboard](bug-178-restored-pilot-loses-a-revocation.md), before it met the other servers. Their gateways [do not use it](bug-177-gateways-follow-a-restored-pilot.md) meanwhile. Every pilot takes [0.9 s longer to start](bug-144-restored-pilot-serves-within-reach.md).

@@ -9,6 +9,7 @@ mod changes;
 mod charges;
 mod checked_map;
 mod checksums;
+mod compact_map;
 mod crashes;
 #[cfg(test)]
 mod damage;
@@ -68,7 +69,8 @@ use crate::decision::Records;
 use crate::request::BodyDigest;
 use crate::{Lookup, StreamRequest};
 
-/// The memory that a tombstone takes, with its checksum and its indexes.
+/// What a tombstone is charged. With its checksum and its indexes it takes about 200 bytes, and
+/// older versions of the state may hold copies.
 pub(crate) const BYTES_PER_TOMBSTONE: u64 = 320;
 const TENTH: Duration = Duration::from_millis(100);
 

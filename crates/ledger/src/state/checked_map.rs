@@ -1,9 +1,10 @@
 //! A map whose entries are [verified](protocol::integrity) whenever they are read, and whose clones
 //! share their memory.
 
-use imbl::OrdMap;
 use protocol::integrity::verify;
 use serde::{Deserialize, Serialize, Serializer};
+
+use super::compact_map::CompactMap;
 
 /// A value that a [`CheckedMap`] can hold.
 pub(super) trait Checksummed: Clone {
@@ -13,63 +14,63 @@ pub(super) trait Checksummed: Clone {
 /// The checksums are in a second map, with its own copy of each key. Damage that hides an entry,
 /// such as a tombstone, is therefore noticed as surely as damage that changes one.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(from = "OrdMap<K, V>")]
-pub(super) struct CheckedMap<K: Ord + Clone, V: Checksummed> {
-    entries: OrdMap<K, V>,
-    checksums: OrdMap<K, u64>,
+#[serde(from = "CompactMap<K, V>")]
+pub(super) struct CheckedMap<K: Ord + Copy, V: Checksummed> {
+    entries: CompactMap<K, V>,
+    checksums: CompactMap<K, u64>,
 }
 
-impl<K: Ord + Clone, V: Checksummed> CheckedMap<K, V> {
+impl<K: Ord + Copy, V: Checksummed> CheckedMap<K, V> {
     pub(super) fn len(&self) -> usize {
         self.entries.len()
     }
 
     pub(super) fn get(&self, key: &K) -> Option<&V> {
-        let entry = self.entries.get(key);
-        verify(entry.map(V::checksum).as_ref() == self.checksums.get(key));
+        let entry = self.entries.get(*key);
+        verify(entry.map(V::checksum).as_ref() == self.checksums.get(*key));
         entry
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+    pub(super) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
         verify(self.entries.len() == self.checksums.len());
-        self.entries.iter().zip(&self.checksums).map(|((key, entry), expected)| {
+        self.entries.iter().zip(self.checksums.iter()).map(|((key, entry), expected)| {
             verify((key, &entry.checksum()) == expected);
             (key, entry)
         })
     }
 
     pub(super) fn insert(&mut self, key: K, entry: V) {
-        self.checksums.insert(key.clone(), entry.checksum());
+        self.checksums.insert(key, entry.checksum());
         self.entries.insert(key, entry);
     }
 
     pub(super) fn remove(&mut self, key: &K) -> Option<V> {
-        let entry = self.entries.remove(key);
-        verify(entry.as_ref().map(V::checksum) == self.checksums.remove(key));
+        let entry = self.entries.remove(*key);
+        verify(entry.as_ref().map(V::checksum) == self.checksums.remove(*key));
         entry
     }
 
     /// Lets a test change the entries and not their checksums, as faulty memory would.
     #[cfg(test)]
-    pub(super) fn damage(&mut self) -> &mut OrdMap<K, V> {
+    pub(super) fn damage(&mut self) -> &mut CompactMap<K, V> {
         &mut self.entries
     }
 }
 
-impl<K: Ord + Clone, V: Checksummed> Default for CheckedMap<K, V> {
+impl<K: Ord + Copy, V: Checksummed> Default for CheckedMap<K, V> {
     fn default() -> Self {
-        OrdMap::new().into()
+        CompactMap::default().into()
     }
 }
 
-impl<K: Ord + Clone, V: Checksummed> From<OrdMap<K, V>> for CheckedMap<K, V> {
-    fn from(entries: OrdMap<K, V>) -> Self {
-        let checksums = entries.iter().map(|(key, it)| (key.clone(), it.checksum())).collect();
+impl<K: Ord + Copy, V: Checksummed> From<CompactMap<K, V>> for CheckedMap<K, V> {
+    fn from(entries: CompactMap<K, V>) -> Self {
+        let checksums = entries.iter().map(|(key, it)| (key, it.checksum())).collect();
         Self { entries, checksums }
     }
 }
 
-impl<K: Ord + Clone + Serialize, V: Checksummed + Serialize> Serialize for CheckedMap<K, V> {
+impl<K: Ord + Copy + Serialize, V: Checksummed + Serialize> Serialize for CheckedMap<K, V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         self.iter().for_each(drop);
         self.entries.serialize(serializer)

@@ -43,7 +43,8 @@ impl State {
         if let Some(running) = self.running.damage().get_mut(&stream) {
             return harm(running.request.damage());
         }
-        let ended = Arc::make_mut(&mut self.ended.entries.damage()[&stream].value);
+        let entry = self.ended.entries.damage().get_mut(stream).expect("the ledger holds it");
+        let ended = Arc::make_mut(&mut entry.value);
         harm(ended.abandoned.as_mut().expect("it has a request").request.damage());
     }
 
@@ -53,12 +54,17 @@ impl State {
         let running = self.running.damage();
         let (ended, tombstones) = (self.ended.entries.damage(), self.tombstones.entries.damage());
         running.remove(&stream).map(|it| running.insert(other, it));
-        ended.remove(&stream).map(|it| ended.insert(other, it));
-        tombstones.remove(&stream).map(|it| tombstones.insert(other, it));
+        if let Some(entry) = ended.remove(stream) {
+            ended.insert(other, entry);
+        }
+        if let Some(entry) = tombstones.remove(stream) {
+            tombstones.insert(other, entry);
+        }
     }
 
     pub(crate) fn damage_privacy(&mut self, chat: ChatId) {
-        *self.private_chats.entries.damage()[&chat].value.damage() = Privacy::Open;
+        let entry = self.private_chats.entries.damage().get_mut(chat).expect("it is private");
+        *entry.value.damage() = Privacy::Open;
     }
 
     pub(crate) fn damage_running(&mut self, stream: StreamId) -> &mut Running {
@@ -72,7 +78,7 @@ impl State {
 
     /// Drops one of a stream's holders.
     pub(crate) fn damage_holders(&mut self, stream: StreamId) {
-        self.holders.damage()[&stream].pop_last();
+        self.holders.damage().get_mut(stream).expect("it has holders").pop_last();
     }
 
     /// Makes the storage look full.

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use imbl::OrdSet;
 use protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::charges::Charges;
 use super::checked_map::CheckedMap;
+use super::compact_map::CompactMap;
 use super::entries::Entry;
 use crate::decision::Expired;
 
-/// The memory that an entry takes in the map and its two indexes, without what its value points to.
+/// What an entry is charged for the map and its two indexes, without what its value points to.
 pub(crate) const ENTRY_BYTES: u64 = 256;
 
 /// A map whose entries are dropped in the order in which they were last written.
@@ -19,14 +19,14 @@ pub(crate) const ENTRY_BYTES: u64 = 256;
 /// Its clones share their memory, so that a snapshot of the ledger costs the same however many
 /// finished streams it holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Expiring<K: Ord + Clone, V: Clone> {
+pub(crate) struct Expiring<K: Ord + Copy, V: Clone> {
     pub(super) entries: CheckedMap<K, Entry<V>>,
-    by_age: OrdSet<(Duration, K)>,
-    by_account: OrdSet<(AccountId, Duration, K)>,
+    by_age: CompactMap<(Duration, K), ()>,
+    by_account: CompactMap<(AccountId, Duration, K), ()>,
     charges: Charges,
 }
 
-impl<K: Ord + Clone, V: Clone> Default for Expiring<K, V> {
+impl<K: Ord + Copy, V: Clone> Default for Expiring<K, V> {
     fn default() -> Self {
         let (entries, by_age, by_account, charges) = Default::default();
         Self { entries, by_age, by_account, charges }
@@ -56,12 +56,12 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
 
     /// When the oldest entry was written, and what all of them are charged.
     pub(super) fn summary(&self) -> (Option<Duration>, &Charges) {
-        (self.by_age.get_min().map(|&(written, _)| written), &self.charges)
+        (self.by_age.keys().next().map(|(written, _)| written), &self.charges)
     }
 
     /// An account's entries, oldest first.
     pub(crate) fn of(&self, account: AccountId) -> impl Iterator<Item = (K, &Entry<V>)> {
-        let from_first = self.by_account.range((account, Duration::ZERO, K::default())..);
+        let from_first = self.by_account.keys_from((account, Duration::ZERO, K::default()));
         let keys = from_first.take_while(move |it| it.0 == account).map(|it| it.2);
         keys.filter_map(|key| Some((key, self.entries.get(&key)?)))
     }
@@ -78,8 +78,8 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
 
     pub(super) fn insert(&mut self, key: K, entry: Entry<V>) {
         self.remove(key);
-        self.by_age.insert((entry.written, key));
-        self.by_account.insert((entry.account, entry.written, key));
+        self.by_age.insert((entry.written, key), ());
+        self.by_account.insert((entry.account, entry.written, key), ());
         self.charges.add(entry.account, entry.bytes);
         self.entries.insert(key, entry);
     }
@@ -99,8 +99,8 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
 
     pub(super) fn remove(&mut self, key: K) -> Option<Entry<V>> {
         let entry = self.entries.remove(&key)?;
-        self.by_age.remove(&(entry.written, key));
-        self.by_account.remove(&(entry.account, entry.written, key));
+        self.by_age.remove((entry.written, key));
+        self.by_account.remove((entry.account, entry.written, key));
         self.charges.subtract(entry.account, entry.bytes);
         Some(entry)
     }
@@ -110,7 +110,7 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         let keys: Vec<K> = match expired {
             Expired::WrittenBy(time) => {
                 // The index has no checksums, so each entry must confirm its age.
-                let old = self.by_age.iter().take_while(|it| it.0 <= time);
+                let old = self.by_age.keys().take_while(|it| it.0 <= time);
                 old.filter(|it| self.written(it.1) == Some(it.0)).map(|it| it.1).collect()
             }
             Expired::OldestOf { account, bytes, written_by } => {

@@ -52,7 +52,7 @@ impl State {
     }
 
     pub(super) fn held_by(&self, gateway: GatewayId) -> impl Iterator<Item = StreamId> {
-        self.holders.iter().filter(move |(_, it)| it.contains(&gateway)).map(|(&stream, _)| stream)
+        self.holders.iter().filter(move |(_, it)| it.contains(&gateway)).map(|(stream, _)| stream)
     }
 
     fn is_holder(&self, stream: StreamId, gateway: GatewayId) -> bool {
@@ -76,7 +76,7 @@ impl State {
     }
 
     pub(super) fn revivable(&self) -> impl Iterator<Item = StreamId> {
-        self.holders.iter().map(|(&stream, _)| stream).filter(|&it| self.abandoned(it).is_some())
+        self.holders.iter().map(|(stream, _)| stream).filter(|&it| self.abandoned(it).is_some())
     }
 
     pub(super) fn update_holders(&mut self, heartbeat: &Heartbeat) {

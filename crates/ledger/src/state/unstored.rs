@@ -83,7 +83,7 @@ impl Readers {
 impl State {
     /// The unstored streams whose readers have all left, and when each was last wanted.
     pub(crate) fn unwanted(&self) -> impl Iterator<Item = (StreamId, Duration)> {
-        self.unstored.iter().filter_map(|(&stream, readers)| Some((stream, readers.last_wanted?)))
+        self.unstored.iter().filter_map(|(stream, readers)| Some((stream, readers.last_wanted?)))
     }
 
     pub(super) fn mark_wanted(&mut self, stream: StreamId) {

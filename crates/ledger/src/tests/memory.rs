@@ -33,13 +33,14 @@ impl Cluster {
     }
 
     /// Stores streams until the storage is nearly full. They are private while there is room for that.
-    fn fill_storage(&mut self, numbers: &mut RangeFrom<u64>) {
+    fn fill_storage(&mut self, numbers: &mut RangeFrom<u64>, label_bytes: usize) {
         let room = self.settings.storage_bytes * 95 / 100;
         while self.charged(Records::EndedStreams) < room {
             let is_private = self.charged(Records::PrivateChats) < room / 4;
             let round = Vec::from_iter(numbers.take(32).map(|number| OpenStream {
                 account: account(number),
                 privacy: if is_private { Privacy::Private } else { Privacy::Open },
+                label: vec![b'x'; label_bytes].into(),
                 ..opening(scattered(number))
             }));
             let admitted = self.submit_all(round.iter().map(|it| request_with(it, vec![Token(7)])));
@@ -60,7 +61,7 @@ impl Cluster {
 
 /// A follower holds its live state, the one at its last compaction, the bytes that it has received,
 /// and the state that they encode.
-fn mib_to_install_a_snapshot() -> u64 {
+fn mib_to_install_a_snapshot(label_bytes: usize) -> u64 {
     let mut cluster = Cluster::with(|cluster| {
         cluster.settings.storage_bytes /= SCALE;
         cluster.settings.tombstone_bytes /= SCALE;
@@ -68,7 +69,7 @@ fn mib_to_install_a_snapshot() -> u64 {
     // The first request loads the tokenizer, which must not be counted.
     request(&opening(0));
     let (before, numbers) = (resident_kib(), &mut (0..));
-    cluster.fill_storage(numbers);
+    cluster.fill_storage(numbers, label_bytes);
     cluster.fill_tombstones(numbers, 91);
     let _last_checked = cluster.state.clone();
     cluster.fill_tombstones(numbers, 98);
@@ -77,17 +78,28 @@ fn mib_to_install_a_snapshot() -> u64 {
     (resident_kib() - before) * SCALE / 1024
 }
 
-/// Bug 436.
-#[test]
-#[should_panic(expected = "which leaves too little for full grammars")]
-fn a_follower_with_a_full_ledger_installs_a_snapshot_within_the_anchors_memory() {
+/// Runs `test` again in a process of its own, which does the measuring.
+fn assert_a_snapshot_fits(test: &str, label_bytes: usize) {
     if env::var_os(IS_CHILD).is_some() {
-        eprintln!("{}", mib_to_install_a_snapshot());
+        eprintln!("{}", mib_to_install_a_snapshot(label_bytes));
         process::exit(0);
     }
     let mut child = process::Command::new(env::current_exe().unwrap());
-    child.args(["tests::memory::a_follower", "--nocapture"]).env(IS_CHILD, "1");
+    child.args([&format!("tests::memory::{test}"), "--nocapture"]).env(IS_CHILD, "1");
     let said = String::from_utf8(child.output().unwrap().stderr).unwrap();
     let mib: u64 = said.trim().parse().expect(&said);
     assert!(mib <= OWN_MIB, "it takes {mib} MiB, which leaves too little for full grammars");
+}
+
+/// Bug 436. These streams are as small as can be, so the ledger's maps take much of the memory.
+#[test]
+fn a_follower_with_a_full_ledger_installs_a_snapshot_within_the_anchors_memory() {
+    assert_a_snapshot_fits("a_follower", 0);
+}
+
+/// Bug 436. Large streams take nearly all that they are charged, in each state and in the snapshot.
+#[test]
+#[should_panic(expected = "which leaves too little for full grammars")]
+fn a_ledger_that_is_full_of_large_streams_is_installed_within_the_anchors_memory() {
+    assert_a_snapshot_fits("a_ledger", 4096);
 }
