@@ -349,6 +349,7 @@ since changed; [a table below](#old-words) translates them.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
 - [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
 - [449](bug-449-pipe-in-the-place-of-a-marker.md): a pipe or a link in the place of a gateway's file was opened by its anchor.
+- [456](bug-456-long-call-is-hashed-at-every-token.md): a gateway hashed all of an unfinished tool call at every token.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -4,6 +4,7 @@
 mod abandonment;
 mod backup;
 mod catch_up;
+mod checked_parser;
 mod connection;
 mod departures;
 mod discovery;

@@ -113,11 +113,6 @@ impl ReplyParser {
         self.section == Section::Reasoning
     }
 
-    /// The text that it holds back, such as a call that is not yet whole.
-    pub fn held(&self) -> &str {
-        &self.held
-    }
-
     /// Takes more text.
     pub fn push(&mut self, text: String) -> ReplyParts {
         if self.section == Section::Content {

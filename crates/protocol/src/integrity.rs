@@ -62,7 +62,7 @@ impl Flavor for Hasher {
     }
 }
 
-/// A value that never changes, and its checksum. Dereferencing it does not verify it, since it may
+/// A value and its checksum. Dereferencing it does not verify it, since it may
 /// be large, so call [`Self::verified`] before acting on it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Checked<T> {
@@ -81,6 +81,22 @@ impl<T: Serialize> Checked<T> {
     pub fn verified(&self) -> &T {
         verify(checksum(&self.value) == self.checksum);
         &self.value
+    }
+
+    /// The value, for good. Stops this node if it has gone bad.
+    #[track_caller]
+    pub fn into_verified(self) -> T {
+        self.verified();
+        self.value
+    }
+
+    /// Changes the value. It is verified first, so that damage never gets a checksum of its own.
+    #[track_caller]
+    pub fn edit<R>(&mut self, edit: impl FnOnce(&mut T) -> R) -> R {
+        self.verified();
+        let result = edit(&mut self.value);
+        self.checksum = checksum(&self.value);
+        result
     }
 
     /// Lets a test change the value and not its checksum, as faulty memory would.

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use model::{Finish, Token};
+use model::{CallFormat, Finish, ReplyFormat, Token};
 use protocol::integrity::is_damage;
 use protocol::serving::{Delivery, End, Opened, Piece};
 use protocol::{AnchorId, Position, Privacy, StreamId};
@@ -13,6 +13,10 @@ use super::transcript::Transcript;
 use super::{Reply, Upstream};
 use crate::Settings;
 use crate::metrics::Metrics;
+
+/// The text before and after a call's one argument, which is a string.
+pub(super) const CALL_BEGINS: &str = "<tool_call>\n{\"name\": \"f\", \"arguments\": {\"x\": \"";
+pub(super) const CALL_ENDS: &str = "\"}}\n</tool_call>";
 
 /// Whether `action` finds damage, which would stop the gateway.
 pub(crate) fn stops<T>(action: impl FnOnce() -> T) -> bool {
@@ -37,6 +41,16 @@ pub(super) fn transcript(texts: &[&str]) -> Transcript {
 
 /// A reader of such a transcript.
 pub(crate) fn reply(texts: &[&str]) -> Reply {
+    reply_in(ReplyFormat::default(), texts)
+}
+
+/// The same, for a request that offered tools.
+pub(super) fn reply_with_tools(texts: &[&str]) -> Reply {
+    let calls = Some(CallFormat::fallback().into());
+    reply_in(ReplyFormat { calls, ..ReplyFormat::default() }, texts)
+}
+
+fn reply_in(format: ReplyFormat, texts: &[&str]) -> Reply {
     let opened = Opened {
         owner: AnchorId(1),
         model: "stand-in".into(),
@@ -48,7 +62,7 @@ pub(crate) fn reply(texts: &[&str]) -> Reply {
         abandoned: false,
         held_by_asker: false,
         privacy: Privacy::Private,
-        format: Default::default(),
+        format,
         label: Default::default(),
     };
     let (_, transcript) = watch::channel(transcript(texts));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::{Finish, ReplyParser, ReplyParts, ReplyText, Token};
+use model::{Finish, ReplyParts, ReplyText, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
@@ -13,6 +13,7 @@ use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::Upstream;
+use super::checked_parser::CheckedParser;
 use super::transcript::{PackedPiece, StreamError, Transcript};
 use super::unstored::Receipt;
 
@@ -33,7 +34,7 @@ pub(crate) struct Reply {
     upstream: Arc<Upstream>,
     transcript: watch::Receiver<Transcript>,
     text: ReplyText,
-    parser: ReplyParser,
+    parser: CheckedParser,
     /// What has been read so far: characters of content, calls, and tokens of reasoning.
     characters: usize,
     calls: usize,
@@ -48,7 +49,7 @@ pub(crate) struct Reply {
     asked: Option<Instant>,
     /// When the first token and the latest were read.
     times: Option<(Instant, Instant)>,
-    /// Covers the counts and the text that is held back, as the last reading left them.
+    /// Covers the counts and `text`, as the last reading left them.
     checksum: u64,
 }
 
@@ -117,7 +118,7 @@ impl Reply {
     ) -> Self {
         let mut reply = Self {
             stream,
-            parser: ReplyParser::new(opened.format.clone(), opened.seed, opened.prompt_tokens),
+            parser: CheckedParser::new(&opened),
             characters: 0,
             calls: 0,
             reasoning_tokens: 0,
@@ -188,7 +189,7 @@ impl Reply {
 
     fn compute_checksum(&self) -> u64 {
         let counts = (self.characters, self.calls, self.reasoning_tokens, self.read, self.seen);
-        checksum(&(&self.text, self.parser.held(), counts))
+        checksum(&(&self.text, counts))
     }
 
     fn decode_new(&mut self) -> Progress {
@@ -289,8 +290,29 @@ impl Drop for Reply {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use cpu_time::ThreadTime;
+
     use super::MAX_STEPS;
-    use crate::upstream::fixtures::{reply, stops};
+    use crate::upstream::fixtures::{CALL_BEGINS, CALL_ENDS, reply, reply_with_tools, stops};
+
+    /// The processor's time for reading a call of so many `tokens`.
+    fn time_to_read_a_call(tokens: usize) -> Duration {
+        let text = "a".repeat(64);
+        let texts = [vec![CALL_BEGINS], vec![&text; tokens], vec![CALL_ENDS]].concat();
+        let (mut reply, began) = (reply_with_tools(&texts), ThreadTime::now());
+        while reply.decode_new().end.is_none() {}
+        assert_eq!(reply.calls, 1);
+        began.elapsed()
+    }
+
+    #[tokio::test]
+    async fn a_long_call_takes_about_as_long_to_read_as_short_ones_of_the_same_size() {
+        let short: Duration = (0..100).map(|_| time_to_read_a_call(1_000)).sum();
+        let long = time_to_read_a_call(100_000);
+        assert!(long < 5 * short, "{long:?} against {short:?}");
+    }
 
     #[tokio::test]
     async fn text_that_has_gone_bad_while_it_was_held_back_is_never_sent() {

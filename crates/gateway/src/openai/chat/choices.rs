@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use protocol::integrity::Checked;
 use protocol::serving::OpenStream;
 use protocol::{Position, StreamId};
 
@@ -29,7 +30,8 @@ pub(super) struct Choices {
 struct Choice {
     index: u8,
     reply: Reply,
-    steps: VecDeque<Step>,
+    /// These may wait for long, if another choice is slower.
+    steps: VecDeque<Checked<Step>>,
     end: Option<Result<Finished, StreamError>>,
 }
 
@@ -120,13 +122,15 @@ impl Choices {
             self.running.front_mut().filter(|it| it.steps.is_empty() && it.end.is_none())
         {
             let progress = choice.reply.next().await;
-            (choice.steps, choice.end) = (progress.steps.into(), progress.end);
+            choice.steps = progress.steps.into_iter().map(Checked::new).collect();
+            choice.end = progress.end;
         }
     }
 
     pub(super) fn poll(&mut self) -> Next {
         while let Some(choice) = self.running.front_mut() {
-            let (index, step) = (choice.index, choice.steps.pop_front());
+            let (index, step) =
+                (choice.index, choice.steps.pop_front().map(Checked::into_verified));
             let finished = match (&step, choice.end.filter(|_| choice.steps.is_empty())) {
                 (None, None) => return Next::Pending,
                 (None, Some(Err(error))) => return Next::End(Err(error)),
@@ -143,5 +147,22 @@ impl Choices {
             }
         }
         Next::End(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::upstream::fixtures::{reply, stops};
+
+    #[tokio::test]
+    async fn text_that_has_gone_bad_while_it_waited_for_another_choice_is_never_sent() {
+        let mut choices = Choices::new(vec![reply(&["Yes", "."]), reply(&["No"])], Position(0));
+        for _ in 0..2 {
+            choices.wait().await;
+            assert!(matches!(choices.poll(), Next::Step(_)));
+        }
+        choices.running[0].steps[0].damage().parts.content = "?".into();
+        assert!(stops(|| choices.poll()));
     }
 }
