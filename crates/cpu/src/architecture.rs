@@ -94,6 +94,18 @@ impl Architecture {
         Ok(this)
     }
 
+    /// Covers every field that a pass reads.
+    pub(crate) fn checksum(&self) -> u64 {
+        protocol::integrity::checksum(&(
+            [self.layers, self.width, self.feed_forward_width],
+            [self.heads, self.kv_heads, self.head_width],
+            [self.norm_epsilon, self.embedding_scale, self.query_scale],
+            self.experts.map(|it| (it.count, it.active)),
+            (self.activation as u8, self.sliding_window),
+            Vec::from_iter(self.ropes.iter().map(Rope::checksum)),
+        ))
+    }
+
     pub(crate) fn heads_per_kv_head(&self) -> usize {
         self.heads / self.kv_heads
     }

@@ -10,6 +10,8 @@ use model::{BlockId, DraftNode, Model, Segment, Token, Vocabulary as _};
 use protocol::integrity::is_damage;
 
 use crate::gguf::Gguf;
+use crate::kernels::elementwise::Activation;
+use crate::kv_cache::Block;
 use crate::vocabulary::Vocabulary;
 use crate::weights::Weights;
 use crate::{CpuTarget, Hardware, Settings};
@@ -42,7 +44,8 @@ fn stops<T>(action: impl FnOnce() -> T) -> bool {
 
 #[test]
 fn no_logits_come_from_weights_that_have_gone_bad() {
-    let damages: [fn(&mut Weights); 5] = [
+    let damages: [fn(&mut Weights); 6] = [
+        |it| it.architecture.activation = Activation::Gelu,
         |it| it.architecture.ropes[0].slow_down([2.0]),
         |it| it.arena.damage(&it.embedding),
         |it| it.arena.damage(&it.layers[7].qkv[2]),
@@ -61,28 +64,33 @@ fn no_logits_come_from_weights_that_have_gone_bad() {
 #[test]
 fn no_logits_come_from_a_shared_prefix_that_has_gone_bad() {
     let mut model = model_with_a_text();
-    model.transformer.cache.damage(BlockId(0));
+    model.transformer.cache.damage(Block::Pool(BlockId(0)));
     assert!(stops(|| model.forward(&[Segment { cached: 32, ..next_token(2) }])));
 }
 
 #[test]
 fn a_block_that_has_gone_bad_is_not_exported() {
     let mut model = model_with_a_text();
-    model.transformer.cache.damage(BlockId(0));
+    model.transformer.cache.damage(Block::Pool(BlockId(0)));
     assert!(stops(|| model.export(BlockId(0))));
 }
 
 #[test]
 fn a_token_that_is_added_to_a_block_does_not_hide_its_damage() {
     let mut model = model_with_a_text();
-    model.transformer.cache.damage(BlockId(1));
+    model.transformer.cache.damage(Block::Pool(BlockId(1)));
     assert!(stops(|| model.forward(&[next_token(1)])));
+}
 
-    let mut model = model_with_a_text();
-    let drafts = vec![DraftNode { token: Token(500), parent: None }];
-    model.forward(&[Segment { drafts, ..next_token(1) }]);
-    model.transformer.cache.damage(BlockId(1));
-    assert!(stops(|| model.keep(0, &[0])));
+#[test]
+fn keeping_a_draft_token_hides_no_damage_to_it_or_to_its_block() {
+    for block in [Block::Pool(BlockId(1)), Block::Scratch(0)] {
+        let mut model = model_with_a_text();
+        let drafts = vec![DraftNode { token: Token(500), parent: None }];
+        model.forward(&[Segment { drafts, ..next_token(1) }]);
+        model.transformer.cache.damage(block);
+        assert!(stops(|| model.keep(0, &[0])));
+    }
 }
 
 #[test]
@@ -90,4 +98,11 @@ fn a_token_is_not_spelled_with_text_that_has_gone_bad() {
     let mut vocabulary = Vocabulary::read(&Gguf::open(&small_model()).unwrap()).unwrap();
     vocabulary.entries[300].bytes[0] ^= 1;
     assert!(stops(|| vocabulary.bytes(Token(300))));
+}
+
+#[test]
+fn no_reply_is_ended_by_an_end_token_that_has_gone_bad() {
+    let mut vocabulary = Vocabulary::read(&Gguf::open(&small_model()).unwrap()).unwrap();
+    vocabulary.end_of_reply.damage().0 ^= 64;
+    assert!(stops(|| vocabulary.end_of_reply()));
 }

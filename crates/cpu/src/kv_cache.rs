@@ -150,8 +150,10 @@ impl KvCache {
                 groups.for_each(|(source, target)| target[to.offset] = source[from.offset]);
             });
         }
+        let pages = source.checksums.len();
         *self.entry(from.block) = source;
         *self.entry(to.block) = target;
+        (0..pages).for_each(|index| self.verify_page_at(from.block, index));
     }
 
     pub(crate) fn free(&mut self, block: BlockId) {
@@ -187,8 +189,9 @@ impl KvCache {
 
     /// Flips a bit in a block's last page, as faulty memory would.
     #[cfg(test)]
-    pub(crate) fn damage(&mut self, block: BlockId) {
-        self.pool[block.0 as usize].lines[self.block_lines - self.page_lines].0[0] ^= 1;
+    pub(crate) fn damage(&mut self, block: Block) {
+        let line = self.block_lines - self.page_lines;
+        self.entry(block).lines[line].0[0] ^= 1;
     }
 
     /// Takes a block's memory out of the cache, allocating it first if the block has none.

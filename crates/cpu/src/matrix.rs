@@ -44,6 +44,11 @@ pub(crate) struct Rows<'a> {
 }
 
 impl Matrix {
+    /// All that says how its strips are read, for a checksum.
+    pub(crate) fn shape(&self) -> [usize; 4] {
+        [self.format as usize, self.groups.start, self.groups.end, self.strips]
+    }
+
     /// Splits its rows into `parts` equal matrices, as a tensor of experts needs.
     pub(crate) fn split(self, parts: usize) -> impl Iterator<Item = Self> {
         let strips = self.strips / parts;

@@ -33,8 +33,8 @@ impl Rope {
         }
     }
 
-    pub(crate) fn frequencies(&self) -> &[f64] {
-        &self.frequencies
+    pub(crate) fn checksum(&self) -> u64 {
+        protocol::integrity::checksum(&(self.pairing as u8, &self.frequencies))
     }
 
     pub(crate) fn at(&self, position: usize) -> Rotation {

@@ -9,6 +9,7 @@ use gguf_rs_lib::format::MetadataValue;
 use kitoken::{Configuration, Fallback, Kitoken, Regex, Split, SplitBehavior};
 use model::{
     Fingerprint, GrammarWorkers, Message, PromptOptions, ReplyFormat, Token, Tokenizer, Unservable,
+    Vocabulary as _,
 };
 
 use crate::Error;
@@ -108,7 +109,7 @@ impl model::Vocabulary for ChatTokenizer {
     }
 
     fn end_of_reply(&self) -> Token {
-        self.vocabulary.end_of_reply
+        self.vocabulary.end_of_reply()
     }
 
     fn vocabulary_size(&self) -> u32 {
@@ -149,7 +150,7 @@ pub(crate) fn read_template(
         |token: Token| String::from_utf8_lossy(&vocabulary.entries[token.0 as usize].bytes).into();
     let controls = ControlTokens {
         bos: spell(bos(file, vocabulary)),
-        eos: spell(vocabulary.end_of_reply),
+        eos: spell(vocabulary.end_of_reply()),
         all: of_kinds(vocabulary, &[Kind::Control])
             .map(|(token, _)| (token, spell(token)))
             .collect(),
@@ -164,7 +165,7 @@ pub(crate) fn read_template(
 
 fn bos(file: &Gguf, vocabulary: &Vocabulary) -> Token {
     let id = file.get("tokenizer.ggml.bos_token_id", count).filter(|&id| id < vocabulary.size());
-    id.map_or(vocabulary.end_of_reply, |id| Token(id as u32))
+    id.map_or(vocabulary.end_of_reply(), |id| Token(id as u32))
 }
 
 impl Verbatim {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use gguf_rs_lib::format::MetadataValue;
 use model::{Fingerprint, GrammarWorkers, Logits, Token, Vocabulary as _};
-use protocol::integrity::{checksum, verify};
+use protocol::integrity::{Checked, checksum, verify};
 
 use crate::Error;
 use crate::gguf::{Gguf, count};
@@ -62,9 +62,9 @@ pub(crate) struct Vocabulary {
     pub(crate) entries: Vec<Entry>,
     /// One for each entry.
     checksums: Vec<u64>,
-    pub(crate) end_of_reply: Token,
+    pub(crate) end_of_reply: Checked<Token>,
     /// The other tokens that end a reply, in descending order.
-    other_endings: Vec<usize>,
+    other_endings: Checked<Vec<usize>>,
     grammars: GrammarWorkers,
 }
 
@@ -101,8 +101,8 @@ impl Vocabulary {
             scheme,
             checksums: entries.iter().map(Entry::checksum).collect(),
             entries,
-            end_of_reply: Token(eos as u32),
-            other_endings,
+            end_of_reply: Checked::new(Token(eos as u32)),
+            other_endings: Checked::new(other_endings),
             grammars: GrammarWorkers::default(),
         })
     }
@@ -126,10 +126,9 @@ impl Vocabulary {
                 *entry = (Token(first + offset as u32), score);
             }
         }
-        let end = self.end_of_reply.0 as usize;
-        logits[end].1 =
-            self.other_endings.iter().map(|&id| logits[id].1).fold(logits[end].1, f32::max);
-        for &id in &self.other_endings {
+        let (end, others) = (self.end_of_reply().0 as usize, self.other_endings.verified());
+        logits[end].1 = others.iter().map(|&id| logits[id].1).fold(logits[end].1, f32::max);
+        for &id in others {
             logits.remove(id);
         }
     }
@@ -148,7 +147,7 @@ impl model::Vocabulary for Vocabulary {
     }
 
     fn end_of_reply(&self) -> Token {
-        self.end_of_reply
+        *self.end_of_reply.verified()
     }
 
     fn vocabulary_size(&self) -> u32 {

@@ -7,7 +7,6 @@ use crate::architecture::{Architecture, Experts};
 use crate::gguf::Gguf;
 use crate::kernels::{Floats, GROUP, InstructionSet, checksum};
 use crate::matrix::{Arena, Matrix};
-use crate::rope::Rope;
 use crate::threads::Threads;
 
 /// A product with longer rows than this many groups is cut into slices whose outputs are added up.
@@ -23,7 +22,7 @@ pub(crate) struct Weights {
     pub(crate) layers: Vec<Layer>,
     pub(crate) output_norm: Vec<Floats>,
     pub(crate) output: Matrix,
-    /// The checksum of the tensors that are kept as floats. Each matrix has its own.
+    /// The checksum of the sizes, and of the tensors that are kept as floats. Each strip has its own.
     floats_checksum: u64,
 }
 
@@ -106,7 +105,7 @@ impl Weights {
         })
     }
 
-    /// Whether the norms, biases, routers and RoPE frequencies are as they were loaded.
+    /// Whether the norms, biases, routers, RoPE frequencies and sizes are as they were loaded.
     pub(crate) fn are_floats_intact(&self, set: InstructionSet, threads: &Threads) -> bool {
         self.checksum_floats(set, threads) == self.floats_checksum
     }
@@ -116,18 +115,9 @@ impl Weights {
         threads.for_each_chunk(&mut layers, 1, |index, sum| {
             sum[0] = self.layers[index].checksum_floats(set);
         });
-        let Architecture { norm_epsilon, embedding_scale, query_scale, ropes, .. } =
-            &self.architecture;
-        let ropes = Vec::from_iter(ropes.iter().map(Rope::frequencies));
         let output_norm = checksum(set, bytemuck::cast_slice(&self.output_norm));
-        integrity::checksum(&(
-            layers,
-            output_norm,
-            ropes,
-            norm_epsilon,
-            embedding_scale,
-            query_scale,
-        ))
+        let shapes = [&self.embedding, &self.output].map(Matrix::shape);
+        integrity::checksum(&(layers, output_norm, shapes, self.architecture.checksum()))
     }
 }
 
@@ -135,12 +125,22 @@ impl Layer {
     fn checksum_floats(&self, set: InstructionSet) -> u64 {
         let mut tensors = vec![&self.attention_norm, &self.feed_forward_norm];
         tensors.extend(&self.attention_output.norm);
-        match &self.feed_forward {
-            FeedForward::Dense { down, .. } => tensors.extend(&down.norm),
-            FeedForward::Mixture(mixture) => tensors.extend(&mixture.router),
-        }
+        let mut matrices = Vec::from_iter(self.qkv.iter().chain(&self.attention_output.slices));
+        let active = match &self.feed_forward {
+            FeedForward::Dense { gate, up, down } => {
+                tensors.extend(&down.norm);
+                matrices.extend([gate, up].into_iter().chain(&down.slices));
+                None
+            }
+            FeedForward::Mixture(Mixture { router, experts, active }) => {
+                tensors.extend(router);
+                matrices.extend(experts.iter().flat_map(|it| [&it.gate, &it.up, &it.down]));
+                Some(active)
+            }
+        };
+        let shapes = Vec::from_iter(matrices.into_iter().map(Matrix::shape));
         let sums = Vec::from_iter(tensors.iter().map(|it| checksum(set, bytemuck::cast_slice(it))));
-        integrity::checksum(&(sums, &self.qkv_biases, &self.qkv_norms))
+        integrity::checksum(&(sums, shapes, active, &self.qkv_biases, &self.qkv_norms))
     }
 }
 

@@ -56,7 +56,7 @@ pub struct Sampler {
 }
 
 /// Whether the model has given a reply logits that are NaN or infinite.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize)]
 enum Health {
     Running,
     /// The reply has ended normally. A pass may sample further tokens, but bad logits there are
@@ -180,9 +180,9 @@ impl Sampler {
         }
     }
 
-    /// A small value that changes if its settings, biases or counts do, for the caller's checksum.
-    pub fn summary(&self) -> impl Serialize + use<> {
-        (self.sampling, self.end_of_reply, self.state.as_deref().map(State::summary))
+    /// A value that changes if its settings, biases or counts do, for the caller's checksum.
+    pub fn summary(&self) -> impl Serialize {
+        (self.sampling, self.end_of_reply, self.health, self.state.as_deref().map(State::summary))
     }
 
     /// Why a reply ended with `last`: as `finish` says, unless the model failed.
@@ -210,16 +210,13 @@ impl State {
     }
 
     /// The table is as large as the vocabulary, so it is reduced to Fletcher's two sums.
-    fn summary(&self) -> ([f32; 4], (u64, u64)) {
-        let LogitProcessors {
-            repetition_penalty, frequency_penalty, presence_penalty, min_p, ..
-        } = self.settings;
+    fn summary(&self) -> impl Serialize {
         let sums = self.tokens.iter().fold((0_u64, 0_u64), |(sum, sum_of_sums), token| {
             let counts = u64::from(token.in_prompt) << 16 | u64::from(token.in_reply);
             let sum = sum.wrapping_add(counts << 32 | u64::from(token.bias.to_bits()));
             (sum, sum_of_sums.wrapping_add(sum))
         });
-        ([repetition_penalty, frequency_penalty, presence_penalty, min_p], sums)
+        (&self.settings, self.vocabulary_size, sums)
     }
 
     fn count(&mut self, tokens: &[Token], change: fn(u16, u16) -> u16) {

@@ -198,7 +198,7 @@ impl Engine {
             return None;
         }
         for (segment, part) in plan.batch.iter_mut().zip(&plan.parts) {
-            segment.blocks = self.cache.blocks(part.table).to_vec();
+            segment.blocks = self.cache.blocks(part.table, part.stream).to_vec();
         }
         self.scheduler.count_prefill(&plan);
         self.scheduler.is_pass_disturbed = false;
@@ -290,8 +290,8 @@ impl Engine {
         if tokens.is_empty() {
             // If the segment gave no token because its grammar's mask was late, its last token must
             // be run again in another pass.
-            stream.cached += segment.tokens.len() - usize::from(segment.samples);
-            self.cache.grew(part.table, &stream.text, stream.cached);
+            stream.cached.edit(|it| *it += segment.tokens.len() - usize::from(segment.samples));
+            self.cache.grew(part.table, &stream.text, *stream.cached);
             return stream.failure().inspect(|_| self.release(part.stream, now));
         }
         if self.standby_prefill.running.contains(&part.stream) {
@@ -301,7 +301,7 @@ impl Engine {
         }
         stream.sampling.record(tokens.len(), time.into(), now);
         let verified = stream.extend(tokens, segment.drafts.len(), sources);
-        self.cache.grew(part.table, &stream.text, stream.cached);
+        self.cache.grew(part.table, &stream.text, *stream.cached);
         self.peers.verified(stream, &verified.tokens, self.scheduler.conditions(), now);
         self.own.iter_mut().for_each(|own| own.score(stream, &verified.tokens));
         if verified.finish.is_some() {

@@ -60,7 +60,7 @@ pub(crate) fn queued(owned: OwnedStream, cache: &mut KvCache, now: Instant) -> S
 /// The stream as it is once the model has prefilled its text.
 pub(crate) fn decoding(owned: OwnedStream, now: Instant) -> Stream {
     let mut stream = queued(owned, &mut cache(), now);
-    (stream.phase, stream.cached) =
-        (Phase::Decoding(stream.table().unwrap()), stream.text.len() - 1);
+    stream.phase = Phase::Decoding(stream.table().unwrap());
+    stream.cached.edit(|it| *it = stream.text.len() - 1);
     stream
 }

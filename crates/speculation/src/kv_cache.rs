@@ -23,8 +23,9 @@ use std::ops::Range;
 use std::time::Instant;
 
 use model::{BlockId, Fingerprint, Token};
-use protocol::integrity::Checked;
+use protocol::integrity::{Checked, verify};
 use protocol::{BlockDigest, CacheScope, StreamId};
+use serde::Serialize;
 
 pub use self::host::BlockStore;
 use self::host::HostCache;
@@ -35,7 +36,7 @@ pub use self::work::CacheWork;
 
 /// The id of one block table. A stream gets a new one each time that it is admitted, and later ids
 /// are greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) struct TableId(u64);
 
 /// A stream that asks for a table.
@@ -73,7 +74,7 @@ struct Table {
     /// share them. The rest belong to this table alone.
     named: usize,
     /// The tokens that the model holds.
-    cached: usize,
+    cached: Checked<usize>,
     /// This many leading blocks have gone to host memory.
     exported: usize,
 }
@@ -139,8 +140,8 @@ impl KvCache {
     /// Gives a stream its table, if there is room.
     pub(crate) fn admit(&mut self, admission: Admission) -> Option<TableId> {
         let Admission { stream, scope, text, reservation } = admission;
-        let (blocks, digests) = (Checked::default(), Vec::new());
-        let mut table = Table { stream, scope, blocks, digests, named: 0, cached: 0, exported: 0 };
+        let (blocks, digests, cached) = Default::default();
+        let mut table = Table { stream, scope, blocks, digests, named: 0, cached, exported: 0 };
         table.digest(text, self.root, self.block_tokens);
         let mut blocks: Vec<_> =
             table.digests.iter().map_while(|digest| self.pool.find(digest)).collect();
@@ -170,16 +171,16 @@ impl KvCache {
     /// about to be imported. Ask before planning each pass.
     pub(crate) fn resume(&mut self, id: TableId) -> Option<usize> {
         let may_compute = self.claim(id, Claim::All) && !self.can_import(&self.running[&id]);
-        may_compute.then(|| self.running[&id].cached)
+        may_compute.then(|| *self.running[&id].cached.verified())
     }
 
     /// Claims blocks that this table still needs, so that only its stream fills them. Returns false
     /// if another table has claimed them.
     fn claim(&mut self, id: TableId, claim: Claim) -> bool {
         let table = self.running.get_mut(&id).expect("the stream is admitted");
-        for index in table.cached / self.block_tokens..table.named {
+        for index in table.cached.verified() / self.block_tokens..table.named {
             match self.pool.state(table.blocks[index]) {
-                State::Computed => table.cached = (index + 1) * self.block_tokens,
+                State::Computed => table.cached = Checked::new((index + 1) * self.block_tokens),
                 State::Claimed(writer) if writer != id => return false,
                 _ if claim == Claim::Copies && !self.host.has(&table.digests[index]) => break,
                 _ => self.pool.set_state(table.blocks[index], State::Claimed(id)),
@@ -192,8 +193,11 @@ impl KvCache {
         self.running.get(self.by_stream.get(&stream)?)
     }
 
-    pub(crate) fn blocks(&self, id: TableId) -> &[BlockId] {
-        self.running[&id].blocks.verified()
+    /// The table must confirm its stream, so that an id that has gone bad leads to no other text.
+    pub(crate) fn blocks(&self, id: TableId, stream: StreamId) -> &[BlockId] {
+        let table = &self.running[&id];
+        verify(table.stream == stream);
+        table.blocks.verified()
     }
 
     /// A pass has ended, and the model holds the first `cached` tokens of the stream's `text`.
@@ -210,9 +214,7 @@ impl KvCache {
                 Some(twin) if self.pool.state(twin) == State::Computed => {
                     self.pool.acquire(twin);
                     self.pool.release(block);
-                    let mut blocks = table.blocks.verified().clone();
-                    blocks[table.named] = twin;
-                    table.blocks = Checked::new(blocks);
+                    table.blocks.edit(|blocks| blocks[table.named] = twin);
                 }
                 Some(_) => break,
             }
@@ -224,7 +226,7 @@ impl KvCache {
     pub(crate) fn release(&mut self, id: TableId, now: Instant) {
         let table = self.running.remove(&id).expect("the stream is admitted");
         self.by_stream.remove(&table.stream);
-        let full = table.named.min(table.cached / self.block_tokens);
+        let full = table.named.min(table.cached.verified() / self.block_tokens);
         let blocks = table.blocks.verified()[..full].to_vec();
         blocks.iter().for_each(|&block| self.pool.retain(block));
         for &block in table.blocks.iter().rev() {
@@ -272,9 +274,12 @@ impl Table {
 
     /// Records that the model now holds the table's first `cached` tokens.
     fn fill(&mut self, cached: usize, block_tokens: usize, pool: &mut BlockPool) {
-        for &block in &self.blocks[self.cached / block_tokens..cached / block_tokens] {
+        let filled = self.cached.verified() / block_tokens..cached / block_tokens;
+        // Verifying the table takes longer than all the rest, and most passes fill no block.
+        let blocks = if filled.is_empty() { &self.blocks } else { self.blocks.verified() };
+        for &block in &blocks[filled] {
             pool.set_state(block, State::Computed);
         }
-        self.cached = cached;
+        self.cached = Checked::new(cached);
     }
 }

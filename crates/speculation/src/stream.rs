@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use model::{Ending, Finish, Request, Token, Tokenizer};
 use protocol::drafting::TicketKey;
-use protocol::integrity::{CheckedVec, checksum, verify};
+use protocol::integrity::{Checked, CheckedVec, checksum, verify};
 use protocol::serving::{DraftCounts, DraftSource};
 use protocol::{
     AccountId, AnchorId, Append, CacheScope, Epoch, OwnedStream, Position, Privacy, StreamId,
@@ -91,16 +91,16 @@ pub(crate) struct Stream {
     pub(crate) request: Arc<Request>,
     /// The prompt, then the reply so far.
     pub(crate) text: CheckedVec<Token>,
-    pub(crate) ending: Ending,
-    /// The checksum of `ending`, which says where the reply stops.
-    ending_checksum: u64,
+    pub(crate) ending: Checked<Ending>,
+    /// The checksum of `id` and `epoch`, which say where the ledger puts its tokens.
+    checksum: u64,
     pub(crate) sampler: StreamSampler,
     /// When it began to wait for its next token, here or elsewhere.
     pub(crate) arrived: Instant,
     pub(crate) phase: Phase,
     /// How much of the text the model has cached. It is never the whole text, because the last
     /// token is the input of the next pass.
-    pub(crate) cached: usize,
+    pub(crate) cached: Checked<usize>,
     pub(crate) timing: Timing,
     pub(crate) sampling: SamplingMeter,
     counts: DraftCounts,
@@ -127,12 +127,12 @@ impl Stream {
             ticket_key: owned.ticket_key,
             text: request.prompt.iter().chain(&reply).copied().collect(),
             request,
-            ending_checksum: checksum(&ending),
-            ending,
+            ending: Checked::new(ending),
+            checksum: checksum(&(stream, epoch)),
             sampler,
             arrived: now.checked_sub(pause).unwrap_or(now),
             phase: Phase::WaitingForCache,
-            cached: 0,
+            cached: Checked::new(0),
             timing: Timing { most_tokens, ..Timing::default() },
             sampling: SamplingMeter::default(),
             counts: DraftCounts::default(),
@@ -161,8 +161,7 @@ impl Stream {
     /// false if that is still going on, so that its own prefill must wait.
     pub(crate) fn skip_cached(&mut self, cache: &mut KvCache) -> bool {
         let cached = self.table().and_then(|table| cache.resume(table));
-        self.cached = cached.unwrap_or(self.cached);
-        cached.is_some()
+        cached.inspect(|&cached| self.cached = Checked::new(cached)).is_some()
     }
 
     /// The most cache that it can come to need.
@@ -173,7 +172,7 @@ impl Stream {
     /// What the KV cache needs to know to admit it.
     pub(crate) fn admission(&self) -> Admission<'_> {
         let (scope, reservation) = (self.cache_scope, self.reservation());
-        Admission { stream: self.id, scope, text: &self.text, reservation }
+        Admission { stream: self.id, scope, text: self.text.all_verified(), reservation }
     }
 
     /// How deep its drafts may go and stay within its reservation, and within the tokens that it may sample.
@@ -184,7 +183,7 @@ impl Stream {
 
     /// What the model must prefill before it can give the next token.
     pub(crate) fn unread(&self) -> &[Token] {
-        &self.text[self.cached..]
+        &self.text[*self.cached..]
     }
 
     /// How much of [`Self::unread`] will be left once `cache` has shared and imported what it can.
@@ -229,15 +228,15 @@ impl Stream {
         sources: &[DraftSource],
     ) -> Append {
         let from = Position::after(&self.text[self.request.prompt.len()..]);
-        verify(self.ending_checksum == checksum(&self.ending));
-        let end =
-            tokens.iter().enumerate().find_map(|(at, &token)| Some((at, self.ending.push(token)?)));
+        verify(self.checksum == checksum(&(self.id, self.epoch)));
+        let end = self.ending.edit(|ending| {
+            tokens.iter().enumerate().find_map(|(at, &token)| Some((at, ending.push(token)?)))
+        });
         if let Some((last, _)) = end {
             tokens.truncate(last + 1);
         }
-        self.ending_checksum = checksum(&self.ending);
         self.text.extend(tokens.iter().copied());
-        self.cached = self.text.len() - 1;
+        self.cached = Checked::new(self.text.len() - 1);
         self.phase = Phase::Decoding(self.table().expect("only admitted streams are in a pass"));
         self.counts.count_pass(drafted, &tokens);
         let finish =

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 
 use model::{DraftNode, Finish, Grammar, Logits, Logprobs, Request, Sampler, Token, Tokenizer};
-use protocol::integrity::{checksum, verify};
+use protocol::integrity::{Checked, checksum, verify};
 use protocol::{AccountId, CacheScope};
 
 /// A handle on one stream's sampler. The engine and the pass never use it at the same time, so no
@@ -22,7 +22,7 @@ struct State {
     sampler: Sampler,
     /// The checksum of the sampler, as its last token left it.
     checksum: u64,
-    top_logprobs: Option<u8>,
+    top_logprobs: Checked<Option<u8>>,
     /// The log probabilities of the tokens that were sampled in the latest pass.
     logprobs: Vec<Logprobs>,
     /// Which of those tokens were forced, if there is a grammar.
@@ -43,10 +43,11 @@ impl StreamSampler {
         // Ask for the first mask now, so that compiling the grammar, and replaying a moved stream's
         // reply, overlap with the prefill.
         sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
+        let checksum = checksum(&sampler.summary());
         Self(Arc::new(Mutex::new(State {
-            checksum: checksum(&sampler.summary()),
+            checksum,
             sampler,
-            top_logprobs: request.logprobs,
+            top_logprobs: Checked::new(request.logprobs),
             logprobs: Vec::new(),
             were_forced: Vec::new(),
             has_missed: false,
@@ -83,7 +84,8 @@ impl StreamSampler {
         verify(state.checksum == checksum(&state.sampler.summary()));
         let token = state.sampler.sample(logits, position);
         state.checksum = checksum(&state.sampler.summary());
-        state.logprobs.extend(state.top_logprobs.map(|top| Logprobs::new(logits, token, top)));
+        let top = state.top_logprobs.verified();
+        state.logprobs.extend(top.map(|top| Logprobs::new(logits, token, top)));
         state.sampler.grammar().inspect(|grammar| grammar.prefetch([Vec::new()]));
         Some(token)
     }

@@ -145,10 +145,11 @@ impl PassPlan {
             sources: Vec::new(),
             are_own: Vec::new(),
         });
+        let cached = *stream.cached.verified();
         self.batch.push(Segment {
             blocks: Vec::new(),
-            cached: stream.cached,
-            tokens: stream.text.verified(stream.cached..stream.cached + tokens).to_vec(),
+            cached,
+            tokens: stream.text.verified(cached..cached + tokens).to_vec(),
             drafts: Vec::new(),
             samples: tokens == stream.unread().len(),
         });

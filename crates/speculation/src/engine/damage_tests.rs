@@ -50,5 +50,11 @@ fn no_token_is_drawn_with_settings_or_counts_that_have_gone_bad() {
 
 #[test]
 fn no_reply_is_ended_by_a_limit_that_has_gone_bad() {
-    assert!(is_found(3, |stream| _ = stream.ending.push(Token(300))));
+    assert!(is_found(3, |stream| _ = stream.ending.damage().push(Token(300))));
+}
+
+#[test]
+fn no_token_gets_a_position_or_an_epoch_that_has_gone_bad() {
+    assert!(is_found(3, |stream| *stream.cached.damage() -= 1));
+    assert!(is_found(3, |stream| stream.epoch.0 ^= 1));
 }

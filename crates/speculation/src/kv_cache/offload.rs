@@ -91,7 +91,7 @@ impl KvCache {
     /// The next step of importing blocks from host memory for streams in prefill, oldest stream
     /// first. Take it between passes, and do not plan a pass until it has finished.
     pub fn take_imports(&mut self) -> Option<Offload> {
-        let lacks_blocks = |table: &Table| table.cached / self.block_tokens < table.digests.len();
+        let lacks_blocks = |table: &Table| *table.cached / self.block_tokens < table.digests.len();
         let due = self.running.iter().filter(|(_, table)| lacks_blocks(table));
         let due: Vec<TableId> = due.map(|(&id, _)| id).collect();
         let mut room = STEP_TOKENS.div_ceil(self.block_tokens);
@@ -101,7 +101,7 @@ impl KvCache {
                 continue;
             }
             let table = &self.running[&id];
-            let first = table.cached / self.block_tokens;
+            let first = table.cached.verified() / self.block_tokens;
             let wanted = table.blocks.verified().iter().zip(&table.digests).skip(first).take(room);
             let copy = |(&block, &digest)| Some((block, digest, self.host.get(&digest)?));
             let blocks: Vec<_> = wanted.map_while(copy).collect();
@@ -113,7 +113,7 @@ impl KvCache {
 
     /// Whether host memory has the table's next block. Importing it costs far less than computing it.
     pub(super) fn can_import(&self, table: &Table) -> bool {
-        let next = table.digests.get(table.cached / self.block_tokens);
+        let next = table.digests.get(*table.cached / self.block_tokens);
         next.is_some_and(|digest| self.host.has(digest))
     }
 
@@ -121,12 +121,12 @@ impl KvCache {
     /// memory has copies of them.
     pub(crate) fn available_tokens(&self, id: TableId) -> usize {
         let table = &self.running[&id];
-        let first = table.cached / self.block_tokens;
+        let first = *table.cached / self.block_tokens;
         let is_available = |&(&block, digest): &(&BlockId, &BlockDigest)| {
             self.pool.state(block) == State::Computed || self.host.has(digest)
         };
         let blocks = table.blocks.iter().zip(&table.digests).skip(first).take_while(is_available);
-        table.cached.max((first + blocks.count()) * self.block_tokens)
+        (*table.cached).max((first + blocks.count()) * self.block_tokens)
     }
 
     /// The next step of exporting the full blocks of `streams` that host memory does not have yet.
@@ -139,7 +139,7 @@ impl KvCache {
         for stream in streams {
             let table = self.by_stream.get(&stream).and_then(|id| self.running.get_mut(id));
             let Some(table) = table else { continue };
-            let full = &table.digests[..table.cached / self.block_tokens];
+            let full = &table.digests[..table.cached.verified() / self.block_tokens];
             if full.len() <= table.exported {
                 continue;
             }
@@ -171,7 +171,7 @@ impl KvCache {
         done.exported.into_iter().for_each(|block| self.host.store(block, now));
         done.rejected.into_iter().for_each(|digest| self.host.discard(digest));
         for (id, cached) in done.imported {
-            if let Some(table) = self.running.get_mut(&id).filter(|table| table.cached < cached) {
+            if let Some(table) = self.running.get_mut(&id).filter(|table| *table.cached < cached) {
                 table.fill(cached, self.block_tokens, &mut self.pool);
             }
         }

@@ -5,12 +5,13 @@ use std::collections::HashMap;
 
 use model::BlockId;
 use protocol::BlockDigest;
-use protocol::integrity::verify;
+use protocol::integrity::{Checked, CheckedVec, verify};
+use serde::Serialize;
 
 use super::TableId;
 
 /// Whether a block's contents have been computed, so that other streams can use it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub(super) enum State {
     #[default]
     Unclaimed,
@@ -22,10 +23,16 @@ pub(super) enum State {
 
 #[derive(Default)]
 struct Block {
-    running_holders: u32,
-    retained_holders: u32,
+    holders: Checked<Holders>,
     digest: Option<BlockDigest>,
-    state: State,
+    state: Checked<State>,
+}
+
+/// How many tables hold a block.
+#[derive(Default, PartialEq, Serialize)]
+struct Holders {
+    running: u32,
+    retained: u32,
 }
 
 pub(super) struct BlockPool {
@@ -34,7 +41,7 @@ pub(super) struct BlockPool {
     by_digest: HashMap<BlockDigest, BlockId>,
     free: Vec<BlockId>,
     /// Freed blocks that the model has yet to erase.
-    freed: Vec<BlockId>,
+    freed: CheckedVec<BlockId>,
     /// How many blocks running streams hold. All others are free or can be evicted.
     in_use: usize,
 }
@@ -55,7 +62,7 @@ impl BlockPool {
 
     /// Whether a stream can have these blocks and `fresh` more, if everything retained is evicted.
     pub(super) fn has_room(&self, shared: &[BlockId], fresh: usize) -> bool {
-        let idle = shared.iter().filter(|id| self.blocks[id.0 as usize].running_holders == 0);
+        let idle = shared.iter().filter(|id| self.blocks[id.0 as usize].holders.running == 0);
         self.in_use + idle.count() + fresh <= self.capacity
     }
 
@@ -65,7 +72,10 @@ impl BlockPool {
             self.free.push(BlockId(self.blocks.len() as u32));
             self.blocks.push(Block::default());
         }
-        self.free.pop().inspect(|&id| self.acquire(id))
+        let id = self.free.pop()?;
+        verify(*self.block(id).holders == Holders::default());
+        self.acquire(id);
+        Some(id)
     }
 
     /// The block must confirm its name, so that an index that has gone bad shares no other text.
@@ -82,46 +92,46 @@ impl BlockPool {
     }
 
     pub(super) fn state(&self, id: BlockId) -> State {
-        self.blocks[id.0 as usize].state
+        *self.blocks[id.0 as usize].state.verified()
     }
 
     pub(super) fn set_state(&mut self, id: BlockId, state: State) {
-        self.block(id).state = state;
+        self.block(id).state = Checked::new(state);
     }
 
     pub(super) fn acquire(&mut self, id: BlockId) {
-        self.in_use += usize::from(self.block(id).running_holders == 0);
-        self.block(id).running_holders += 1;
+        self.in_use += usize::from(self.block(id).holders.running == 0);
+        self.block(id).holders.edit(|it| it.running += 1);
     }
 
     pub(super) fn release(&mut self, id: BlockId) {
-        self.block(id).running_holders -= 1;
-        self.in_use -= usize::from(self.block(id).running_holders == 0);
+        self.block(id).holders.edit(|it| it.running -= 1);
+        self.in_use -= usize::from(self.block(id).holders.running == 0);
         self.free_if_unheld(id);
     }
 
     pub(super) fn retain(&mut self, id: BlockId) {
-        self.block(id).retained_holders += 1;
+        self.block(id).holders.edit(|it| it.retained += 1);
     }
 
     pub(super) fn drop_retained(&mut self, id: BlockId) {
-        self.block(id).retained_holders -= 1;
+        self.block(id).holders.edit(|it| it.retained -= 1);
         self.free_if_unheld(id);
     }
 
     fn free_if_unheld(&mut self, id: BlockId) {
         let block = self.block(id);
-        if block.running_holders == 0 && block.retained_holders == 0 {
+        if *block.holders == Holders::default() {
             if let Some(digest) = std::mem::take(block).digest {
                 self.by_digest.remove(&digest);
             }
             self.free.push(id);
-            self.freed.push(id);
+            self.freed.extend([id]);
         }
     }
 
     pub(super) fn take_freed(&mut self) -> Vec<BlockId> {
-        std::mem::take(&mut self.freed)
+        std::mem::take(&mut self.freed).all_verified().to_vec()
     }
 
     /// Has every name lead to a neighbouring block, as faulty memory would.
@@ -132,5 +142,30 @@ impl BlockPool {
 
     fn block(&mut self, id: BlockId) -> &mut Block {
         &mut self.blocks[id.0 as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::stops;
+
+    #[test]
+    fn no_block_is_shared_freed_or_given_out_again_by_a_record_that_has_gone_bad() {
+        const HELD: BlockId = BlockId(0);
+        let cases: [[fn(&mut BlockPool); 2]; 4] = [
+            [|it| *it.blocks[0].state.damage() = State::Computed, |it| _ = it.state(HELD)],
+            [|it| it.blocks[0].holders.damage().running = 1, |it| it.release(HELD)],
+            [|it| it.free[0] = HELD, |it| _ = it.allocate()],
+            [|it| it.freed.damage()[0] = HELD, |it| _ = it.take_freed()],
+        ];
+        for (case, [damage, action]) in cases.into_iter().enumerate() {
+            let mut pool = BlockPool::new(2);
+            let [held, freed] = [(); 2].map(|()| pool.allocate().unwrap());
+            pool.acquire(held);
+            pool.release(freed);
+            damage(&mut pool);
+            assert!(stops(|| action(&mut pool)), "{case}");
+        }
     }
 }

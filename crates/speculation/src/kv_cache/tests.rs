@@ -43,8 +43,8 @@ impl Rig {
     pub(super) fn pass(&mut self, chunk: usize) {
         let mut batch = Vec::new();
         let mut members = Vec::new();
-        for (table, text) in self.streams.values_mut() {
-            let blocks = self.cache.blocks(*table).to_vec();
+        for (&stream, (table, text)) in &mut self.streams {
+            let blocks = self.cache.blocks(*table, StreamId(stream)).to_vec();
             let has_room = text.len() < blocks.len() * BLOCK;
             if let Some(cached) = self.cache.resume(*table).filter(|_| has_room) {
                 let tokens = text[cached..].iter().copied().take(chunk).collect();
@@ -208,7 +208,17 @@ fn a_table_or_an_index_that_has_gone_bad_leads_no_stream_to_another_block() {
     rig.pass(usize::MAX);
     let table = rig.streams[&1].0;
     rig.cache.running.get_mut(&table).unwrap().blocks.damage()[0].0 ^= 1;
-    assert!(stops(|| rig.cache.blocks(table)));
+    assert!(stops(|| rig.cache.blocks(table, StreamId(1))));
     rig.cache.pool.damage_index();
     assert!(stops(|| rig.admit(2, scope, prompt)));
+}
+
+#[test]
+fn no_prefill_goes_on_from_a_position_or_in_a_table_whose_number_has_gone_bad() {
+    let mut rig = Rig::new(32);
+    assert!(rig.admit(1, CacheScope::default(), text(&[(300, 40)])));
+    let table = rig.streams[&1].0;
+    assert!(stops(|| rig.cache.blocks(table, StreamId(2))));
+    *rig.cache.running.get_mut(&table).unwrap().cached.damage() ^= 16;
+    assert!(stops(|| rig.cache.resume(table)));
 }

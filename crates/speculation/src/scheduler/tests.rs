@@ -281,7 +281,8 @@ fn peers_are_told_when_a_prompt_will_have_been_prefilled_and_the_ledger_how_fast
     let mut anchor = Anchor::new(1);
     anchor.scene.add_stream(owned(1, 500));
     let stream = anchor.scene.stream(1);
-    (stream.phase, stream.cached) = (Phase::Queued(stream.table().unwrap()), 200);
+    stream.phase = Phase::Queued(stream.table().unwrap());
+    stream.cached.edit(|it| *it = 200);
     let [Some(running), Some(waiting)] = anchor.demands(ms(50.0))[..] else { panic!() };
     assert_eq!(running.starts_in, Seconds::ZERO);
     // The rest of this pass, and then a pass with 300 more tokens in it.

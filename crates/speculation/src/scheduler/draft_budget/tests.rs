@@ -44,7 +44,7 @@ impl Pass {
     /// Adds the first `tokens` of a longer prompt, for which a peer has drafted already.
     fn prefilling(mut self, tokens: usize) -> Self {
         let mut stream = decoding(owned(0, 2 * tokens), Instant::now());
-        stream.cached = 0;
+        stream.cached.edit(|it| *it = 0);
         self.plan.add(&stream, tokens, 0.0001);
         self.trees.push(offers(&SURE));
         self
