@@ -37,14 +37,16 @@ A checksum that is verified now and then would let wrong tokens out until its ne
 | what | when it is verified |
 |---|---|
 | each strip of 32 rows of the target model's weights | just after each product with it, while it is still in the processor's cache |
-| its norms, biases, routers and RoPE frequencies | at the end of each pass |
-| the text of each token in its vocabulary | at every read |
-| each page of its KV cache, which is one head's share of one layer of a block | just after attention has read it, before it is changed, and as it is exported |
+| its norms, biases, routers, RoPE frequencies and sizes | at the end of each pass |
+| the text of each token in its vocabulary, and the tokens that end a reply | at every read |
+| each page of its KV cache, which is one head's share of one layer of a block | just after attention has read it, before it is changed, and as it is copied or exported |
 | a stream's block table, and the prefix cache's index | whenever a pass, an import or an export takes the table, and at each hit |
-| the pass loop's copy of a prompt and its reply | as its tokens are put into a pass |
-| a stream's sampling settings, biases and counts for penalties, and its stop strings and remaining length | before each token is drawn, and before a pass's tokens are added |
+| each block's state and its counts of holders, and the lists of free blocks | before a block is shared, freed or given out |
+| the pass loop's copy of a prompt and its reply, and how much of it is cached | as the stream is admitted, and as its tokens are put into a pass |
+| a stream's sampling settings, biases and counts for penalties, and its id, epoch, stop strings and remaining length | before each token is drawn, and before a pass's tokens are added |
 | a gateway's copy of each token, and of the reply's end | at every read |
-| the text that a gateway holds back, or gathers for a whole completion or for a response's last events | before it is extended or written |
+| the text that a gateway holds back, or gathers for a whole completion, for a choice that must wait or for a response's last events | before it is extended or written |
+| a gateway's parser of reasoning and tool calls, with the reply's format | at every token, against [a second parser](bug-456-long-call-is-hashed-at-every-token.md) |
 
 A damaged KV block is not dropped and computed again, because the pass that finds it has already used it. The exit has the same effect: the streams move, and their new owners import copies that were verified as they were exported.
 Damage used to get a valid checksum at the export, and so could reach the standby and outlive a restart. Draft models verify no weights and no KV pages, since no draft can change a token.
@@ -62,9 +64,15 @@ Some things stay in memory for longer and still have no checksum.
 | the program's code, its pointers and its allocator | A check would be made of the same. |
 | the tables that turn text into tokens, a compiled chat template and a grammar's state | They are private to the libraries that build them. |
 | the ledger's indexes, and the leader's estimates of load | Damage can only delay a stream or an expiry, or misjudge a placement. |
-| small fields: a node's settings, the model's sizes, the pass loop's positions and ids, the states of KV blocks, and a gateway's copy of a stream's description | Checksums could cover them one by one, and that has not been tried. They are a few hundred bytes for each stream, beside the megabytes of its KV cache and of the weights. |
+| a node's settings, such as its limits, its timeouts and the length of the context | They decide whether and when a request is served, and how long a reply may be if it sets no limit. Once the ledger holds the request, they change none of its tokens. |
+| a gateway's copy of the rest of a stream's description, a request's output options, and the counters that number events | Damage can give a reply a wrong model name, seed, time, usage or layout. A wrong event id makes a client that then resumes lose or repeat text. |
+| the settings that a response repeats, and an earlier turn while a gateway quotes it | They belong to a request that is being built, or are only shown. |
+| the pass loop's copy of a stream's privacy, account and cache scope, and the scheduler's estimates | They change no token, but damage to the first can show a stream to a peer. |
+| the stand-in model | It exists for tests and demonstrations. |
 
-No check that a node makes by itself can close this bug. Whatever it checks last, it must then read or compute the answer from the same memory, and damage at that moment looks like a sound result. The test that is expected to fail
+More checksums could cover the last five rows, and would make a wrong answer a little less likely. But no check that a node makes by itself can close this bug. Whatever it checks last, it must then act on the
+result, and copy the answer to a socket, with code and buffers in the same memory. A bit that flips after that check and before the link's or the socket's own checksum is made gives just what a sound node
+with another answer would have sent, so nothing later can tell. Another check only moves that moment. The test that is expected to fail
 changes a state that no one is reading, and asks that its replica stop at once. Having two replicas agree
 on every answer would cover the ledger, but then a lost link would [pause replies](bug-77-lost-link-pauses-replies.md), which is promised not to happen.
 To cover the tokens too, two anchors would have to compute each one.
@@ -79,8 +87,10 @@ The full remedy is memory that corrects its errors.
 - `a_leader_whose_clock_has_gone_bad_abandons_no_stream_early`, which used to be expected to fail, and the five tests that follow it. All six fail with their checksums switched off.
 - `no_logits_come_from_weights_that_have_gone_bad`, and the other tests in `cpu/src/damage_tests.rs`, which run a real model
 - `no_pass_reads_a_prompt_or_a_newest_token_that_has_gone_bad`, and the other tests in `speculation/src/engine/damage_tests.rs`
-- `a_table_or_an_index_that_has_gone_bad_leads_no_stream_to_another_block`
+- `a_table_or_an_index_that_has_gone_bad_leads_no_stream_to_another_block`, `no_prefill_goes_on_from_a_position_or_in_a_table_whose_number_has_gone_bad`
+  and `no_block_is_shared_freed_or_given_out_again_by_a_record_that_has_gone_bad`
 - in the gateway, `a_piece_that_has_gone_bad_is_never_unpacked`, `an_end_that_has_gone_bad_is_never_told`, `text_that_has_gone_bad_while_it_was_held_back_is_never_sent`,
+  `a_call_that_has_gone_bad_while_it_was_held_back_is_never_sent`, `text_that_has_gone_bad_while_it_waited_for_another_choice_is_never_sent`,
   `a_completion_is_not_written_from_text_that_has_gone_bad_while_it_was_gathered` and `a_response_does_not_end_with_text_or_an_item_that_has_gone_bad`
 - `a_replica_whose_memory_is_corrupt_stops_serving_before_it_answers_again` shows the rest, and is expected to fail.
 
