@@ -72,4 +72,13 @@ Each change copies a run. These times are from one run with 750,000 tombstones, 
 | decoding all of them | 0.43 s | 0.32 s |
 
 ## Independent check
-The smaller maps have had none.
+An independent check of the smaller maps found no fault. With the old maps put back, the first test failed with 895 MiB. With the new ones, the two tests measured 734 and 1,080 MiB in each of three runs.
+
+Maps of up to 200,000 keys took 7 million changes, in ascending, descending and random order, with mass removals, clones and snapshots between them. Their lookups, ranges, equality and encoding
+matched the standard library's map, and their encoding matched the old map's. Unsorted and repeated keys were decoded as before, and truncated encodings were refused.
+
+In 3,000 trials, one bit was flipped in an entry, in its key, in the key of its run or in the map's length, and the map was then read, changed and encoded. The damage was caught in 2,678, and no trial gave a wrong answer.
+The two indexes still have no checksums. By the code, damage to the first key of one of their runs can now delay the expiry of that whole run, and not just of one entry.
+
+One command expires all that is due, so a change of vocabulary or a shorter retention holds up the ledger for longer than it did. Expiring 750,000 tombstones at once, while a clone was held, took 5.9 and 8.6 s of processor time
+in two runs with random ids, where it took 5.4 s. With ascending or descending ids it took 2.0 to 2.7 s, where it took 0.8 s. These are from the tests' build on a busy machine. No real anchors were run.

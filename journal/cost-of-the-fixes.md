@@ -50,6 +50,7 @@ Some costs show only under other loads:
 - A chat with the operator's system prompt, and a use of the tokenizer, first wait for a round trip to the leader.
 
 The ledger's [smaller maps](bug-436-full-ledger-passes-the-memory-limit.md) take longer to change. Among 750,000 tombstones, adding one took 13 µs where it took 5, in the tests' build on a busy machine.
+Expiring all of them at once took 6 to 9 s, where it took 5.
 
 ## Availability
 - Two sides that may each have committed since they parted now wait for an operator to choose, where one used to erase its disks.
