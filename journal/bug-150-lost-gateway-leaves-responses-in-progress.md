@@ -4,7 +4,7 @@ It came with the fix for [bug 110](bug-110-cancelled-response-goes-on.md). Befor
 
 ## How it shows
 A gateway dies in the middle of a response that is not in the background, its client does not resume within `--grace`, and no node can
-[see that it has exited](bug-149-live-gateway-taken-for-dead.md). That is so if its machine is lost or reboots, if its container is made anew, or if no other node runs there.
+[see that it has exited](bug-149-live-gateway-taken-for-dead.md). That is so if its machine is lost or reboots, if both of its server's containers are down at once, or if no other node runs there.
 It is the same if the node that sees the exit [cannot read the gateway's count](bug-229-copy-speaks-for-a-silent-gateway.md#an-exit-whose-count-is-unknown).
 
 The response stops, but reads as `in_progress` until `--retention` ends, and then gets 404. A reader of its events waits all that time, and so can a repeat that shares

@@ -33,7 +33,7 @@ A copy could also cancel its original's streams while that was not silent at all
 
 ### An exit whose count is unknown
 A neighbour that could not read the copy's file reported an exit with no count, and that was believed. It was so under the Debian package, which was [bug 442](bug-442-anchor-cannot-read-the-count.md), and under `compose.yml`,
-where each container had its own `/dev/shm`. A file that has been deleted, or a full `/dev/shm`, had the same effect.
+where each container had its own `/dev/shm`. A file that has been deleted, or [a full `/dev/shm`](bug-500-full-shared-memory-loses-the-count.md), had the same effect.
 
 Now the ledger releases a gateway's streams only if its exit is known to have reached every count that was heard (`ledger/src/state/exits.rs`). An exit with no count still begins the grace of [bug 195](bug-195-hung-gateway-is-killed.md),
 so a client that waited on a hung gateway can resume. After that, the gateway counts as silent.
@@ -86,7 +86,7 @@ So do those of any dead gateway whose count cannot be read, as under an older `c
 The ledger keeps the count of each exit, which changes its state.
 
 ## Independent check
-The rule for an exit whose count is unknown or late came after all of these checks.
+The rule for an exit whose count is unknown or late came after all of these checks but the last.
 
 Two real gateways were given one seed and one lock. With the first form of the fix, each kept its reply through a pause if both had been heard together, and the streams whose clients had left were released.
 A copy that started while its original was paused cancelled a reply after 81 of 300 tokens. The check therefore replaced the 2 s by the count, with which that reply came whole and the other results stayed the same.
@@ -114,6 +114,12 @@ A further check, by someone who wrote none of this, repeated the last column wit
 Ten real gateways were killed 0 to 3 s after a pause of their own, a pause or crash of every anchor, a crash of one, or no fault. Each exit was believed, and the stream ended within 4.5 s with a grace of 3 s.
 None of those gateways took a new id, nor did ten more under the same faults. By reading, the ledger keeps one count for each place in a gateway's list of connections, places are reused, and the counts are forgotten with their gateway.
 A forced recovery was not run. By reading, it can only lower the ledger's counts, which harms no gateway that has not been copied.
+
+The last check looked for ordinary deaths whose streams that rule would keep. It found [bug 500](bug-500-full-shared-memory-loses-the-count.md), and [bug 501](bug-501-compose-file-outside-the-specification.md) in `compose.yml`.
+With those fixed, real gateways were killed in mid-reply, just after their start, after a pause, with every anchor, and with a full `/dev/shm`. Each response was cancelled after the grace.
+That of a gateway which could not make its file stayed in progress, as the cost above says. By reading, the gateway's user gains no access to the copies of KV blocks, and those stay in the same folder of the host.
+
+A gateway opens its port just before it makes its file. In 4 of 40 starts as the container's user, the file was missing when the port opened, and in none when the first answer came. No stream can exist in between.
 
 ## A wrong check in the simulation
 The new messages changed the timing of every seed, and seed 23 then failed `NoOverbooking`. An anchor had joined and been removed within 150 ms, between two of the checker's reads, so the streams that were admitted meanwhile seemed to have had no room.

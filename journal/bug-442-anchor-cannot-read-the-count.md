@@ -11,6 +11,7 @@ The file took its mode from the umask. The tests and the earlier checks ran ever
 
 ## Fix
 The file gets the mode 444 before any count is written to it (`link/src/locks.rs`). Since then, [an exit with no count](bug-229-copy-speaks-for-a-silent-gateway.md#an-exit-whose-count-is-unknown) releases nothing.
+Since [bug 500](bug-500-full-shared-memory-loses-the-count.md), the count is in the file's length, which needs no right to read the file.
 
 ## Test
 `every_user_can_read_a_gateways_count_whatever_its_umask` fails without the fix.

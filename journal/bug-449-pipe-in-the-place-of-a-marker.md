@@ -12,10 +12,14 @@ It takes a local user who can free that name or make one up, as a gateway that h
 The file was opened like one of the anchor's own.
 
 ## Fix
-It is opened without following a link and without waiting, and only eight bytes are read (`link/src/locks.rs`).
+It is opened without following a link and without waiting, and only eight bytes are read (`link/src/locks.rs`). Since [bug 500](bug-500-full-shared-memory-loses-the-count.md), it is not opened at all.
 
 ## Test
 `a_link_or_a_pipe_in_the_place_of_a_marker_has_no_count` fails without the fix.
 
 ## Cost
 None.
+
+## Independent check
+By reading, the fix read no pipe and no link, but the anchor still followed a link to see whether the file was there and how long it was. A link to a file system that never answers would have held its thread.
+Now only a plain file counts as a gateway's, and no link is followed.

@@ -70,6 +70,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
 - Two voters that differ [serve nothing](bug-163-two-voters-that-differ-both-serve.md), and a key that keeps up over 145 streams a second [is refused](bug-165-full-records-lose-tombstones.md) unless the storage is raised.
 - The responses of a gateway whose machine is lost [stay in progress](bug-150-lost-gateway-leaves-responses-in-progress.md) until their retention ends.
 - So do those of a dead gateway [whose count no neighbour can read](bug-229-copy-speaks-for-a-silent-gateway.md#cost), as when both containers of a server were down at once.
+- A gateway's file in `/dev/shm` [grows by 20 bytes a second](bug-500-full-shared-memory-loses-the-count.md#cost) in length, though not in memory.
 - Those of a gateway that hung and then died [stay in progress for one more grace](bug-195-hung-gateway-is-killed.md). A late repeat of a stream whose gateway is silent gets its error a second later, or [503 during a flood of them](bug-315-late-reads-of-many-streams.md) from [its own account or from many](bug-342-one-key-takes-every-wait.md).
 - After a running gateway has been [copied](bug-229-copy-speaks-for-a-silent-gateway.md), the exit of the process that keeps its id goes unseen. To expose a copy, a gateway sends each anchor ten small messages a second, and gets four.
 - A gateway that has just made all its links again [waits for a second](bug-295-copy-cancels-its-originals-replies.md) before it cancels or erases the stream of a client that has left.

@@ -28,7 +28,7 @@ services:
       # Copies of KV blocks are kept here, so that they outlive a crash. A container's own /dev/shm
       # would not do: it holds only 64 MB, and is emptied at every restart.
       - /dev/shm/draftmesh:/kv-copies
-      - markers:/dev/shm:nocopy
+      - { type: volume, source: markers, target: /dev/shm, volume: { nocopy: true } }
 
   gateway:
     <<: *node
@@ -40,7 +40,7 @@ services:
     stop_grace_period: 40s
     volumes:
       - settings:/etc/draftmesh
-      - markers:/dev/shm:nocopy
+      - { type: volume, source: markers, target: /dev/shm, volume: { nocopy: true } }
 
   # Opens a secrets folder of an earlier release to the gateway's group. The folder is made sticky, so
   # that the gateway can replace none of the anchor's files. That also marks this as done.

@@ -79,8 +79,8 @@ pub(crate) fn of_this_machine() -> Option<&'static dyn Locks> {
 }
 
 /// A lock is the name of an abstract Unix socket, which passes no firewall. A file in shared memory
-/// stays behind to show that it was taken here, and not on a copy of this running virtual machine. It holds
-/// its gateway's count of ticks, and one more byte while that is linked.
+/// stays behind to show that it was taken here, and not on a copy of this running virtual machine. Its
+/// length holds its gateway's notes, since a length can be set even when shared memory is full.
 #[cfg(target_os = "linux")]
 mod linux {
     use std::fs::{DirEntry, File, Permissions, read, read_dir, read_link, remove_file};
@@ -88,13 +88,13 @@ mod linux {
     use std::io::{self, ErrorKind};
     use std::num::NonZeroU32;
     use std::os::linux::net::SocketAddrExt;
-    use std::os::unix::fs::{FileExt, PermissionsExt};
+    use std::os::unix::fs::PermissionsExt;
     use std::os::unix::net::{SocketAddr, UnixDatagram};
     use std::path::Path;
     use std::sync::OnceLock;
+    use std::sync::atomic::{AtomicU64, Ordering};
 
     use protocol::GatewayId;
-    use rustix::fs::{Mode, OFlags, open};
 
     use super::{Lock, Locks};
 
@@ -102,30 +102,35 @@ mod linux {
     const MARKER_SUFFIX: &str = ".draftmesh-gateway";
     /// How many markers of gateways that have exited are kept.
     const MARKERS_KEPT: usize = 1024;
-    /// The anchor beside a gateway runs as another user, and the services' umask would shut it out.
-    /// The gateway writes only through the descriptor with which it made the file.
+    /// Whatever the umask, no other user can change a marker. The gateway does so only through the
+    /// descriptor with which it made the file.
     const MARKER_MODE: u32 = 0o444;
-    const COUNT_BYTES: u64 = size_of::<u64>() as u64;
+    /// The lowest bit of a marker's length. The others hold one more than the count, or 0 if there is none.
+    const LINKED: u64 = 1;
 
     struct AbstractSockets(NonZeroU32);
 
     struct BoundSocket {
         _socket: UnixDatagram,
         marker: Option<File>,
+        length: AtomicU64,
+    }
+
+    impl BoundSocket {
+        fn note(&self, change: impl FnOnce(u64) -> u64) {
+            let length = change(self.length.load(Ordering::Relaxed));
+            self.length.store(length, Ordering::Relaxed);
+            self.marker.iter().for_each(|marker| _ = marker.set_len(length));
+        }
     }
 
     impl Lock for BoundSocket {
         fn note_linked(&self, is_linked: bool) {
-            let length = COUNT_BYTES + u64::from(is_linked);
-            self.marker.iter().for_each(|marker| _ = marker.set_len(length));
+            self.note(|length| length & !LINKED | u64::from(is_linked));
         }
 
-        /// Stores one more than the count, since zeros are read while there has been no memory for the
-        /// first write. Later writes need none.
         fn note_ticks(&self, ticks: u64) {
-            self.marker
-                .iter()
-                .for_each(|marker| _ = marker.write_at(&(ticks + 1).to_le_bytes(), 0));
+            self.note(|length| (ticks + 1) << 1 | length & LINKED);
         }
     }
 
@@ -169,6 +174,12 @@ mod linux {
         format!("{}{MARKER_SUFFIX}", gateway.0)
     }
 
+    /// Another user could have left a link here, to a file system that never answers.
+    fn marker_length(gateway: GatewayId) -> Option<u64> {
+        let metadata = Path::new(MARKERS).join(marker(gateway)).symlink_metadata().ok()?;
+        metadata.is_file().then_some(metadata.len())
+    }
+
     /// Deletes the markers of this machine's gateways that have exited, except for the latest to start.
     fn prune_markers(folder: &Path, machine: NonZeroU32, kept: usize) {
         let of_exited = |entry: DirEntry| {
@@ -199,7 +210,8 @@ mod linux {
 
         fn take(&self, gateway: GatewayId) -> Option<Box<dyn Lock>> {
             let socket = UnixDatagram::bind_addr(&address(gateway).ok()?).ok()?;
-            Some(Box::new(BoundSocket { _socket: socket, marker: create_marker(gateway, self.0) }))
+            let marker = create_marker(gateway, self.0);
+            Some(Box::new(BoundSocket { _socket: socket, marker, length: AtomicU64::new(0) }))
         }
 
         fn witness(&self, gateway: GatewayId) {
@@ -209,22 +221,15 @@ mod linux {
         }
 
         fn is_free(&self, gateway: GatewayId) -> bool {
-            Path::new(MARKERS).join(marker(gateway)).exists() && is_unbound(gateway)
+            marker_length(gateway).is_some() && is_unbound(gateway)
         }
 
         fn was_linked(&self, gateway: GatewayId) -> bool {
-            let marker = Path::new(MARKERS).join(marker(gateway));
-            marker.metadata().is_ok_and(|it| it.len() > COUNT_BYTES)
+            marker_length(gateway).is_some_and(|length| length & LINKED != 0)
         }
 
         fn ticks(&self, gateway: GatewayId) -> Option<u64> {
-            // Another user could have left a pipe here, or a link to a file that only this one may read.
-            let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
-            let marker =
-                open(Path::new(MARKERS).join(marker(gateway)), flags, Mode::empty()).ok()?;
-            let mut bytes = [0; COUNT_BYTES as usize];
-            File::from(marker).read_exact_at(&mut bytes, 0).ok()?;
-            u64::from_le_bytes(bytes).checked_sub(1)
+            (marker_length(gateway)? >> 1).checked_sub(1)
         }
     }
 
@@ -266,10 +271,27 @@ mod linux {
         remove_file(&path).unwrap();
         assert_eq!(through_a_link, None);
 
-        rustix::fs::mkfifoat(rustix::fs::CWD, &path, Mode::RUSR).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RUSR).unwrap();
         let from_a_pipe = locks.ticks(gateway);
         remove_file(&path).unwrap();
         assert_eq!(from_a_pipe, None);
+    }
+
+    /// Bug 500.
+    #[test]
+    fn a_gateways_notes_take_no_room_in_shared_memory() {
+        use std::os::unix::fs::MetadataExt;
+
+        let lock = super::GatewayLock::take(&crate::Tcp, 6 << 29 | std::process::id());
+        let (locks, gateway) = (of_this_machine().unwrap(), lock.gateway);
+        let path = Path::new(MARKERS).join(marker(gateway));
+        let blocks_when_empty = path.metadata().unwrap().blocks();
+        lock.note_linked(true);
+        lock.note_ticks(1 << 20);
+        let (notes, blocks) =
+            ((locks.was_linked(gateway), locks.ticks(gateway)), path.metadata().unwrap().blocks());
+        remove_file(path).unwrap();
+        assert_eq!((notes, blocks), ((true, Some(1 << 20)), blocks_when_empty));
     }
 
     #[test]

@@ -125,7 +125,9 @@ fn the_containers_share_the_gateways_markers_and_not_the_copies_of_kv_blocks() {
     let compose = include_str!("../../../../deploy/container/compose.yml");
     let (anchor, rest) = compose.split_once("\n  gateway:").unwrap();
     let (gateway, rest) = rest.split_once("\n  permissions:").unwrap();
-    assert!([anchor, gateway].iter().all(|it| it.contains("- markers:/dev/shm:nocopy\n")));
+    // Bug 501. The short syntax has no `nocopy`.
+    let mount = "- { type: volume, source: markers, target: /dev/shm, volume: { nocopy: true } }\n";
+    assert!([anchor, gateway].iter().all(|it| it.contains(mount)));
     assert!(rest.contains("type: tmpfs") && rest.contains("mode=1777"));
     assert!(anchor.contains("--shared-memory, /kv-copies]"));
     assert!(anchor.contains("- /dev/shm/draftmesh:/kv-copies\n"));
