@@ -25,7 +25,14 @@ replica serves, when its log can no longer move. A voter that copies from a bran
 `a_voter_that_waits_for_its_turn_has_copied_its_log_by_the_time_that_it_sets_it_aside` guards the copy, with a loss of power at 15 different moments.
 
 Thirteen other pairs of delays, from 2 ms to 4 s, all served within 42 s. With 2.8 to 3 s on the first disk and 0.9 to 1.5 s on the second, the first voter still took its log back once, and the second then went first.
-The five searches in `random_recoveries.rs` each passed 60 new seeds, with no lost commit. This was all in simulated time, and the fix has not been checked independently.
+The five searches in `random_recoveries.rs` each passed 60 new seeds, with no lost commit. This was all in simulated time.
 
 ## Cost
 A voter takes its turn one round later, which is 0.2 s. No format has changed.
+
+## Independent check
+It found no way to drop a command with no copy. A round can fail to move the log only if the snapshot lies beyond the shared point, and then a copy is always made. That copy holds the whole log, so it
+still serves if the best branch or the shared point changes. Any round that moves the log forgets the copy, and a survey that runs beside Raft copies nothing. A copy that an operator deletes while the voter waits is no longer written again.
+
+A search with 60 seeds, on three and five voters, mixed slow and failing disks, partitions, and restarts of the voters and the source. Every 50 ms until a voter served, its log or its copy had to replay to the text that it was giving up.
+That always held, and every recovery completed. No real processes were used.

@@ -87,6 +87,20 @@ But the last row needs no restart. Snapshots are up to 270 s apart, so any force
 
 With bug 421 fixed, and on a still busier machine, the four losses paused replies for 8.65, 7.65, 7.04 and 8.19 s. At the first, the command took 1.57 s with only 5,211 entries. So on such a machine a short log can be too long as well.
 
+### Where the time goes
+An independent check profiled two anchors through one such recovery, after 50 s at peak load, in the optimised build that the tests use. Each applied 4,501 entries in about 0.24 s of processor time, or 0.05 ms for each.
+They took almost 3 s from the election to their service, on a machine with over six times as much work as cores.
+
+| part of applying an entry | share of the samples, % |
+|---|---|
+| checksums of the streams that it changes, and the like | 21 |
+| decoding the command | 12 |
+| the checksum of the state's small fields | 6 |
+| waking the state's readers | 5 |
+| the rest, which is mostly the changes themselves | 56 |
+
+No waste dominates, so nothing was changed. The digests of checkpoints took a quarter as much time again, but on other threads, and no entry waits for them.
+
 ### What was considered
 Neither of these was built.
 
@@ -97,3 +111,5 @@ Neither of these was built.
 
 ### Its test
 `a_forced_recovery_takes_at_most_a_second_although_the_last_snapshot_is_two_minutes_old` is expected to fail. Simulated time does not pass while commands are applied, so it counts those after the order and charges the measured time for each.
+The same check found that it fails for the bug's own reason: over 18,000 commands are applied after the order, which come to 2.0 s. It sets the interval of compaction and the time for a command itself, so a fix that changes either must change it there too.
+It does not show the breach with a short log on a very busy machine.
