@@ -58,7 +58,7 @@ async fn finish_first_wait(node: &Node, wait: Duration) {
         sleep(step).await;
         if node.status.borrow().serving && node.log.add_compaction_wait(step) > wait {
             node.log.clear_compaction_wait();
-            return node.log.flush_header().await;
+            return node.log.flush().await;
         }
     }
 }

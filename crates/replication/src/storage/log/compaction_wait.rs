@@ -1,7 +1,6 @@
 //! The count that keeps restarts from putting off a compaction for ever: see `crate::compaction`.
 //!
-//! It causes no write of its own. The header is written with the commands, ten times a second at
-//! most, and with each snapshot.
+//! It causes no commit of its own, but is written with the next one.
 
 use std::time::Duration;
 
@@ -11,18 +10,15 @@ use crate::lock;
 impl Log {
     /// Returns the new total.
     pub(crate) fn add_compaction_wait(&self, time: Duration) -> Duration {
-        let total = &mut lock(&self.0.memory).header.compaction_awaited_for;
-        *total += time;
-        *total
+        let mut memory = lock(&self.0.memory);
+        memory.unwritten.header = true;
+        memory.header.compaction_awaited_for += time;
+        memory.header.compaction_awaited_for
     }
 
     pub(crate) fn clear_compaction_wait(&self) {
-        lock(&self.0.memory).header.compaction_awaited_for = Duration::ZERO;
-    }
-
-    /// Like [`Log::flush`], and makes the count durable too.
-    pub(crate) async fn flush_header(&self) {
-        self.change(|memory| memory.unwritten.header = true);
-        self.flush().await;
+        let mut memory = lock(&self.0.memory);
+        memory.unwritten.header |= !memory.header.compaction_awaited_for.is_zero();
+        memory.header.compaction_awaited_for = Duration::ZERO;
     }
 }
