@@ -156,3 +156,20 @@ the erased stream. An anchor's memory was not measured with every kind of record
 
 A third was of the checksums on the clock, the anchors' table and the placements. In the code, the state changes only as a command is applied or a snapshot is decoded, and both make its checksum again. The runs on real processes for
 [bug 236](bug-236-damage-that-a-replay-repeats.md) raised no false alarm. That checksum also covers the terminals' counts and the streams that await revival, so it costs more than was measured when there are many of those.
+
+A fourth was of the checksums of the model and the working copies. All their tests fail with the checks switched off. No false alarm came from 60 seeds of the simulation, the chaos and failover tests, or real anchors with
+SmolLM2-135M in Q4_0 and Q4_1. Those served about 2,600 requests through kills, freezes, partitions and power cuts, with drafts, imports, resumes, hang-ups, several choices, stop strings, tools, schemas, penalties and log probabilities.
+The other families and formats were run only as the small models of the backend's tests. The check found that [a long tool call took quadratic time](bug-456-long-call-is-hashed-at-every-token.md), and that two copies were not verified:
+a draft token's keys and values as they were kept, and the tokens of a choice that waits for another. It closed those, and added the checksums of positions, ids, sizes and the states of blocks, whose cost it did not measure apart.
+
+It also timed the loss of one anchor, for which the limit is 2 s, on 32 cores with a load average of 75 to 210. With short chats, the longest pause at 20 faults was 0.69 s. Then 12 replies with prompts of about 500 tokens ran on three anchors
+of one thread each, beside the same run on the build from before these checksums.
+
+| | before | after |
+|---|---|---|
+| longest pause at a freeze, in each of 7 runs | 0.5 to 1.2 s | 0.9 to 1.5 s |
+| longest pause at a kill, in each of 7 runs | 0.9 to 1.7 s | 1.0 to 2.3 s |
+| processor time of the busier anchor during that pause, in each of 3 runs | 0.8 to 0.9 s | 1.0 to 1.1 s |
+
+Two of those pauses passed 2 s, both at a load average above 170, when the machine had over five runnable threads for each core. The promise is for CPUs that are sized for their load, so that does not show it broken. But a failover does take about 30% more work, and
+the [mixture of experts](../docs/real-models.md#when-an-anchor-fails), which paused for 1.5 s, has not been timed again. It may now be close to the limit.

@@ -86,7 +86,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
 - After a change to a model of another family, peers [take up to a minute](bug-252-peers-exit-for-the-anchors-mistake.md) to ask for the new draft model.
 - A stream that [fits on no anchor](bug-169-accepted-replies-give-way.md) waits without limit, and holds up a change of model.
 - [Checksums](bug-164-corrupt-replica-serves-until-a-checkpoint.md) take about 7% of the storage for replies, and a quarter more memory is set aside for tombstones. A node that finds other damage with them exits. Those of the clock and the placements add about 1 µs to each command and 0.5 µs to each token.
-  Those of the weights and the KV cache slow a real model's decoding by about 13%, and its prefill of a long prompt by about 20%. They do not apply to the stand-in.
+  Those of the weights and the KV cache slow a real model's decoding by about 13%, and its prefill of a long prompt by about 20%. A failover takes about 30% more processor time. They do not apply to the stand-in.
 - A leader whose memory and stored snapshot have both gone bad [is not copied](bug-236-damage-that-a-replay-repeats.md) until another voter returns or a recovery is forced. Each command has 8 bytes more.
 - Each anchor [keeps the last agreed state and up to 128 MiB of commands](bug-236-damage-that-a-replay-repeats.md) in memory, and an anchor that needs a snapshot applies those commands and hashes its state once more.
 - Nearly every compaction [writes the state twice](bug-370-leader-with-no-history-is-copied.md), so that this history outlasts a restart. The disk holds three states for that moment, where it held two.
