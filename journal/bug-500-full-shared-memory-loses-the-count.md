@@ -17,7 +17,7 @@ The file's length holds the count, as it already held whether the gateway was li
 `a_gateways_notes_take_no_room_in_shared_memory` fails without the fix. With real processes and a full `/dev/shm`, a killed gateway's response was cancelled after the grace.
 
 ## Cost
-The file stays empty of data, but its length grows by 20 bytes a second. A limit on the size of files, which neither the units nor `compose.yml` set, would stop a gateway once the length reached it. A limit of 1 GiB takes 20 months.
+The file stays empty of data, but its length grows by 20 bytes a second.
 
 ## Independent check
-None has been made.
+By reading, a gateway makes its notes under one lock, so neither can overwrite the other. The growing length led to [bug 510](bug-510-count-outgrows-a-limit-on-files.md).

@@ -95,6 +95,7 @@ mod linux {
     use std::sync::atomic::{AtomicU64, Ordering};
 
     use protocol::GatewayId;
+    use rustix::process::{Resource, getrlimit};
 
     use super::{Lock, Locks};
 
@@ -120,7 +121,10 @@ mod linux {
         fn note(&self, change: impl FnOnce(u64) -> u64) {
             let length = change(self.length.load(Ordering::Relaxed));
             self.length.store(length, Ordering::Relaxed);
-            self.marker.iter().for_each(|marker| _ = marker.set_len(length));
+            // Passing a limit on the size of files would end the process.
+            if getrlimit(Resource::Fsize).current.is_none_or(|limit| length <= limit) {
+                self.marker.iter().for_each(|marker| _ = marker.set_len(length));
+            }
         }
     }
 
@@ -292,6 +296,23 @@ mod linux {
             ((locks.was_linked(gateway), locks.ticks(gateway)), path.metadata().unwrap().blocks());
         remove_file(path).unwrap();
         assert_eq!((notes, blocks), ((true, Some(1 << 20)), blocks_when_empty));
+    }
+
+    /// Bug 510. The limit would apply to every test in a process, so this one runs in its own.
+    #[test]
+    fn a_count_that_outgrows_the_limit_on_files_does_not_stop_its_gateway() {
+        if getrlimit(Resource::Fsize).current.is_none() {
+            let mut test = std::process::Command::new("sh");
+            test.args(["-c", r#"ulimit -c 0; ulimit -f 1; exec "$0" outgrows_the_limit_on_files"#]);
+            let output = test.arg(std::env::current_exe().unwrap()).output().unwrap();
+            return assert!(output.status.success(), "{output:?}");
+        }
+        let lock = super::GatewayLock::take(&crate::Tcp, 7 << 29 | std::process::id());
+        lock.note_ticks(1);
+        lock.note_ticks(1 << 50);
+        let ticks = of_this_machine().unwrap().ticks(lock.gateway);
+        remove_file(Path::new(MARKERS).join(marker(lock.gateway))).unwrap();
+        assert_eq!(ticks, Some(1));
     }
 
     #[test]
