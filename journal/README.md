@@ -350,6 +350,9 @@ since changed; [a table below](#old-words) translates them.
 - [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
 - [449](bug-449-pipe-in-the-place-of-a-marker.md): a pipe or a link in the place of a gateway's file was opened by its anchor.
 - [456](bug-456-long-call-is-hashed-at-every-token.md): a gateway hashed all of an unfinished tool call at every token.
+- [463](bug-463-restoring-a-snapshot-stalls-the-replica.md): restoring a snapshot stalled the rest of the replica.
+- [464](bug-464-history-fills-the-disk.md): a history could take the last of the disk from the log.
+- [465](bug-465-emptying-a-voter-does-not-end-a-dispute.md): emptying a voter did not end a dispute that an upgrade began.
 - [477](bug-477-clock-set-back-puts-off-compaction.md): after its clock was set back, an anchor that kept restarting still never compacted its log.
 - [500](bug-500-full-shared-memory-loses-the-count.md): a gateway that ran while shared memory was full left its responses in progress.
 - [501](bug-501-compose-file-outside-the-specification.md): `compose.yml` had a mount option that the specification does not allow there.

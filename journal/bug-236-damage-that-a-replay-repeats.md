@@ -35,7 +35,7 @@ That alone kept the sound state, but the service stayed stopped. The absent vote
 - The leader logs a checkpoint as soon as a follower has installed its history, so that a dispute stops compaction before the log has left the absent voter behind.
 
 That comparison can wait a second for the absent voter. If either anchor compacts its log in that time, the returning voter may need a snapshot after the dispute has restarted both, and then copies whichever leads, damaged or not.
-The follower still has the sound state, but nothing is served until the operator chooses. No test shows this.
+The follower still has the sound state, but nothing is served until the operator chooses. No test shows this. Since [bug 465](bug-465-emptying-a-voter-does-not-end-a-dispute.md), a leader that has restarted in a dispute still sends such a voter its history, if its disk has one.
 
 A leader with no history is copied as before, which is [bug 370](bug-370-leader-with-no-history-is-copied.md). The history has since been made to outlast a restart, as that entry describes.
 

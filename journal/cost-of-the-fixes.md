@@ -89,7 +89,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
   Those of the weights and the KV cache slow a real model's decoding by about 13%, and its prefill of a long prompt by about 20%. A failover takes about 30% more processor time. They do not apply to the stand-in.
 - A leader whose memory and stored snapshot have both gone bad [is not copied](bug-236-damage-that-a-replay-repeats.md) until another voter returns or a recovery is forced. Each command has 8 bytes more.
 - Each anchor [keeps the last agreed state and up to 128 MiB of commands](bug-236-damage-that-a-replay-repeats.md) in memory, and an anchor that needs a snapshot applies those commands and hashes its state once more.
-- Nearly every compaction [writes the state twice](bug-370-leader-with-no-history-is-copied.md), so that this history outlasts a restart. The disk holds three states for that moment, where it held two.
+- Nearly every compaction [writes the state twice](bug-370-leader-with-no-history-is-copied.md), so that this history outlasts a restart. A disk with room for it holds three states for that moment, where it held two.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).
 - In an outage, `invite`, `model` and `secrets rotate` [take 10 s longer to fail](bug-257-commands-give-up-at-a-stall.md). Beside a single voter, the last dead member [can be removed](bug-258-pilot-yields-to-a-removed-newcomer.md) only once its replacement has caught up.
 - A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal, or [once half of the servers have been removed](bug-261-thief-removes-the-other-anchors.md). So does that of [a lone anchor, even on a pilot's own server](bug-262-pilots-folder-trusts-its-thief.md).

@@ -123,17 +123,21 @@ impl Applier {
         drop(replaced);
     }
 
+    /// `None` too while the machine is in use, since restoring a snapshot would block the caller for long.
     pub(crate) fn agreed_index(&self) -> Option<u64> {
-        lock(&self.applied).history.agreed_index()
+        self.applied.try_lock().ok()?.history.agreed_index()
     }
 
     pub(crate) fn forget_history(&self) {
         lock(&self.applied).history.clear();
     }
 
-    pub(crate) fn snapshot(&self) -> (SnapshotMeta, Outgoing) {
+    /// An operator ends a dispute by emptying a replica, which could repeat its mistake if it computed
+    /// its own state. So a dissenter gets no history unless this replica has agreed to it in this run.
+    pub(crate) fn snapshot(&self, is_for_dissenter: bool) -> (SnapshotMeta, Outgoing) {
         let Applied { machine, meta, history, .. } = &*lock(&self.applied);
-        let derivation = history.derivation().map(Outgoing::Derivation);
+        let may_send = |it: &Derivation| !is_for_dissenter || it.start.reached.is_some();
+        let derivation = history.derivation().filter(may_send).map(Outgoing::Derivation);
         (meta.clone(), derivation.unwrap_or_else(|| Outgoing::State(machine.snapshot())))
     }
 
@@ -152,6 +156,11 @@ impl Applier {
         Ok(())
     }
 
+    /// Begins the history before the first command, for a log that has never been compacted.
+    pub(crate) fn begin_history(&self) {
+        lock(&self.applied).history.go_on_from(Derivation::of_nothing());
+    }
+
     async fn restore(&self, meta: SnapshotMeta, snapshot: Bytes) -> Result<(), Error> {
         self.replace_state(meta, move |machine| machine.restore(&snapshot)).await
     }
@@ -161,21 +170,23 @@ impl Applier {
     async fn derive(
         &self,
         meta: SnapshotMeta,
-        received: Bytes,
+        mut received: Bytes,
         commands_at: usize,
     ) -> Result<(Encoder, Source), Error> {
         let mut twin = lock(&self.applied).machine.twin();
+        let last = meta.last_log_id.expect("Raft installs no snapshot that covers no entry");
         let compute = move || {
-            let (start, commands) = received.split_at(commands_at.min(received.len()));
-            derive(&mut *twin, start, commands)?;
-            Ok::<_, Error>((twin.state(), twin.snapshot(), digest_of(twin.snapshot())?))
+            let start = received.split_to(commands_at.min(received.len()));
+            let history = derive(&mut *twin, start, &received, last)?;
+            Ok::<_, Error>((history, twin.state(), twin.snapshot(), digest_of(twin.snapshot())?))
         };
-        let (state, encode, digest) = self.io_mode.run(compute).await?;
+        let (history, state, encode, digest) = self.io_mode.run(compute).await?;
         let set_state = move |machine: &mut dyn ErasedMachine| {
             machine.set_state(state);
             Ok(())
         };
         self.replace_state(meta, set_state).await?;
+        lock(&self.applied).history.go_on_from(history);
         Ok((encode, Source::Derived(digest)))
     }
 
@@ -388,7 +399,7 @@ pub(crate) mod tests {
         let inline = IoMode::Inline(Duration::ZERO);
         let mut applier = Applier::new(
             Box::new(Sum(0)),
-            History::new(0, Duration::ZERO),
+            History::new(1_000, Duration::ZERO),
             snapshots,
             inline,
             FatalError::default(),
@@ -414,6 +425,34 @@ pub(crate) mod tests {
         storing.await.unwrap().unwrap();
         let found = applier.check_against_disk().await.unwrap();
         assert!(found == Provenance::Replayed, "no follower can copy this state");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_history_that_was_received_is_passed_on_with_the_later_commands() {
+        let (mut log, applier) = with_a_damaged_snapshot(&MemoryDisk::new()).await;
+        let sent = [encode(&40_u64), encode(&vec![Command::new(encode(&2_u64))])];
+        drop(applier.derive(applier.meta(), sent.concat().into(), sent[0].len()).await.unwrap());
+        commit(&mut log, &applier).await;
+        let (meta, Outgoing::Derivation(history)) = applier.snapshot(false) else {
+            panic!("the next follower would copy the state");
+        };
+        let (mut start, mut commands, mut next) = (Vec::new(), Vec::new(), Sum(0));
+        (history.start.encode)(&mut start).unwrap();
+        assert_eq!(blake3::hash(&start), history.start.digest);
+        history.write_commands(&mut commands).unwrap();
+        derive(&mut next, start.into(), &commands, meta.last_log_id.unwrap()).unwrap();
+        assert_eq!(next.0, 43);
+        assert!(applier.take().history.is_none(), "its text may have been erased long ago");
+    }
+
+    /// Bug 463. The caller's task also writes the log, and watches the replica's health.
+    #[tokio::test(start_paused = true)]
+    async fn asking_what_is_agreed_does_not_wait_for_a_snapshot_to_be_restored() {
+        let (_log, applier) = with_a_damaged_snapshot(&MemoryDisk::new()).await;
+        let (asker, (answer, answered)) = (applier.clone(), std::sync::mpsc::channel());
+        let _restoring = lock(&applier.applied);
+        std::thread::spawn(move || answer.send(asker.agreed_index()));
+        assert_eq!(answered.recv_timeout(Duration::from_secs(60)), Ok(None));
     }
 
     /// Bug 373.

@@ -5,7 +5,8 @@
 //! and applies the commands for itself. It is then as good a witness as one that never fell behind.
 //!
 //! The history may hold text that has since been erased, so a disk keeps it only for a time: see
-//! `storage::history_file`. A replica that restarts after that has none until it next agrees with another.
+//! `storage::history_file`. A replica that restarts after that has none until it next agrees with another,
+//! unless its log has never been compacted.
 
 use std::collections::VecDeque;
 use std::io::{self, BufWriter, Write};
@@ -34,8 +35,9 @@ pub(crate) struct History {
 
 #[derive(Clone)]
 pub(crate) struct AgreedState {
+    /// Zero if it is not known.
     pub(crate) index: u64,
-    /// When this replica reached it. `None` if that was before it restarted.
+    /// When this replica reached it. `None` if it has not done so since it started.
     pub(crate) reached: Option<Instant>,
     /// It shares memory with the live state, so it may have gone bad since it had this digest.
     pub(crate) digest: Digest,
@@ -65,13 +67,17 @@ impl History {
     /// Goes on with an earlier run's history. The stored snapshot ends at `index`, and has just been
     /// restored as `state`.
     pub(crate) fn resume(&mut self, recalled: Recalled, index: u64, state: SharedEncoder) {
-        let Derivation { start, commands } = match recalled {
+        self.go_on_from(match recalled {
             Recalled::Snapshot(digest) => {
                 let start = AgreedState { index, reached: None, digest, encode: state };
                 Derivation { start, commands: Vec::new() }
             }
             Recalled::Earlier(derivation) => derivation,
-        };
+        });
+    }
+
+    /// Takes on a history that leads to the machine's present state.
+    pub(crate) fn go_on_from(&mut self, Derivation { start, commands }: Derivation) {
         self.agreed = (self.max_bytes > 0).then_some(start);
         commands.iter().for_each(|(entry, command)| self.add_command(*entry, command));
     }
@@ -128,6 +134,21 @@ fn memory_of(command: &Command) -> usize {
 }
 
 impl Derivation {
+    /// It has no first state, so a follower begins at that of its own empty machine.
+    pub(crate) fn of_nothing() -> Self {
+        Self::of_unknown_age(0, blake3::hash(&[]).into(), Bytes::new(), Vec::new())
+    }
+
+    fn of_unknown_age(
+        index: u64,
+        digest: Digest,
+        state: Bytes,
+        commands: Vec<(LogId, Command)>,
+    ) -> Self {
+        let encode: SharedEncoder = Arc::new(move |sink| sink.write_all(&state));
+        Self { start: AgreedState { index, reached: None, digest, encode }, commands }
+    }
+
     pub(crate) fn are_commands_intact(&self) -> bool {
         self.commands.iter().all(|(entry, command)| command.verified(*entry).is_ok())
     }
@@ -148,21 +169,25 @@ impl Derivation {
 
     pub(crate) fn read(bytes: Bytes) -> Option<Self> {
         let ((index, digest, commands), state) = postcard::take_from_bytes(&bytes).ok()?;
-        let state = bytes.slice_ref(state);
-        let encode: SharedEncoder = Arc::new(move |sink| sink.write_all(&state));
-        Some(Self { start: AgreedState { index, reached: None, digest, encode }, commands })
+        Some(Self::of_unknown_age(index, digest, bytes.slice_ref(state), commands))
     }
 }
 
-/// Brings `twin` to the state that a [`Derivation`] leads to, given its two parts as they were sent.
+/// Brings `twin` to the state that a [`Derivation`] leads to, at the entry `last`, given its two parts
+/// as they were sent. Returns that derivation, so that it can be passed on.
 pub(crate) fn derive(
     twin: &mut dyn ErasedMachine,
-    start: &[u8],
+    start: Bytes,
     commands: &[u8],
-) -> Result<(), Malformed> {
-    twin.restore(start)?;
+    last: LogId,
+) -> Result<Derivation, Malformed> {
+    if !start.is_empty() {
+        twin.restore(&start)?;
+    }
     let commands: Vec<Command> = decode(commands)?;
-    commands.into_iter().try_for_each(|command| twin.apply(&command.bytes).map(drop))
+    commands.iter().try_for_each(|command| twin.apply(&command.bytes).map(drop))?;
+    let commands = commands.into_iter().map(|command| (last, command)).collect();
+    Ok(Derivation::of_unknown_age(0, blake3::hash(&start).into(), start, commands))
 }
 
 #[cfg(test)]

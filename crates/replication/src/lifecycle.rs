@@ -157,8 +157,11 @@ async fn take_part(
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
     // disk from another cluster, nor that of a log which has been cleared.
-    if let Some(stored) = data.filter(|_| node.log.last().is_some()) {
-        node.applier.resume(stored).await?;
+    match data {
+        Some(stored) if node.log.last().is_some() => node.applier.resume(stored).await?,
+        // A lone voter agrees with no one, so its history would only grow.
+        None if node.log.summary().members.voter_ids().count() > 1 => node.applier.begin_history(),
+        _ => {}
     }
     let (connections, log, applier) =
         (node.connections.clone(), node.log.clone(), node.applier.clone());

@@ -90,9 +90,7 @@ pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recover
     let history_files = HistoryFiles::default();
     let history = kept.and_then(|(unagreed, recalled)| {
         history_files.set(unagreed);
-        // An operator ends a dispute by having one replica copy another. One that computed its own
-        // state could repeat its mistake.
-        recalled.filter(|_| contents.header.dissenters.is_empty())
+        recalled
     });
     let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
     let data =

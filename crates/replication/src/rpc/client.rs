@@ -174,7 +174,8 @@ impl Client {
     async fn send_snapshot(&self, vote: Vote) -> Result<Reply, Unavailable> {
         let channel = Channel::open(self.connection.route.clone());
         channel.call(Request::Chunk(Bytes::new())).await?;
-        let (meta, snapshot) = self.connections.applier.snapshot();
+        let is_dissenter = self.connections.log.dissenters().contains(&self.connection.route.to);
+        let (meta, snapshot) = self.connections.applier.snapshot(is_dissenter);
         if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
             // This replica has lost the leadership meanwhile, and its state includes its
             // successor's entries, so it must not send that state.

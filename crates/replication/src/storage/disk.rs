@@ -26,6 +26,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Deletes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// How many more bytes the disk can take.
+    fn free_bytes(&self) -> io::Result<u64>;
+
     /// How the next piece of work on this disk is to be run.
     fn io_mode(&self) -> IoMode {
         IoMode::Thread
@@ -146,5 +149,10 @@ impl Disk for Folder {
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))?;
         self.sync_names()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.path)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 }

@@ -31,6 +31,8 @@ const NEXT: &str = "history-next";
 const LIFETIME: f64 = 1.5;
 /// How long it may stay after a restart, when its age is not known. The log may stay as long.
 const LIFETIME_AFTER_RESTART: f64 = 0.4;
+/// What a history's file leaves free. The log grows meanwhile, and a write that fails stops the replica.
+const KEPT_FREE_BYTES: u64 = 256 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The stored snapshot, while its disk records no agreement since. Clones share it.
@@ -106,7 +108,9 @@ pub(super) fn write(
     }
     let reached = history.as_ref().and_then(|it| it.start.reached);
     let written = history.filter(Derivation::are_commands_intact).map(|history| {
-        let (_, digest) = write_synced(disk, NEXT, Box::new(move |sink| history.write(sink)))?;
+        let room = disk.free_bytes()?.saturating_sub(KEPT_FREE_BYTES);
+        let (_, digest) =
+            write_synced(disk, NEXT, Box::new(move |sink| history.write(sink)), room)?;
         let file = file_name(&snapshot, digest.into());
         disk.rename(NEXT, &file).map(|()| file)
     });

@@ -31,6 +31,7 @@ struct Drive {
     delay: Duration,
     changes_until_failure: Option<u64>,
     ignores_syncs: bool,
+    size: Option<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +89,11 @@ impl MemoryDisk {
     /// Lets this many more writes, syncs and changes of name succeed, and fails all that follow.
     pub fn fail_after(&self, changes: u64) {
         lock(&self.0).changes_until_failure = Some(changes);
+    }
+
+    /// Has the disk report this size. A write beyond it still succeeds, and shows in `bytes_used`.
+    pub fn set_size(&self, bytes: usize) {
+        lock(&self.0).size = Some(bytes);
     }
 
     /// Ends a failure.
@@ -182,6 +188,11 @@ impl Disk for MemoryDisk {
         drive.allow_change()?;
         drive.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
         Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let size = lock(&self.0).size.unwrap_or(usize::MAX);
+        Ok(size.saturating_sub(self.bytes_used()) as u64)
     }
 
     fn io_mode(&self) -> IoMode {

@@ -30,7 +30,7 @@ impl SnapshotFile {
     }
 
     pub(super) fn write(disk: &dyn Disk, meta: SnapshotMeta, data: Encoder) -> io::Result<Self> {
-        let (length, digest) = write_synced(disk, &name(&meta), data)?;
+        let (length, digest) = write_synced(disk, &name(&meta), data, u64::MAX)?;
         Ok(Self { meta, length, digest })
     }
 
@@ -61,14 +61,15 @@ fn name(meta: &SnapshotMeta) -> String {
     format!("{PREFIX}{}", meta.last_log_id.next_index())
 }
 
-/// Returns the file's length and digest.
+/// Returns the file's length and digest. Fails before the file would be longer than `room`.
 pub(super) fn write_synced(
     disk: &dyn Disk,
     name: &str,
     data: Encoder,
+    room: u64,
 ) -> io::Result<(u64, [u8; 32])> {
     let file = disk.open(name)?;
-    let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, error: None };
+    let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, room, error: None };
     data(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
     sink.file.sync_data()?;
     Ok((sink.hasher.count(), sink.hasher.finalize().into()))
@@ -78,6 +79,7 @@ struct Sink {
     file: Box<dyn StorageBackend>,
     hasher: blake3::Hasher,
     synced: u64,
+    room: u64,
     /// The first I/O error. It is kept here because the encoder replaces it with an error that does
     /// not give the cause.
     error: Option<io::Error>,
@@ -87,6 +89,9 @@ impl Sink {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let start = self.hasher.count();
         let end = start + bytes.len() as u64;
+        if end > self.room {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.file.set_len(end)?;
         self.file.write(start, bytes)?;
         self.hasher.update(bytes);

@@ -292,6 +292,11 @@ impl Cluster {
         notes.state.lock().unwrap().kept.push(LASTING_DAMAGE.into());
     }
 
+    /// Takes effect at the anchor's next start.
+    pub(crate) fn install_faulty_release(&self, anchor: usize) {
+        self.world.borrow_mut().hosts[anchor].notes.is_faulty = true;
+    }
+
     /// Changes the command that ends in `text`, in one replica's log in memory.
     pub(crate) fn corrupt_command(&self, anchor: usize, text: &str) {
         let replica = self.world.borrow().hosts[anchor].replica.clone().unwrap();
@@ -463,7 +468,8 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         host.settings.system_clock = Some(CLOCKS[anchor]);
         // The operator repeats the founding until the cluster has worked.
         host.settings.found = acknowledged.is_empty() && host.settings.join.is_empty();
-        host.notes = Notes { agreed: agreed.clone(), ..Notes::default() };
+        let is_faulty = host.notes.is_faulty;
+        host.notes = Notes { agreed: agreed.clone(), is_faulty, ..Notes::default() };
         host.sockets = Sockets::default();
         (host.settings.clone(), host.notes.clone(), host.disk.clone(), host.sockets.clone())
     };

@@ -84,6 +84,8 @@ pub(crate) struct Notes {
     pub(crate) agreed: Agreed,
     /// Whether this is the twin of a machine that has [`LASTING_DAMAGE`].
     pub(crate) repeats_damage: bool,
+    /// Whether it runs a faulty release, which keeps each text in capitals.
+    pub(crate) is_faulty: bool,
     /// How many commands this machine has applied, not counting its twins.
     pub(crate) applied: Arc<AtomicU32>,
 }
@@ -103,6 +105,7 @@ impl Machine for Notes {
                 self.agreed.check(place, note);
                 state.notes.push(note);
             }
+            Command::Keep(text) if self.is_faulty => state.kept.push(text.to_uppercase()),
             Command::Keep(text) | Command::KeepUnasked(text) => state.kept.push(text),
             Command::EraseKept => state.kept.clear(),
             Command::Ignore(_) => {}
@@ -130,6 +133,6 @@ impl Machine for Notes {
 
     fn twin(&self) -> impl Machine<Command = Command, Snapshot = State> {
         let repeats_damage = self.state.lock().unwrap().kept == [LASTING_DAMAGE];
-        Self { repeats_damage, ..Self::default() }
+        Self { repeats_damage, is_faulty: self.is_faulty, ..Self::default() }
     }
 }
