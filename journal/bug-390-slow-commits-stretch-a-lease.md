@@ -38,3 +38,19 @@ Whole anchors were run for a minute of simulated time from each seed, with no an
 
 The stalled syncs cause elections, and in the cases that were traced, the evicted anchor had answered nothing since one. Giving 2 s to every anchor that still answers Raft's heartbeats therefore hardly helped, and was left out.
 With 2 s for all, replies paused for up to 5.04 s in simulated time and 5.7 s on real processes.
+
+## Independent check
+With the fix switched off, the test of whole anchors fails with a pause of 13.4 s. The cost was measured again, in runs of a simulated minute with harsher faults:
+
+| conditions | runs | evictions before | after |
+|---|---|---|---|
+| fast disks, of whose syncs one in ten stalls for 1 to 2.5 s | 24 | 14 | 14 |
+| the same stalls among syncs of 150 to 450 ms | 48 | 1 | 2 |
+| syncs of 150 to 450 ms, and links that take 200 to 600 ms for a fifth of the time | 48 | 33 | 39 |
+
+So most evictions under such faults are older than the fix. Ten runs first differed at an eviction that the fix added. In each, that anchor had missed slow rounds and was not storing entries, and only two came within six rounds of an election.
+Counting less after an election would therefore spare few anchors, and would delay the eviction of a deposed leader, which is how the bug first showed. It was not built.
+
+No promise was found broken by the added evictions. An eviction takes no vote, which only the [voters' joint word](bug-42-failing-leader-takes-a-vote.md) does. It ends no stream either, because an anchor that joins again as the same process
+is recorded as having been silent, and only confirmed crashes count towards that. In five runs with streams and 12 evictions, the list of members never changed and every token was the oracle's. The longest pause was the same as without the fix in four of them,
+and 4.1 s against 3.8 s in the fifth.

@@ -16,3 +16,7 @@ Moving the streams in the round that evicts their owner would save another. That
 
 ## Test
 `replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_commits_take_a_second` is expected to fail.
+
+## Independent check
+The test fails with a pause of 7.0 s, which is seven commits, and the pause is as long if the leader is the one cut off. But it also failed as expected with the fix of bug 390 switched off, when the replies did not go on in all of its 20 s.
+It now first requires that they go on within 10 s, so only this bug's pause counts as the expected failure.

@@ -78,6 +78,7 @@ fn replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_syncs_are_sl
 #[should_panic(expected = "replies paused")]
 fn replies_pause_for_under_5_s_when_an_anchor_falls_silent_although_commits_take_a_second() {
     let pause = pause_after_a_cut(500..501, false);
+    assert!(pause < 2 * PROMISED, "the failover took over ten commits, or never ended: {pause:?}");
     assert!(pause < PROMISED, "replies paused for {pause:?}");
 }
 
