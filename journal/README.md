@@ -353,6 +353,9 @@ since changed; [a table below](#old-words) translates them.
 - [463](bug-463-restoring-a-snapshot-stalls-the-replica.md): restoring a snapshot stalled the rest of the replica.
 - [464](bug-464-history-fills-the-disk.md): a history could take the last of the disk from the log.
 - [465](bug-465-emptying-a-voter-does-not-end-a-dispute.md): emptying a voter did not end a dispute that an upgrade began.
+- [470](bug-470-pause-before-a-repeat-is-attached.md): an unstored response was erased if its repeat's gateway was paused just after asking for it.
+- [471](bug-471-vanished-client-erases-a-response.md) (open): a late request whose client has vanished erases the response under its repeat.
+- [472](bug-472-repeat-unknown-to-the-ledger.md) (open): an unstored response is erased while a repeat that the ledger does not expect waits on a paused gateway.
 - [477](bug-477-clock-set-back-puts-off-compaction.md): after its clock was set back, an anchor that kept restarting still never compacted its log.
 - [500](bug-500-full-shared-memory-loses-the-count.md): a gateway that ran while shared memory was full left its responses in progress.
 - [501](bug-501-compose-file-outside-the-specification.md): `compose.yml` had a mount option that the specification does not allow there.

@@ -19,8 +19,8 @@ Only such a reader supersedes those that were attached before it. A client that 
 
 Numbering the readers as their streams are opened would not have been enough, since an opening can be committed late too.
 
-Two limits remain, because a request that was held up cannot be told from one that was sent later. If a gateway has not heard that an unanswered client has gone, it serves that request like any other, and the response is erased once it has written the last event.
-And a repeat has only restarted the grace until its reader is attached, so it gets 410 if its gateway is paused for longer than the grace before that.
+A request that was held up cannot be told from one that was sent later, which leaves [bug 471](bug-471-vanished-client-erases-a-response.md). A pause before a repeat is attached is
+[bug 470](bug-470-pause-before-a-repeat-is-attached.md) or [bug 472](bug-472-repeat-unknown-to-the-ledger.md).
 
 ## Test
 `an_unstored_response_is_kept_until_it_is_sent_however_late_its_first_reader_is_reported` runs those 12 seeds, and fails without the fix. So do `a_late_word_of_an_earlier_reader_does_not_keep_a_stream_that_has_been_sent` and
@@ -31,3 +31,13 @@ Such a response begins one commit later, although its stream runs meanwhile. If 
 [bug 389](bug-389-given-up-repeat-begins-no-grace.md). The link's `Detach` and the ledger's state have changed.
 
 If the first gateway dies while its news is on the way, the response is still kept too long, which is [bug 393](bug-393-dead-gateways-late-reader-keeps-a-response.md).
+
+## Independent check
+The anchor's tests, the 200 seeds of the simulation and the scripts of bugs 8 to 12 pass. With real processes, clients read about 5,000 such responses and broke off thousands of readings, while anchors were paused or killed, or gateways were paused for longer than the grace.
+None got 503, and the 960 finished responses that were asked for again had been erased.
+
+Fourteen repeats of very short replies got 410, and none did before the fix. In the run that looked, the gateway had already written the last event to the connection that the client broke, so the erasure is as documented.
+It seems to be more likely now, because more of the reply is ready when the answer begins. With replies of 200 tokens it did not happen.
+
+The two limits that the fix left both lose a response, and are older than it. They are bugs 470 to 472. The tests that the fix changed are as strict as before.
+The simulation waited 1.5 s after a response had been sent, in which the grace of 1 s could have erased it too. It now waits 0.3 s, except in the first 1.5 s after its gateway has woken, when new links delay an erasure.

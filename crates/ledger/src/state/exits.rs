@@ -136,6 +136,13 @@ impl State {
         self.watched_gateways().any(|gateway| self.is_awaited_holder(stream, gateway))
     }
 
+    /// Whether this gateway has been heard steadily at some time after `since`, or has exited for good.
+    pub(super) fn has_had_its_say(&self, gateway: GatewayId, since: Duration) -> bool {
+        self.gateways.get(&gateway).is_none_or(|it| {
+            it.is_gone() || it.heard > since.max(it.returned.unwrap_or_default()) + STEADY_AFTER
+        })
+    }
+
     pub(crate) fn ticks_of(&self, gateway: GatewayId) -> BTreeMap<usize, u64> {
         self.gateways.get(&gateway).map(|it| it.ticks.clone()).unwrap_or_default()
     }
@@ -218,6 +225,7 @@ impl State {
         self.gateways.retain(|gateway, it| {
             self.now - it.heard <= FORGET_AFTER
                 || self.holders.iter().any(|(_, holders)| holders.contains(gateway))
+                || self.unstored.iter().any(|(_, readers)| readers.was_asked_for_by(*gateway))
         });
     }
 }

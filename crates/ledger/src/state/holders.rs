@@ -127,6 +127,7 @@ impl State {
             self.ask_for_revival(stream);
         }
         self.hold(stream, gateway);
+        self.expect_a_reader(stream, gateway);
         if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
         }

@@ -10,12 +10,16 @@
 //!
 //! When no reader is present, the stream is erased at once if one was sent the whole reply. Otherwise the
 //! leader erases it once no one has wanted it for the grace period.
+//!
+//! A gateway may be paused after it has asked for the stream and before it has attached its reader. So the
+//! leader also waits for news of another reader, or until that gateway has had time to send some.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::integrity::checksum;
 use protocol::serving::Sent;
-use protocol::{AccountId, ReaderId, StreamId};
+use protocol::{AccountId, GatewayId, ReaderId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -29,6 +33,8 @@ const MOST_GONE: usize = 16;
 pub(super) struct Readers {
     /// In the order in which the ledger first heard of them.
     all: Vec<(ReaderId, Presence)>,
+    /// The gateways that have asked for the stream since a reader was last added, and when each did.
+    askers: BTreeMap<GatewayId, Duration>,
     /// While no reader is present, when anyone last followed the stream or asked for it.
     pub last_wanted: Option<Duration>,
 }
@@ -57,6 +63,15 @@ impl Readers {
         self.all.iter().filter(|(_, it)| *it == presence).count()
     }
 
+    fn add(&mut self, reader: ReaderId, presence: Presence) {
+        self.all.push((reader, presence));
+        self.askers.clear();
+    }
+
+    pub(super) fn was_asked_for_by(&self, gateway: GatewayId) -> bool {
+        self.askers.contains_key(&gateway)
+    }
+
     /// Returns `None` if the reader's word no longer counts.
     fn detach(&mut self, reader: ReaderId, sent: Sent) -> Option<()> {
         match self.place_of(reader) {
@@ -70,9 +85,9 @@ impl Readers {
             }
             // A forced recovery may have lost the news that it was attached.
             None if self.all.is_empty() && sent == Sent::Everything => {
-                self.all.push((reader, Presence::Finished));
+                self.add(reader, Presence::Finished);
             }
-            None => self.all.push((reader, Presence::Gone)),
+            None => self.add(reader, Presence::Gone),
         }
         let excess = self.count(Presence::Gone).saturating_sub(MOST_GONE);
         self.all.extract_if(.., |(_, it)| *it == Presence::Gone).take(excess).for_each(drop);
@@ -81,9 +96,22 @@ impl Readers {
 }
 
 impl State {
-    /// The unstored streams whose readers have all left, and when each was last wanted.
+    /// The unstored streams whose readers have all left, with none about to come, and when each was last
+    /// wanted.
     pub(crate) fn unwanted(&self) -> impl Iterator<Item = (StreamId, Duration)> {
-        self.unstored.iter().filter_map(|(stream, readers)| Some((stream, readers.last_wanted?)))
+        self.unstored.iter().filter_map(|(stream, readers)| {
+            let last_wanted = readers.last_wanted?;
+            let is_settled = |(&gateway, &asked)| self.has_had_its_say(gateway, asked);
+            readers.askers.iter().all(is_settled).then_some((stream, last_wanted))
+        })
+    }
+
+    pub(super) fn expect_a_reader(&mut self, stream: StreamId, gateway: GatewayId) {
+        if let Some(mut readers) = self.unstored.get(&stream).cloned() {
+            readers.askers.insert(gateway, self.now);
+            self.unstored.insert(stream, readers);
+            self.watch(gateway);
+        }
     }
 
     pub(super) fn mark_wanted(&mut self, stream: StreamId) {
@@ -96,7 +124,7 @@ impl State {
     pub(super) fn attach(&mut self, stream: StreamId, reader: ReaderId) {
         let mut readers = self.unstored.get(&stream).cloned().unwrap_or_default();
         if readers.place_of(reader).is_none() && self.reply(stream).is_some() {
-            readers.all.push((reader, Presence::Present));
+            readers.add(reader, Presence::Present);
             self.unstored.insert(stream, Readers { last_wanted: None, ..readers });
         }
     }

@@ -11,14 +11,14 @@ use crate::LinkEnd::{Closed, TimedOut};
 
 const ALL: &[u32] = &[0, 1, 2];
 
-fn report_exit(cluster: &mut Cluster) {
+pub(super) fn report_exit(cluster: &mut Cluster) {
     cluster.send(1, |heartbeat| {
         heartbeat.exited = vec![Exit { gateway: OPENER, was_linked: true, ticks: None }]
     });
 }
 
 /// Lets time pass while the stream's gateway has a link to an anchor.
-fn run_linked(cluster: &mut Cluster, time: Duration, followed: &[StreamId]) {
+pub(super) fn run_linked(cluster: &mut Cluster, time: Duration, followed: &[StreamId]) {
     for _ in 0..time.as_millis() / TICK.as_millis() {
         cluster.run(TICK, ALL);
         cluster.send(2, |it| (it.linked, it.followed) = (vec![OPENER], followed.to_vec()));

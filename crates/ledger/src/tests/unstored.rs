@@ -3,6 +3,7 @@
 use protocol::ReaderId;
 use protocol::serving::Sent;
 
+use super::exits::{report_exit, run_linked};
 use super::*;
 
 fn attach(cluster: &mut Cluster, reader: u64) {
@@ -190,4 +191,91 @@ fn a_repeat_that_is_given_up_after_a_gateways_death_begins_the_grace() {
     give_up(&mut cluster, 2);
     cluster.run(GRACE + SECOND, &[0, 1, 2]);
     assert!(cluster.progress(1).is_none(), "the response was not erased");
+}
+
+/// A client has read a part of a finished stream and has asked for it again. The ledger has heard that it left
+/// either before or after that.
+fn with_a_repeat_that_is_not_attached(has_left_first: bool) -> Cluster {
+    let mut cluster = Cluster::with(|it| it.settings.retention = 10 * GRACE);
+    attach(&mut cluster, 1);
+    cluster.finish(1);
+    if has_left_first {
+        detach(&mut cluster, 1, Sent::Part);
+    }
+    cluster.open(&opening(1)).unwrap();
+    detach(&mut cluster, 1, Sent::Part);
+    cluster
+}
+
+/// Bug 470. The pause is also longer than the ledger remembers an idle gateway.
+#[test]
+fn a_repeat_keeps_its_stream_while_its_gateway_is_paused_before_attaching_it() {
+    for has_left_first in [false, true] {
+        let mut cluster = with_a_repeat_that_is_not_attached(has_left_first);
+        cluster.run(3 * GRACE, &[0, 1, 2]);
+        run_linked(&mut cluster, SECOND, &[]);
+        assert!(cluster.progress(1).is_some(), "the response was erased");
+        attach(&mut cluster, 2);
+        assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
+    }
+}
+
+/// Bug 470. The gateway may have refused its client, as when that was over its quota.
+#[test]
+fn a_repeat_that_is_never_attached_keeps_its_stream_only_while_its_gateway_may_be_paused() {
+    let runs_on: fn(&mut Cluster) = |cluster| {
+        run_linked(cluster, 3 * SECOND, &[]);
+        cluster.run(GRACE - 3 * SECOND, &[0, 1, 2]);
+    };
+    let returns = |cluster: &mut Cluster| {
+        cluster.run(2 * GRACE, &[0, 1, 2]);
+        run_linked(cluster, 2 * SECOND, &[]);
+    };
+    let exits = |cluster: &mut Cluster| {
+        cluster.run(2 * GRACE, &[0, 1, 2]);
+        report_exit(cluster);
+        cluster.run(GRACE, &[0, 1, 2]);
+    };
+    for (case, fate) in [runs_on, returns, exits].into_iter().enumerate() {
+        let mut cluster = with_a_repeat_that_is_not_attached(true);
+        fate(&mut cluster);
+        assert!(cluster.progress(1).is_some(), "case {case}");
+        run_linked(&mut cluster, SECOND, &[]);
+        assert_eq!(cluster.progress(1), None, "case {case}");
+    }
+}
+
+/// Bug 470.
+#[test]
+fn a_dead_gateway_that_attached_no_reader_does_not_keep_a_stream_after_the_next_repeat() {
+    let mut cluster = with_a_repeat_that_is_not_attached(true);
+    cluster.apply(Command::Resume(StreamId(1), opening(1).account, holders::OTHER));
+    cluster.act(1, StreamAction::Attach(ReaderId(2))).unwrap();
+    detach(&mut cluster, 2, Sent::Part);
+    cluster.run(GRACE + TICK, &[0, 1, 2]);
+    assert_eq!(cluster.progress(1), None);
+}
+
+/// Bug 471. The first request was held up, and its gateway has written the reply to a connection that it does
+/// not know to be broken. The second reader's gateway is paused.
+#[test]
+#[should_panic(expected = "the response was erased")]
+fn a_late_request_whose_client_has_vanished_does_not_erase_the_stream_under_its_repeat() {
+    let mut cluster = Cluster::new();
+    [2, 1].into_iter().for_each(|reader| attach(&mut cluster, reader));
+    cluster.finish(1);
+    detach(&mut cluster, 1, Sent::Everything);
+    assert!(cluster.progress(1).is_some(), "the response was erased");
+}
+
+/// Bug 472. The repeat's gateway is paused before it has attached its reader.
+#[test]
+#[should_panic(expected = "the response was erased")]
+fn a_repeat_that_is_not_attached_keeps_its_stream_although_the_first_reader_is_reported_late() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.apply(Command::Resume(StreamId(1), opening(1).account, holders::OTHER));
+    detach(&mut cluster, 1, Sent::Nothing);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    assert!(cluster.progress(1).is_some(), "the response was erased");
 }
