@@ -14,7 +14,7 @@ use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
 use link::Simulated;
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{CALM, SHORT_GRACE, Scenario, Stopped};
@@ -31,8 +31,11 @@ const RESPONSES: usize = 8;
 /// The first gateway's traffic is held from a moment this long after the request, which may be before
 /// the stream is opened, or after its first tokens.
 const HELD_AFTER: Range<Millis> = 0..50;
+const PAUSE: Millis = 3 * SHORT_GRACE;
 /// A gateway that has made all its links again waits for a second before it has anything erased.
-const SETTLING: Duration = Duration::from_millis(1_500);
+const AFTER_WAKING: Duration = Duration::from_millis(1_500);
+/// This is less than the grace, which would erase the response too.
+const AFTER_SENDING: Duration = Duration::from_millis(300);
 
 impl Scenario {
     pub(super) fn play_late_readers(&mut self) -> Result<(), Stopped> {
@@ -43,7 +46,7 @@ impl Scenario {
             self.repeat(number)?;
             self.cluster.apply(Step::Pause(Host::Gateway(1)))?;
             self.cluster.heal();
-            self.cluster.run(3 * SHORT_GRACE)?;
+            self.cluster.run(PAUSE)?;
             self.recover()?;
             self.await_idleness()?;
         }
@@ -68,10 +71,11 @@ impl Scenario {
         self.cluster.spawn(async move {
             let response = ask(1, number).await;
             flag.set(true);
+            let wakes = Instant::now() + Duration::from_millis(PAUSE);
             if let Err(error) = read_whole(response).await {
                 return monitor.fail(Rule::Finishes, format!("response {number}: {error:#}"));
             }
-            sleep(SETTLING).await;
+            sleep_until((wakes + AFTER_WAKING).max(Instant::now() + AFTER_SENDING)).await;
             match ask(1, number).await.map(|it| it.status()) {
                 Ok(StatusCode::GONE) => monitor.count("unstored responses erased once sent", 1),
                 other => monitor.fail(Rule::Erased, format!("response {number} got {other:?}")),
