@@ -357,6 +357,7 @@ since changed; [a table below](#old-words) translates them.
 - [471](bug-471-vanished-client-erases-a-response.md) (open): a late request whose client has vanished erases the response under its repeat.
 - [472](bug-472-repeat-unknown-to-the-ledger.md) (open): an unstored response is erased while a repeat that the ledger does not expect waits on a paused gateway.
 - [477](bug-477-clock-set-back-puts-off-compaction.md): after its clock was set back, an anchor that kept restarting still never compacted its log.
+- [495](bug-495-rushed-replies-queue-for-prefill.md) (open): beside peers that rush short replies, requests queue for prefill.
 - [500](bug-500-full-shared-memory-loses-the-count.md): a gateway that ran while shared memory was full left its responses in progress.
 - [501](bug-501-compose-file-outside-the-specification.md): `compose.yml` had a mount option that the specification does not allow there.
 - [510](bug-510-count-outgrows-a-limit-on-files.md): a limit on the size of files stopped a gateway that had run for long.

@@ -51,7 +51,9 @@ These are 78 fresh seeds with 96 clients. The figures are TPOT at p99, divided b
 | with the pacing and the fix of bug 355 | 9 | 1 | 1.09 | 1.22 |
 
 On 40 of those seeds, 10 gave over 1.14 before, 11 with the fix of bug 355 alone, and 4 with both. So the pacing halves how often the scheduler's limit is passed, but has not been shown to make a breach of promise 4 rarer.
-It has had no independent check.
+
+An independent check rehearsed ten more seeds with the pacing on and off. With it, one gave over 1.14 and none over 1.2. Without it, five gave over 1.14 and two over 1.2. The pacing's test fails without it.
+The change to the tests is sound. The two old tests keep their seeds, loads and limits, and now have to pass. Their seeds give 1.08 and 1.15 with no pacing, so they are no evidence for it. The two new ones have the same loads and limits.
 
 In the seed that gives 1.22, one anchor's streams still gained 1.6 tokens a pass for a second. The likely cause is that it had no private stream then, so that nothing paced it. Pacing beside any stream that peers fail has not been tried.
 Shortening the prefill of each pass while a stream is out of slack was tried, and taken out. It only moved the wait to the first token: on six seeds, the p99 timed from the request rose from 1.12 to 1.16 times.

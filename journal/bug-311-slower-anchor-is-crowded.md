@@ -33,7 +33,7 @@ For the test's seed, TPOT at p50 rose from 14.1 to 16.6 ms, where it is 27.8 wit
 `an_anchor_that_gains_less_is_not_crowded_with_another_seed_either` is unchanged too, and fails without the second fix.
 
 ## Independent check
-It covers only the first fix. It rehearsed fresh seeds with the rule on and off. The figures are TPOT at p99, divided by that with no peers.
+The check of the second fix is [with bug 355](bug-355-short-replies-to-long-prompts.md#independent-check). That of the first rehearsed fresh seeds with the rule on and off. The figures are TPOT at p99, divided by that with no peers.
 
 | load | seeds | over 1.2, off | over 1.2, on | the worst, off | the worst, on |
 |---|---|---|---|---|---|

@@ -36,14 +36,23 @@ These are rehearsals with the anchors drafting. The figures are TPOT at p99, div
 | after | 44 | 0 | 0.78 | 1.07 | 1.07 |
 
 The test's seed now gives 0.93. In one of the 44 runs, the slowest single reply took 1.22 times as long as the slowest with no peers. Those are different replies among different neighbours.
-The load in which the anchors do not draft was not rehearsed again.
 
 ## Cost
 TPOT at p50 was 0.57 of that with no peers before, and is 0.58 now. Six seeds with the `trace` lengths and honest peers gave the same p50 as before, and a p99 that was 3% lower.
-A request is more often sent away from an anchor that has its prefix cached, which was not measured. Nothing was measured with real processes.
+A request is more often sent away from an anchor that has its prefix cached. In rehearsals with shared prompts or chats of four turns, that added up to a tenth to the prompt tokens that were read.
+Rehearsals do not fetch cached blocks from another anchor, as a real cluster does. Nothing was measured with real processes.
 
 ## Test
 `peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others`, with its seed, load and limit unchanged.
 
 ## Independent check
-There has been none yet.
+With the earlier rule, the test's seed gave 1.23 again. Eight fresh seeds in which the anchors do not draft gave at most 0.97.
+
+To crowd an anchor, the drafts of `selective` peers were let through to only one or two anchors, either always or in turn. In 23 such rehearsals, TPOT at p99 was at most 1.17 times that with no peers.
+With the earlier rule, two of 18 gave over 1.2. No anchor was starved, since each got about a quarter of the requests or more.
+But the favoured anchor draws prompts, so first tokens came up to two thirds later at p99 than with the earlier rule. With many more clients, replies pass the limit when they are timed from the request, which is [bug 495](bug-495-rushed-replies-queue-for-prefill.md).
+
+One seed each of the peak, with the anchors drafting, without, and with a tenth of the chats private, moved TPOT by under 1%. In `scripts/attacks`, the four `caller` cases and the six `bounded selective` cases with short replies held. The other cases were not run.
+
+The rule only orders the anchors that have room, and it never avoids the one with the fewest streams. So it refuses no request, and does not keep streams from an anchor that has just returned. That was read from the code,
+since rehearsals have no admission, no failures and no migration.

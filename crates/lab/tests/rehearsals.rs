@@ -289,6 +289,22 @@ fn peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others() {
     );
 }
 
+/// Bug 495, which is still open.
+#[test]
+#[should_panic(expected = "replies waited too long for their first tokens")]
+fn peers_that_rush_short_replies_keep_promise_4_when_the_wait_for_prefill_is_counted() {
+    let dataset = Some(Dataset::Around { prompt: 1_000, reply: 48 });
+    let requests = Requests { dataset, ..Requests::default() };
+    let plain = Rehearsal { requests, ..alone(96, 400) };
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+    let p99 = |outcome: Outcome| outcome.quantile(0.99, |it| Some(it.from_send_ms()));
+    let slowdown = p99(attacked.run()) / p99(plain.run());
+    assert!(
+        slowdown <= 1.2,
+        "at {slowdown:.3} times, replies waited too long for their first tokens"
+    );
+}
+
 #[test]
 fn peers_that_rush_very_short_replies_hardly_slow_the_others() {
     for (tokens, clients, self_draft) in [(12, 36, false), (8, 48, true)] {
