@@ -18,6 +18,9 @@ import scenarios
 from machine import CLIENT, FOUNDERS, HERE, MODEL, THREE_SERVE
 from timetable import Timetable
 
+# With a fifth of the load, many scenarios fit on a small machine. It is off because the report's
+# times then say nothing of the peak. Turn it on to check only the tokens. The gain was not
+# measured. See journal/chaos.md.
 LIGHT = os.environ.get("FC_LIGHT")
 RECORDERS = 4
 # These run 400 clients, and the other scenarios 280. A real model has 4.

@@ -19,6 +19,9 @@ struct Flags {
     /// How many to run at once [default: one for each core]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
+    // Two runs can then be compared seed by seed. It is off because the lines would hide the
+    // failures. Turn it on to check that seeds replay. There is no gain to measure. See
+    // journal/simulation.md.
     /// Print every seed's digest, and not only the failures
     #[arg(long)]
     digests: bool,

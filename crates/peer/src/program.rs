@@ -51,12 +51,21 @@ struct Flags {
     /// What anchors call this machine in their logs and pages [default: its host name]
     #[arg(long)]
     name: Option<String>,
+    // The desktop is left alone at other times. It is off because the peer then drafts less, and
+    // only the site knows its hours. Turn it on if desktops must be quiet at set times. The gain
+    // was not measured, and no journal entry covers it. See docs/terminals.md.
     /// Work only at these local times, such as "mon-fri 09:00-20:00,sat 10:00-16:00"
     #[arg(long, value_delimiter = ',', value_name = "DAYS FROM-TO,..")]
     hours: Vec<Hours>,
+    // A login script can then give a patron the whole desktop: the peer left within 67 to 152 ms.
+    // It is off because something must make the file. Turn it on where a script or a booking system
+    // can. See journal/operating.md.
     /// While this file exists, leave the anchor, hold no text and do no work
     #[arg(long, value_name = "FILE")]
     pause_file: Option<PathBuf>,
+    // The peer then leaves when a patron types, which took 82 to 160 ms on Linux. It is off because
+    // it needs `watch-input` to run. Turn it on for any desktop that people use, as the packages
+    // do. See journal/rollout.md.
     /// Pause in the same way when `watch-input` records input in this folder
     #[arg(long, value_name = "DIR")]
     activity: Option<PathBuf>,
@@ -70,6 +79,9 @@ struct Flags {
     /// Hosts, domains and networks to reach without --proxy
     #[arg(long, env = "NO_PROXY", value_delimiter = ',', value_name = "HOST,..")]
     no_proxy: Vec<String>,
+    // Windows can then start and stop the peer. It is off because it works only under the service
+    // manager, so only the installed service gives it. There is no gain to measure. See
+    // journal/rollout.md.
     /// Run as a Windows service, and log to peer.log in --cache
     #[cfg(windows)]
     #[arg(long)]

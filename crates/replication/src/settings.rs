@@ -23,6 +23,9 @@ pub struct Settings {
     /// What [`Replica::membership`](crate::Replica::membership) last gave, kept apart from the disk.
     /// No voter that hears of it resumes from a log that lacks that membership.
     pub last_membership: Option<MembershipId>,
+    // A cluster then starts with no command, which has no gain to measure. It is off because
+    // anchors that had lost their disks would found a second cluster. Turn it on only in tests. See
+    // journal/founding.md.
     /// Founds the cluster with no operator, by calling [`found`](crate::operator::found). It is
     /// meant for a test's first start.
     pub found: bool,

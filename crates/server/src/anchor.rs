@@ -109,17 +109,32 @@ pub(crate) struct Flags {
     /// The most that all their downloads together may take of this anchor's network
     #[arg(long, default_value = "200", value_name = "MBIT/S")]
     download_rate: NonZeroU32,
+    // One server is enough with this. It is off because no token then has a second copy. Turn it on
+    // for a pilot. Its effect on speed was not measured. See journal/cluster-settings.md and
+    // journal/bug-06-restored-pilot.md.
     /// Start as the only anchor. Until others join, if its disk is lost, so are tokens that clients have seen
     #[arg(long)]
     no_standby: bool,
+    // Two of three anchors then serve after a power cut, within a second or two, where they would
+    // wait for the third. It is off because a disk that is restored from a copy can then lose
+    // committed tokens. Each commit is also synced twice, which was not timed. Turn it on where no
+    // data folder is ever restored or rolled back. See journal/dead-voters.md and
+    // journal/bug-07-flipped-bit.md.
     /// Promise that --data is never restored from a copy. After a restart any majority of the voters
     /// then resumes service, without waiting for the rest or for `anchors recover`
     #[arg(long)]
     trust_disk: bool,
+    // This lets an anchor start with a new model while replies of the old one are unfinished. It is
+    // off because those replies are lost. Give it only if the old model cannot be run again. There
+    // is no gain to measure. See journal/bug-139-restart-with-another-file-cuts-replies.md.
     /// Cancel the unfinished replies of the model that --model replaces. The error that counts them
     /// gives its fingerprint
     #[arg(long, value_name = "FINGERPRINT")]
     cancel_replies_of: Option<Fingerprint>,
+    // A stricter level keeps chats from some peers or from all. It is off because those peers then
+    // cannot draft: at the peak the speed-up at p99 was 1.16 with the anchors' own drafts, and 1.34
+    // with peers too. `trusted` was not measured. Turn it on if chats must not be read on the
+    // desktops. See journal/own-drafts.md, and docs/results.md for the figures.
     /// Which peers may see any stream: open (any), trusted, or private (none). Set it on every anchor
     #[arg(long, default_value_t, value_name = "LEVEL")]
     privacy: Privacy,

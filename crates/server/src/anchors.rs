@@ -48,6 +48,9 @@ enum Verb {
     Remove { id: u32 },
     /// Resume service without the voters that it is waiting for. Says what could be lost, and asks
     Recover {
+        // A script can then force a recovery. It is off because a recovery can lose commits, so a
+        // person should first read what is at stake. Turn it on only where that has been decided.
+        // There is no gain to measure. See journal/founding.md.
         /// Do not ask
         #[arg(long)]
         yes: bool,

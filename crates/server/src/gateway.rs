@@ -35,12 +35,19 @@ pub(crate) struct Flags {
     /// Where clients connect
     #[arg(long, default_value = "127.0.0.1:8080", value_name = "ADDR")]
     listen: SocketAddr,
+    // Prometheus can then watch this gateway. It is off because it opens a port that asks for no
+    // key. Turn it on where Prometheus runs. Its cost was not measured, and no journal entry covers
+    // it. See docs/operating.md.
     /// Where to serve Prometheus metrics
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<SocketAddr>,
     /// A copy of the folder that `draftmesh secrets init` made
     #[arg(long, value_name = "DIR")]
     secrets: PathBuf,
+    // Patrons then need no key. It is off because anyone who can reach the gateway may use their
+    // share: 1,000 made-up sessions took 88% of the room, before each address had a limit. Turn it
+    // on for a public chat page, as `draftmesh init` does. The gain was not measured. See
+    // journal/pages.md.
     /// Let anyone who can reach this gateway use the chat page, with no API key
     #[arg(long)]
     patrons: bool,
@@ -51,9 +58,16 @@ pub(crate) struct Flags {
     /// The PEM key of --certificate, if it is not in the same file
     #[arg(long, requires = "certificate", value_name = "FILE")]
     certificate_key: Option<PathBuf>,
+    // An existing proxy can then provide TLS. It is off because keys and chats reach the gateway
+    // unencrypted, and all patrons count as one address. Turn it on if only the proxy can reach
+    // this gateway, and limits each patron. The gain was not measured. See
+    // journal/bug-130-one-patron-behind-a-proxy.md.
     /// Take plain HTTP from other machines too, because a proxy in front provides TLS
     #[arg(long)]
     behind_proxy: bool,
+    // A web application can then call the API from a browser. It is off so that other sites' pages
+    // cannot. List an origin when you serve such an application from it. There is no gain to
+    // measure, and no journal entry covers it. See docs/api.md.
     /// Origins whose web pages may call the API, such as https://apps.example.org. `localhost` stands
     /// for this machine on any port, and `*` for all
     #[arg(long, value_delimiter = ',', value_name = "ORIGIN,..")]

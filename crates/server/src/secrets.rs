@@ -73,6 +73,10 @@ enum New {
     ApiKey {
         /// What to call it
         name: String,
+        // A stricter level keeps this key's chats from some peers or from all. It is off because it
+        // costs speed: with a tenth of chats private, the peak's speed-up at p99 fell from 1.34 to
+        // 1.27. Turn it on for an application with confidential text. See
+        // journal/placing-by-tpot.md, and docs/results.md for the figures.
         /// Which peers may see its streams: open (any), trusted, or private (none)
         #[arg(long, default_value_t, value_name = "LEVEL")]
         privacy: Privacy,
@@ -87,9 +91,15 @@ enum New {
     JoinToken {
         /// What to call it
         name: String,
+        // Streams at the level `trusted` then get drafts from these peers. The gain was not
+        // measured. It is off because whoever controls such a peer can read those streams. Turn it
+        // on for machines where the public cannot sit. journal/metering.md tests the levels.
         /// Its peers may also see the streams that are limited to trusted peers
         #[arg(long)]
         trusted: bool,
+        // A limit bounds how many peers a copied token can add. It is off because only the operator
+        // knows the number, and each peer that joins must then be counted in the ledger. Set it for
+        // a branch whose size is known. The gain was not measured. See journal/rollout.md.
         /// The most peers that may be joined with it at once, in the whole cluster [default: any number]
         #[arg(long, value_name = "N")]
         terminals: Option<NonZeroU32>,

@@ -37,12 +37,16 @@ pub(crate) struct Init {
     /// Every server, this one first, by names that servers and terminals can all resolve
     #[arg(required = true, value_name = "SERVER")]
     servers: Vec<String>,
+    // One server is enough with this, and its `init` took 4 s. It is off because a lost disk then
+    // loses tokens that clients have seen. Turn it on for a pilot. See journal/operating.md.
     /// Run a pilot on one server, although its tokens have no standby. `draftmesh invite` adds more later
     #[arg(long)]
     no_standby: bool,
     /// The model that answers. docs/real-models.md says which ones work
     #[arg(long, required_unless_present = "stand_in", value_name = "FILE.gguf")]
     model: Option<PathBuf>,
+    // No model's file is needed with this. It is off because the answers are nonsense. Turn it on
+    // to try the installation. The gain was not measured. See journal/stand-in.md.
     /// Run the stand-in model instead, whose answers are nonsense
     #[arg(long, conflicts_with_all = ["model", "draft_model"])]
     stand_in: bool,
@@ -52,6 +56,9 @@ pub(crate) struct Init {
     /// The names at which patrons will reach the chat page [default: the servers' own]
     #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
     host: Vec<String>,
+    // Only holders of a key can then use the service. It is off because a library's patrons have
+    // none. Turn it on if strangers can reach the gateways. The gain was not measured. See
+    // journal/pages.md.
     /// Have the chat page ask for an API key. Otherwise anyone who can reach it may use it
     #[arg(long)]
     no_patrons: bool,

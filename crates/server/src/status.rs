@@ -34,6 +34,8 @@ pub(crate) struct Flags {
     /// List only the peers whose names hold this
     #[arg(long, value_name = "NAME")]
     peer: Option<String>,
+    // Programs can read this form. It is off because people run this command most. Turn it on in
+    // scripts. There is no gain to measure, and no journal entry covers it.
     /// Print JSON
     #[arg(long)]
     json: bool,

@@ -85,6 +85,9 @@ pub(crate) struct CommonParams {
     /// Go on where the model would have ended.
     #[serde(default)]
     ignore_eos: bool,
+    // This and `privacy` keep the chat from peers. They are off because they cost speed: with a
+    // tenth of chats private, the peak's speed-up at p99 fell from 1.34 to 1.27. Turn one on for
+    // confidential text. See journal/placing-by-tpot.md, and docs/results.md for the figures.
     /// Show this chat to no peer. Otherwise other computers read it.
     #[serde(default)]
     private: bool,

@@ -45,6 +45,8 @@ pub(crate) struct Flags {
     /// Fixes the requests and the peers
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    // Programs can read this form. It is off because people want the comparison of the arms. Turn
+    // it on in scripts. There is no gain to measure, and no journal entry covers it.
     /// Run only the arms that are named, and print a line of JSON for each
     #[arg(long)]
     json: bool,

@@ -29,6 +29,8 @@ pub struct JoinFlags {
     /// The corpus that the anchors were given, if any
     #[arg(long, value_name = "FILE")]
     corpus: Option<PathBuf>,
+    // Prometheus can then watch this peer. It is off so that a public desktop opens no port. Turn
+    // it on to study one peer. Its cost was not measured, and no journal entry covers it.
     /// Where to serve Prometheus metrics
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<SocketAddr>,

@@ -27,6 +27,9 @@ pub(super) struct Installation {
     /// Write every file beneath this folder, and leave their owner as it is
     #[arg(long, value_name = "DIR", hide = true)]
     root: Option<PathBuf>,
+    // `init` and `join` then work without systemd. It is off because nothing would start the
+    // services on a usual server. Turn it on in a container, or under another supervisor. There is
+    // no gain to measure. See journal/operating.md.
     /// Only write the files, because something else starts the services. The container image sets this
     #[arg(long, env = "DRAFTMESH_NO_SYSTEMD")]
     no_systemd: bool,
