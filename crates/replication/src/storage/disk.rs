@@ -17,6 +17,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Opens a file, which is created empty if there is none.
     fn open(&self, name: &str) -> io::Result<Box<dyn StorageBackend>>;
 
+    /// Makes later reads of a file return what is really on the disk.
+    fn drop_cache(&self, name: &str) -> io::Result<()>;
+
     /// The names of all files.
     fn list(&self) -> io::Result<Vec<String>>;
 
@@ -131,6 +134,15 @@ impl Disk for Folder {
         file.set_permissions(Permissions::from_mode(OWNER_ONLY)).ok();
         self.sync_names()?;
         Ok(Box::new(FileBackend::new(file)))
+    }
+
+    fn drop_cache(&self, name: &str) -> io::Result<()> {
+        let file = File::open(self.path.join(name))?;
+        // Only clean pages can be dropped.
+        file.sync_data()?;
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

@@ -31,6 +31,7 @@ struct Drive {
     delay: Duration,
     changes_until_failure: Option<u64>,
     ignores_syncs: bool,
+    fails_next_sync: bool,
     size: Option<usize>,
 }
 
@@ -39,6 +40,8 @@ struct File {
     bytes: Vec<u8>,
     /// How to take back each change since the last sync.
     unsynced: Vec<Undo>,
+    /// What is durable, if a failed sync has left changes in `bytes` that will never be written.
+    behind_cache: Option<Vec<u8>>,
 }
 
 #[derive(Debug)]
@@ -49,13 +52,31 @@ struct Undo {
 }
 
 impl File {
+    fn holding(bytes: Vec<u8>) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
     fn durable(&self) -> Vec<u8> {
+        if let Some(durable) = &self.behind_cache {
+            return durable.clone();
+        }
         let mut bytes = self.bytes.clone();
         for undo in self.unsynced.iter().rev() {
             bytes.resize(undo.length, 0);
             bytes[undo.offset..][..undo.bytes.len()].copy_from_slice(&undo.bytes);
         }
         bytes
+    }
+
+    fn sync(&mut self) {
+        if let Some(durable) = &mut self.behind_cache {
+            durable.resize(self.bytes.len(), 0);
+            for Undo { offset, bytes, .. } in &self.unsynced {
+                let changed = durable.iter_mut().zip(&self.bytes).skip(*offset).take(bytes.len());
+                changed.for_each(|(durable, cached)| *durable = *cached);
+            }
+        }
+        self.unsynced.clear();
     }
 
     fn about_to_change(&mut self, start: usize, end: usize) {
@@ -89,6 +110,11 @@ impl MemoryDisk {
     /// Lets this many more writes, syncs and changes of name succeed, and fails all that follow.
     pub fn fail_after(&self, changes: u64) {
         lock(&self.0).changes_until_failure = Some(changes);
+    }
+
+    /// Fails one sync. As on Linux, its changes can still be read, but no later sync writes them.
+    pub fn fail_next_sync(&self) {
+        lock(&self.0).fails_next_sync = true;
     }
 
     /// Has the disk report this size. A write beyond it still succeeds, and shows in `bytes_used`.
@@ -126,7 +152,7 @@ impl MemoryDisk {
 
     /// Loses power, and comes back as `copy`.
     pub fn roll_back(&self, copy: &DiskCopy) {
-        let file = |bytes: &Vec<u8>| Mutex::new(File { bytes: bytes.clone(), unsynced: vec![] });
+        let file = |bytes: &Vec<u8>| Mutex::new(File::holding(bytes.clone()));
         let mut drive = lock(&self.0);
         drive.files =
             copy.0.iter().map(|(name, bytes)| (name.clone(), file(bytes).into())).collect();
@@ -169,6 +195,16 @@ impl Disk for MemoryDisk {
         }
         let file = drive.files.entry(name.to_owned()).or_default().clone();
         Ok(Box::new(Handle { disk: self.clone(), file, power_losses: drive.power_losses }))
+    }
+
+    fn drop_cache(&self, name: &str) -> io::Result<()> {
+        let drive = lock(&self.0);
+        let mut file = lock(drive.files.get(name).ok_or(io::ErrorKind::NotFound)?);
+        if file.behind_cache.is_some() {
+            file.sync();
+            *file = File::holding(file.durable());
+        }
+        Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -239,9 +275,15 @@ impl StorageBackend for Handle {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        if std::mem::take(&mut lock(&self.disk.0).fails_next_sync) {
+            let mut file = lock(&self.file);
+            file.behind_cache = Some(file.durable());
+            file.unsynced.clear();
+            return Err(io::Error::from(io::ErrorKind::StorageFull).into());
+        }
         self.change(|file, drive| {
             if !drive.ignores_syncs {
-                file.unsynced.clear();
+                file.sync();
             }
         })
     }

@@ -111,6 +111,28 @@ fn a_lone_replica_loses_nothing_wherever_a_write_is_cut_short() {
     }
 }
 
+/// Bug 520.
+#[test]
+fn replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot() {
+    for size in [1, 3] {
+        let mut cluster = Cluster::new(size, 11);
+        for anchor in cluster.anchors() {
+            cluster.configure(anchor, |settings| settings.compact_every = ms(1_000_000));
+        }
+        // Later commits never write a page again if one entry fills it.
+        cluster.set_bulk(10_000);
+        cluster.recovers();
+        cluster.anchors().for_each(|anchor| cluster.disk(anchor).fail_next_sync());
+        for anchor in cluster.anchors() {
+            cluster.until(|cluster| cluster.failure(anchor).is_some());
+            cluster.start(anchor);
+        }
+        cluster.recovers();
+        cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+        cluster.recovers();
+    }
+}
+
 #[test]
 fn each_replica_in_turn_comes_back_from_an_empty_disk() {
     let mut cluster = Cluster::serving(3, 9);
