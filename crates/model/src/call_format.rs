@@ -212,31 +212,38 @@ impl CallFormat {
 impl ParameterTags {
     /// The arguments for `tool` with which `text` begins, as a JSON object, and what follows them.
     fn read<'a>(&self, tool: &str, mut text: &'a str) -> Option<(String, &'a str)> {
-        let mut tagged = Vec::new();
+        // The last of two arguments with one key counts.
+        let mut tagged = Map::new();
         while begins_with(text, &self.open)? {
             let (key, rest) = text[self.open.len()..].split_once(&self.separator)?;
             let (value, rest) = rest.split_once(&self.close)?;
-            tagged.push((key, value));
+            tagged.insert(key.into(), value.into());
             text = rest;
         }
-        let member = |(key, value): (&str, _)| (key.into(), self.value(tool, key, value));
-        Some((
-            Value::Object(tagged.into_iter().map(member).collect::<Map<_, _>>()).to_string(),
-            text,
-        ))
+        let members = tagged.iter().filter_map(|(key, value)| {
+            Some(format!("{}:{}", quoted(key), self.to_json(tool, key, value.as_str()?)))
+        });
+        Some((format!("{{{}}}", Vec::from_iter(members).join(",")), text))
     }
 
-    /// Parses an argument's value. Python's `True`, `False` and `None` are accepted, since
-    /// templates write them that way and models may copy that.
-    fn value(&self, tool: &str, key: &str, text: &str) -> Value {
+    /// An argument's value as JSON. What is JSON already stays as it is, since parsing would round
+    /// its numbers. Python's `True`, `False` and `None` are accepted, since templates write them
+    /// that way and models may copy that.
+    fn to_json(&self, tool: &str, key: &str, text: &str) -> String {
         let declared = self.texts.iter().find(|it| it.tool == tool && it.key == key);
         match (declared, text) {
-            (None | Some(TextParameter { is_nullable: true, .. }), "null" | "None") => Value::Null,
-            (Some(_), _) => text.into(),
-            (None, "True" | "False") => (text == "True").into(),
-            (None, _) => serde_json::from_str(text).unwrap_or_else(|_| text.into()),
+            (None | Some(TextParameter { is_nullable: true, .. }), "null" | "None") => {
+                "null".into()
+            }
+            (None, "True" | "False") => text.to_lowercase(),
+            (None, _) if serde_json::from_str::<IgnoredAny>(text).is_ok() => text.into(),
+            _ => quoted(text),
         }
     }
+}
+
+fn quoted(text: &str) -> String {
+    Value::from(text).to_string()
 }
 
 /// The JSON object with which `text` begins, if it is whole, and what follows it.

@@ -166,6 +166,21 @@ fn calls_that_are_written_as_the_template_writes_them_are_allowed_and_read() {
     }
 }
 
+/// Bug 528.
+#[test]
+fn a_number_between_tags_reaches_the_client_as_the_model_wrote_it() {
+    let schema = r#"{"properties": {"id": {"type": "number"}}}"#;
+    let (_, calls) = second_turn(&calling(TAGGED_ARGUMENTS), schema, false);
+    let tags = calls.parameters.clone().unwrap();
+    for value in ["12345678901234567890123", "1e999", "[0.10000000000000000001]"] {
+        let argument = format!("{}id{}{value}{}", tags.open, tags.separator, tags.close);
+        let text = format!("{}find{}{argument}{}", calls.open, calls.middle, calls.close);
+        let format = ReplyFormat { calls: Some(Box::new(calls.clone())), ..Default::default() };
+        let parts = ReplyParser::new(format, 0, 0).push(text);
+        assert_eq!(parts.calls[0].arguments, format!(r#"{{"id":{value}}}"#));
+    }
+}
+
 #[test]
 fn a_model_may_leave_out_a_calls_id() {
     let arguments_text = r#"{"title": "", "shelf": "7"}"#;
