@@ -185,8 +185,7 @@ impl Connection {
                     self.correct_membership().await?;
                     self.review_holds().await?;
                 }
-                Some(answer) = self.answers.join_next() => {
-                    let answer = answer.expect("opening a stream never panics");
+                Some(answer) = next_result(&mut self.answers) => {
                     if let ToGateway::Tokenized { request_id, .. } = &answer {
                         self.working.remove(request_id);
                     }
@@ -204,9 +203,7 @@ impl Connection {
                     }
                     self.send(answer).await?;
                 }
-                Some(prepared) = self.preparing.join_next() => {
-                    let (request_id, lookup, request) =
-                        prepared.expect("preparing a request never panics");
+                Some((request_id, lookup, request)) = next_result(&mut self.preparing) => {
                     self.working.remove(&request_id);
                     let request = request.map(|request| request.sent_by(self.gateway));
                     self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
@@ -215,8 +212,8 @@ impl Connection {
                     self.say_working = Instant::now() + SAY_WORKING_EVERY;
                     self.send(ToGateway::Working(self.working.iter().copied().collect())).await?;
                 }
-                Some(report) = self.reports.join_next() => {
-                    if let Some(report) = report.expect("making a report never panics") {
+                Some(report) = next_result(&mut self.reports) => {
+                    if let Some(report) = report {
                         self.send(report).await?;
                     }
                 }
@@ -502,6 +499,15 @@ async fn open(
     ToGateway::Answer { request_id, outcome }
 }
 
+/// Never returns if a task has been cancelled, since only the end of the runtime does that. The
+/// caller's own task is then about to be cancelled too.
+async fn next_result<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T> {
+    match tasks.join_next().await? {
+        Err(error) if error.is_cancelled() => std::future::pending().await,
+        ended => Some(ended.expect("no gateway's request causes a panic")),
+    }
+}
+
 async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
     let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
@@ -521,5 +527,20 @@ fn to_delivery(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
         from: committed.from(),
         pieces: committed.tokens().iter().enumerate().map(piece).collect(),
         end: committed.end(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 529.
+    #[test]
+    fn a_link_does_not_panic_when_the_runtime_ends_its_requests_first() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let mut requests = JoinSet::new();
+        requests.spawn_on(std::future::pending::<()>(), runtime.handle());
+        drop(runtime);
+        assert_eq!(next_result(&mut requests).now_or_never(), None);
     }
 }
