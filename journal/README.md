@@ -361,6 +361,9 @@ since changed; [a table below](#old-words) translates them.
 - [500](bug-500-full-shared-memory-loses-the-count.md): a gateway that ran while shared memory was full left its responses in progress.
 - [501](bug-501-compose-file-outside-the-specification.md): `compose.yml` had a mount option that the specification does not allow there.
 - [510](bug-510-count-outgrows-a-limit-on-files.md): a limit on the size of files stopped a gateway that had run for long.
+- [520](bug-520-restart-after-a-failed-sync.md): an anchor that restarted after a failed sync lost its ledger at the next reboot.
+- [528](bug-528-tagged-argument-is-rounded.md): a tool's number was rounded if the model wrote it between tags.
+- [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -1,0 +1,23 @@
+# Bug 520: an anchor that restarted after a failed sync lost its ledger at the next reboot
+
+## How it showed
+An independent tester of the core found it, with real processes. The three anchors' disks were thin volumes in one pool. The pool filled, their syncs failed, and they exited, as they should.
+Space was freed, and they were started again and served. After an orderly reboot, each found its log corrupt and emptied its disk. All 906 confirmed responses were gone.
+That happened in three of four runs, and the fourth needed a forced recovery. A lone anchor needs only one such error, as the test shows.
+
+## Cause
+When a sync fails, Linux marks its pages clean and keeps them in the cache. The restarted anchor read the failed commit from there, and found its checksums good.
+Later syncs succeeded without writing those pages, and every later commit pointed to them. So until the next compaction, no commit on the disk itself was whole.
+
+## Fix
+Before it opens its log, an anchor syncs the file and has the kernel drop it from the cache. It then reads what a loss of power would have left, and the failed commit is rolled back. No one had been told of that commit.
+A snapshot needs nothing of the kind, because no log names one whose sync has failed.
+
+Copying the log to a new file would not depend on the kernel's taking advice. But it needs room for a second log just when the disk has been full, so it was not chosen.
+The cache is dropped only on Linux.
+
+## Test
+`replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot` fails without the fix. The simulated disk has learnt this fault for it.
+
+## Cost
+Every start reads the log from the disk, where a restart used to find it in memory. A log is compacted at about 128 MiB. That was not timed.
