@@ -4,6 +4,7 @@
 An independent tester of the core found it, with real processes. The three anchors' disks were thin volumes in one pool. The pool filled, their syncs failed, and they exited, as they should.
 Space was freed, and they were started again and served. After an orderly reboot, each found its log corrupt and emptied its disk. All 906 confirmed responses were gone.
 That happened in three of four runs, and the fourth needed a forced recovery. A lone anchor needs only one such error, as the test shows.
+It was worse if the anchors were restarted every 2 s while the pool stayed full, as the packaged unit does. Three runs of three then lost everything at the reboot, since opening a log also commits.
 
 ## Cause
 When a sync fails, Linux marks its pages clean and keeps them in the cache. The restarted anchor read the failed commit from there, and found its checksums good.

@@ -138,8 +138,9 @@ impl Disk for Folder {
 
     fn drop_cache(&self, name: &str) -> io::Result<()> {
         let file = File::open(self.path.join(name))?;
-        // Only clean pages can be dropped.
-        file.sync_data()?;
+        // Only clean pages can be dropped. A sync that fails cleans them too, and its error may be
+        // one that an earlier run left behind.
+        file.sync_data().ok();
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
