@@ -110,7 +110,8 @@ pub(crate) async fn watch_aside(node: &Node, disk: &Arc<dyn Disk>) -> Result<Inf
     if node.has_aside.load(Ordering::Relaxed) {
         let mut led = Instant::now();
         while node.log.summary().branch().is_none_or(|own| Some(own) != node.log.branch()) {
-            if node.status.borrow().leader.is_some() {
+            // A replica hears nothing from its leader while it installs that leader's snapshot.
+            if node.status.borrow().leader.is_some() || node.log.is_installing() {
                 led = Instant::now();
             } else if led.elapsed() > TAKE_BACK_AFTER {
                 return Err(Error::Recovering);

@@ -340,6 +340,10 @@ impl Log {
         outcome
     }
 
+    pub(crate) fn is_installing(&self) -> bool {
+        lock(&self.0.memory).installs > 0
+    }
+
     /// Switches to the file `fresh`, keeping only the entries after `snapshot`. Returns the old
     /// file.
     pub(super) async fn move_to(

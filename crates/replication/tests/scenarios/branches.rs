@@ -370,6 +370,19 @@ fn a_recovery_completes_although_a_voter_takes_longer_than_a_turn_to_set_its_log
     assert!(has_served);
 }
 
+/// Bug 541.
+#[test]
+fn a_voter_rejoins_after_a_recovery_although_the_snapshot_takes_long_to_install() {
+    let (mut cluster, source) = ordered_beside_voters_that_must_copy(3, 12);
+    let slow = cluster.others(source).last().unwrap();
+    cluster.disk(slow).set_delay(ms(6_000));
+    cluster.heal();
+    cluster.run(ms(180_000));
+    let restarts = cluster.take_restarts();
+    assert!(restarts.iter().all(|(_, why)| *why == Error::Forked), "{restarts:?}");
+    assert!(cluster.anchors().all(|it| cluster.state(it).kept == ["on every disk", "alone"]));
+}
+
 #[test]
 fn a_voter_keeps_its_log_in_place_while_the_others_wait_for_the_operator() {
     let (mut cluster, source) = ordered_beside_voters_that_must_copy(5, 13);
