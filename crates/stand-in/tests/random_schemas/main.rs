@@ -109,6 +109,17 @@ fn a_negated_class_excludes_quotes_and_backslashes() {
     assert_allows_only_the_first(elsewhere, &texts);
 }
 
+/// Bug 542.
+#[test]
+fn a_dot_or_a_space_allows_only_what_it_does_in_javascript() {
+    let allows = |pattern, texts| assert_allows_only_the_first(json!({"pattern": pattern}), texts);
+    allows("^a.$", &[r#""a\"""#, r#""a\r""#, r#""a\n""#, "\"a\u{2028}\"", "\"a\u{2029}\""]);
+    allows(r"^(.|\r)$", &[r#""\r""#, r#""\n""#]);
+    allows(r"^\s$", &[r#""\t""#, "\"\u{85}\""]);
+    allows(r"^\S$", &["\"é\"", "\"\u{feff}\""]);
+    allows(r#"^[^\s"]$"#, &["\"é\"", "\"\u{feff}\"", r#""\"""#]);
+}
+
 #[test]
 fn a_date_or_a_time_is_one_that_exists() {
     let format = |name| json!({"type": "string", "format": name});

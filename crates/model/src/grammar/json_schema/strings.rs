@@ -1,7 +1,5 @@
 //! Adjusting patterns and formats, where llguidance would allow strings that they do not.
 
-use std::ops::Range;
-
 use regex_syntax::ast::parse::Parser;
 use regex_syntax::ast::{Ast, ClassSet, ClassSetBinaryOpKind, ClassSetItem, Visitor, visit};
 use serde_json::{Map, Value, json};
@@ -10,6 +8,11 @@ use serde_json::{Map, Value, json};
 /// and `\\` whether or not the class holds those. Leaving out this control character, which no one
 /// wants in a reply, prevents that.
 const LEFT_OUT: char = '\x17';
+
+/// JSON Schema's patterns are those of JavaScript, whose `.` matches less than that of Rust.
+const DOT: &str = r"[^\n\r\x{2028}\x{2029}]";
+/// The characters that only one of those two languages counts as white space.
+const DISPUTED_SPACES: &str = r"\x{85}\x{feff}";
 
 /// Matches a date unless it is the 29th of February in a common year.
 const REAL_DAY: &str = "^(.{5}(1|0[^2]|02-([01]|2[0-8]))|..(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)";
@@ -48,48 +51,64 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
     }
 }
 
-/// Takes [`LEFT_OUT`] from each class that llguidance would widen. This only reads the pattern's
-/// syntax, which takes time in proportion to its length.
+/// Replaces each class that would allow too much. This only reads the pattern's syntax, and takes
+/// time in proportion to its length.
 fn narrow_classes(pattern: &str) -> String {
-    let mut narrowed = llguidance::regex_to_lark(pattern, "dw");
-    let syntax = Parser::new().parse(&narrowed).ok();
-    let classes = syntax.and_then(|it| visit(&it, WidenedClasses::default()).ok());
-    let Some(classes) = classes.filter(|classes| !classes.is_empty()) else {
-        return pattern.into();
-    };
-    for class in classes.into_iter().rev() {
-        narrowed.insert_str(class.end, &format!(r"--\x{:02x}]", LEFT_OUT as u8));
-        narrowed.insert(class.start, '[');
-    }
-    narrowed
+    let text = llguidance::regex_to_lark(pattern, "dw");
+    let visitor = NarrowedClasses { text: &text, narrowed: String::new(), copied_bytes: 0 };
+    let narrowed = Parser::new().parse(&text).ok().and_then(|it| visit(&it, visitor).ok());
+    narrowed.unwrap_or_else(|| pattern.into())
 }
 
-/// Where a pattern can match [`LEFT_OUT`], but perhaps not both a quote and a backslash. A literal
-/// counts too, since it could be merged with a class that is its alternative.
-#[derive(Default)]
-struct WidenedClasses(Vec<Range<usize>>);
+/// Copies a pattern with its classes narrowed. Fails if none had to be.
+struct NarrowedClasses<'a> {
+    text: &'a str,
+    narrowed: String,
+    copied_bytes: usize,
+}
 
-impl Visitor for WidenedClasses {
-    type Output = Vec<Range<usize>>;
+impl Visitor for NarrowedClasses<'_> {
+    type Output = String;
     type Err = ();
 
     fn visit_pre(&mut self, syntax: &Ast) -> Result<(), ()> {
-        let is_widened = match syntax {
-            Ast::Literal(literal) => literal.c == LEFT_OUT,
-            Ast::ClassUnicode(_) => true,
-            Ast::ClassBracketed(class) => {
-                let has =
-                    |it, guess| holds(&class.kind, it, guess != class.negated) != class.negated;
-                has(LEFT_OUT, true) && !(has('"', false) && has('\\', false))
-            }
-            _ => false,
+        let (start, end) = (syntax.span().start.offset, syntax.span().end.offset);
+        let class = &self.text[start..end];
+        let mut left_out = String::new();
+        if is_widened(syntax) {
+            left_out += &format!(r"\x{:02x}", LEFT_OUT as u8);
+        }
+        if matches!(syntax, Ast::ClassPerl(_) | Ast::ClassBracketed(_))
+            && (class.contains(r"\s") || class.contains(r"\S"))
+        {
+            left_out += DISPUTED_SPACES;
+        }
+        let replacement = match syntax {
+            Ast::Dot(_) => DOT.into(),
+            _ if left_out.is_empty() => return Ok(()),
+            _ => format!("[{class}--{left_out}]"),
         };
-        self.0.extend(is_widened.then(|| syntax.span().start.offset..syntax.span().end.offset));
+        self.narrowed.extend([&self.text[self.copied_bytes..start], &replacement]);
+        self.copied_bytes = end;
         Ok(())
     }
 
-    fn finish(self) -> Result<Self::Output, ()> {
-        Ok(self.0)
+    fn finish(self) -> Result<String, ()> {
+        (self.copied_bytes > 0).then(|| self.narrowed + &self.text[self.copied_bytes..]).ok_or(())
+    }
+}
+
+/// Whether this can match [`LEFT_OUT`], but perhaps not both a quote and a backslash. A literal
+/// counts too, since it could be merged with a class that is its alternative.
+fn is_widened(syntax: &Ast) -> bool {
+    match syntax {
+        Ast::Literal(literal) => literal.c == LEFT_OUT,
+        Ast::ClassUnicode(_) => true,
+        Ast::ClassBracketed(class) => {
+            let has = |it, guess| holds(&class.kind, it, guess != class.negated) != class.negated;
+            has(LEFT_OUT, true) && !(has('"', false) && has('\\', false))
+        }
+        _ => false,
     }
 }
 
