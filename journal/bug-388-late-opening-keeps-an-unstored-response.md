@@ -12,8 +12,8 @@ A gateway takes on the erasure when it begins to follow the stream. If the openi
 
 ## What was considered
 The gateway could report the client's departure after a timeout too. But the ledger ignores that for a stream that it has yet to open, and a request that was refused may repeat the key of a stored response, which must not be erased.
-It would be sounder for the opening itself to tell the ledger that the stream is unstored. That changes the link and the ledger's state, and has not been tried.
-Nor would it be enough: a stream that has no reader yet may have a client that waits on a paused gateway ([bug 81](bug-81-pause-before-the-answer.md)), so the ledger must still hear that the client has gone, perhaps before it has opened the stream.
+It would be sounder for the opening itself to tell the ledger that the stream is unstored. Since [bug 472](bug-472-repeat-unknown-to-the-ledger.md), one that has a key does so, but that has not been used to erase it.
+It is not enough by itself: a stream that has no reader yet may have a client that waits on a paused gateway ([bug 81](bug-81-pause-before-the-answer.md)), so the ledger must still hear that the client has gone, perhaps before it has opened the stream.
 
 ## Test
 `an_unstored_response_is_erased_although_it_was_opened_too_late_for_its_client` is expected to fail.

@@ -19,4 +19,4 @@ steadily for 2 s or has exited. So a repeat that the gateway refuses, or a secon
 
 ## Cost
 If a gateway dies unseen within 2 s of asking, and the client does not return, the response can be kept for `--retention`, as it is when a gateway dies while it sends one. The ledger's state has changed.
-What the fix leaves is [bug 472](bug-472-repeat-unknown-to-the-ledger.md).
+What the fix left is [bug 472](bug-472-repeat-unknown-to-the-ledger.md), since which the ledger notes each reader that has asked, and not only its gateway.

@@ -33,7 +33,7 @@ use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{
     FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
 };
-use protocol::{AccountId, CallerId, Position, StreamId};
+use protocol::{AccountId, CallerId, Position, ReaderId, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -185,6 +185,10 @@ impl Upstream {
         self.ids().fresh_stream()
     }
 
+    pub(crate) fn fresh_reader(&self) -> ReaderId {
+        ReaderId(self.fresh_id().0 as u64)
+    }
+
     /// Starts the stream that `opening` describes, or finds it, and follows it.
     ///
     /// `pay` is told how many tokens the stream has already, before any is fetched, and may refuse. It is
@@ -246,7 +250,7 @@ impl Upstream {
         let mut reply =
             Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, began);
         if unstored {
-            reply.erase_afterwards(repeatable, asked);
+            reply.erase_afterwards(opening.reader, asked);
         }
         reply.charged_to = Some(caller.account());
         reply.caller = caller;
@@ -293,7 +297,7 @@ impl Upstream {
     ) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Act { request_id, stream, action, caller };
         match action {
-            StreamAction::Hold(_) | StreamAction::Attach(_) => {
+            StreamAction::Hold(..) | StreamAction::Attach(_) => {
                 self.ask_for_a_reader(stream, request).await
             }
             _ => retry::ask(self, request, self.round_robin()).await,
@@ -301,8 +305,8 @@ impl Upstream {
     }
 
     /// The action that finds a stream whose tokens a client is going to read.
-    pub(crate) fn hold(&self) -> StreamAction {
-        StreamAction::Hold(self.ids().gateway())
+    pub(crate) fn hold(&self, reader: Option<ReaderId>) -> StreamAction {
+        StreamAction::Hold(self.ids().gateway(), reader)
     }
 
     /// Has any anchor run its tokenizer.

@@ -14,7 +14,7 @@ use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Exit, Opened, Refusal, StreamAction};
 use protocol::{
     AccountId, Address, AnchorId, Append, Epoch, GatewayId, JoinTokenId, LoadReport, PeerSupply,
-    StreamId,
+    ReaderId, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +29,8 @@ pub(crate) enum Command {
     /// admit or refuse.
     Submit(StreamRequest),
     /// Finds a stream whose request has been repeated, and notes that it is still wanted, and by
-    /// which gateway.
-    Resume(StreamId, AccountId, GatewayId),
+    /// which gateway and reader.
+    Resume(StreamId, AccountId, GatewayId, Option<ReaderId>),
     Decide(Decisions),
     /// Cancels or erases a stream, unless the account that asks has had its key revoked.
     Act(StreamId, StreamAction, Option<AccountId>),

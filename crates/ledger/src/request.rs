@@ -7,7 +7,7 @@ use bytes::Bytes;
 use model::{Chat, Fingerprint, Logprobs, Request, Role, Token};
 use protocol::drafting::TicketKey;
 use protocol::serving::{OpenStream, Origin};
-use protocol::{AccountId, CacheScope, ChatId, GatewayId, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, ChatId, GatewayId, Privacy, ReaderId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::LoadedModel;
@@ -27,6 +27,7 @@ pub struct Lookup {
     pub(crate) stream: StreamId,
     pub(crate) account: AccountId,
     pub(crate) gateway: GatewayId,
+    pub(crate) reader: Option<ReaderId>,
     pub(crate) body: BodyDigest,
     pub(crate) resuming: bool,
 }
@@ -39,6 +40,7 @@ impl Lookup {
             stream: opening.stream,
             account: opening.account,
             gateway,
+            reader: opening.reader,
             body,
             resuming: opening.resuming,
         }
@@ -65,6 +67,7 @@ pub struct StreamRequest {
     pub(crate) account: AccountId,
     /// The gateway that sent it.
     pub(crate) gateway: GatewayId,
+    pub(crate) reader: Option<ReaderId>,
     pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) body: BodyDigest,
     pub(crate) chat: ChatId,
@@ -109,6 +112,7 @@ impl StreamRequest {
             stream,
             account: opening.account,
             gateway: GatewayId::default(),
+            reader: opening.reader,
             at_once: opening.at_once,
             body: BodyDigest::of(opening, chat),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
@@ -139,8 +143,8 @@ impl StreamRequest {
     }
 
     pub(crate) fn lookup(&self) -> Lookup {
-        let Self { stream, account, gateway, body, resuming, .. } = *self;
-        Lookup { stream, account, gateway, body, resuming }
+        let Self { stream, account, gateway, reader, body, resuming, .. } = *self;
+        Lookup { stream, account, gateway, reader, body, resuming }
     }
 
     /// The id of a request's [`CacheScope`].

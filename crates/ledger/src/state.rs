@@ -358,12 +358,14 @@ impl State {
             Command::Join(join) => self.join(join, events),
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request),
-            Command::Resume(_, account, _) | Command::Act(_, _, Some(account))
+            Command::Resume(_, account, ..) | Command::Act(_, _, Some(account))
                 if self.grants.is_revoked(account) =>
             {
                 Outcome::Answer(Err(Refusal::Revoked))
             }
-            Command::Resume(stream, _, gateway) => Outcome::Answer(self.resume(stream, gateway)),
+            Command::Resume(stream, _, gateway, reader) => {
+                Outcome::Answer(self.resume(stream, gateway, reader))
+            }
             Command::Decide(round) => self.decide(round, events),
             Command::Act(stream, action, account) => {
                 Outcome::Answer(self.act(stream, action, account.unwrap_or_default()))
@@ -464,7 +466,8 @@ impl State {
             return Outcome::Answer(Err(Refusal::Unavailable));
         }
         if let Some(answer) = self.find(request.lookup()).transpose() {
-            return Outcome::Answer(answer.and_then(|_| self.resume(stream, request.gateway)));
+            let resume = |_| self.resume(stream, request.gateway, request.reader);
+            return Outcome::Answer(answer.and_then(resume));
         }
         if !self.is_pending(stream) {
             self.refusals.remove(stream);
@@ -492,7 +495,8 @@ impl State {
             StreamAction::Erase => self.erase(stream, account),
             StreamAction::Attach(reader) => self.attach(stream, reader),
             StreamAction::Detach { reader, sent } => self.detach(stream, reader, sent),
-            StreamAction::Hold(gateway) => {
+            StreamAction::Hold(gateway, reader) => {
+                self.expect_again(stream, gateway, reader);
                 self.hold_for_a_reader(stream, gateway);
                 return self.describe_to(stream, gateway);
             }

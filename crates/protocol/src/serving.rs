@@ -194,8 +194,8 @@ pub enum StreamAction {
         sent: Sent,
     },
     /// Note that a client of this gateway is about to read its tokens. If it is unfinished, it is then not
-    /// given up before that gateway has been asked.
-    Hold(GatewayId),
+    /// given up before that gateway has been asked. The reader is as in [`OpenStream::reader`].
+    Hold(GatewayId, Option<ReaderId>),
 }
 
 /// What a reader of an unstored stream had been sent when it was done.
@@ -236,6 +236,9 @@ pub struct OpenStream {
     pub resuming: bool,
     /// Run it to its end even if no one follows it.
     pub background: bool,
+    /// The reader that will be [attached](StreamAction::Attach), if the stream is not to be stored and its
+    /// client can come back for it.
+    pub reader: Option<ReaderId>,
     /// Data that a gateway will need to describe the stream later. The ledger stores it without
     /// reading it.
     pub label: Bytes,
@@ -256,6 +259,7 @@ impl OpenStream {
             privacy: Privacy::Open,
             resuming: false,
             background: false,
+            reader: None,
             label: Bytes::new(),
         }
     }

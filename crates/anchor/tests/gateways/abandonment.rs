@@ -123,7 +123,7 @@ fn a_stream_is_revived_for_a_reader_that_came_after_its_first_gateway_had_exited
         let _bystander = linked(elsewhere(9)).await;
         drop((holding_a_stream(lock.gateway).await, lock));
         let (mut reader, stream) = (linked(elsewhere(8)).await, StreamId(1));
-        let action = StreamAction::Hold(elsewhere(8));
+        let action = StreamAction::Hold(elsewhere(8), None);
         reader.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
         assert!(!reader.answer().await.unwrap().abandoned);
         drop(reader);

@@ -17,6 +17,7 @@ mod slow_disks;
 mod stale_copies;
 mod stuck;
 mod timing;
+mod unstored;
 mod upgrade;
 
 use std::collections::BTreeMap;

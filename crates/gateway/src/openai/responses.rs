@@ -107,6 +107,7 @@ async fn start(
     let (opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
     let opening = OpenStream {
         background: label.background,
+        reader: (repeatable && !label.store).then(|| gateway.upstream.fresh_reader()),
         label: protocol::encode(label).into(),
         ..opening
     };

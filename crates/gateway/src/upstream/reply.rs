@@ -6,7 +6,7 @@ use model::{Finish, ReplyParts, ReplyText, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
-use protocol::{CallerId, Position, StreamId};
+use protocol::{CallerId, Position, ReaderId, StreamId};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::yield_now;
@@ -139,10 +139,10 @@ impl Reply {
         reply
     }
 
-    /// Has the stream erased once its receipt is dropped. If the stream is `repeatable` and the receipt
+    /// Has the stream erased once its receipt is dropped. If the ledger expects a `reader` and the receipt
     /// was not confirmed, its client has the grace period to come back first.
-    pub(crate) fn erase_afterwards(&mut self, repeatable: bool, arrived: Instant) {
-        self.receipt = Some(Receipt::new(self.upstream.clone(), self.stream, repeatable, arrived));
+    pub(crate) fn erase_afterwards(&mut self, reader: Option<ReaderId>, arrived: Instant) {
+        self.receipt = Some(Receipt::new(self.upstream.clone(), self.stream, reader, arrived));
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.

@@ -30,10 +30,9 @@ impl Receipt {
     pub(super) fn new(
         upstream: Arc<Upstream>,
         stream: StreamId,
-        repeatable: bool,
+        reader: Option<ReaderId>,
         arrived: Instant,
     ) -> Self {
-        let reader = repeatable.then(|| ReaderId(upstream.fresh_id().0 as u64));
         let (sent, progress) = watch::channel(Sent::Nothing);
         let erasure = erase_after_reading(upstream.clone(), stream, reader, arrived, progress);
         upstream.outliving_clients.spawn(erasure);

@@ -105,7 +105,7 @@ async fn a_gateway_asks_to_hold_a_response_whose_events_are_read_but_not_one_tha
         let (id, ..) = abandoned_response(&mut rig).await;
         let _response = rig.send(&format!("GET /v1/responses/{id}{query}"), &KEY, Vec::new());
         let (_, FromGateway::Act { action, .. }) = rig.hear().await else { panic!("no lookup") };
-        assert_eq!(matches!(action, StreamAction::Hold(_)), is_held);
+        assert_eq!(matches!(action, StreamAction::Hold(..)), is_held);
     }
 }
 
@@ -148,7 +148,10 @@ pub(crate) async fn holder(rig: &mut Rig, response: &str) -> GatewayId {
     let _response =
         rig.send(&format!("GET /v1/responses/{response}?stream=true"), &KEY, Vec::new());
     match rig.hear().await {
-        (anchor, FromGateway::Act { request_id, action: StreamAction::Hold(gateway), .. }) => {
+        (
+            anchor,
+            FromGateway::Act { request_id, action: StreamAction::Hold(gateway, None), .. },
+        ) => {
             rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Erased) });
             gateway
         }

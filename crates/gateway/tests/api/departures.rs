@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use protocol::StreamId;
-use protocol::serving::{FromGateway, Refusal, Sent, StreamAction, ToGateway};
+use protocol::serving::{FromGateway, Opened, Refusal, Sent, StreamAction, ToGateway};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -222,6 +222,35 @@ async fn a_stopping_gateway_leaves_a_client_that_can_come_back_its_grace_and_doe
         ),
         "{actions:?}"
     );
+}
+
+/// Bug 472. After a conflict, the gateway looks for the response by its id, and compares the requests itself.
+#[tokio::test(start_paused = true)]
+async fn a_request_for_an_unstored_response_names_the_reader_that_is_then_attached() {
+    for is_conflict in [false, true] {
+        let mut rig = Rig::start().await;
+        let body = json!({"model": "default", "input": "Hello", "stream": true, "store": false});
+        let _client =
+            rig.send("POST /v1/responses", &[("idempotency-key", "k")], body.to_string().into());
+        let asked = rig.hear_open().await;
+        let mut named = asked.opening.reader;
+        let found = Opened { label: asked.opening.label.clone(), ..opened() };
+        rig.answer(&asked, if is_conflict { Err(Refusal::Conflict) } else { Ok(found.clone()) });
+        let attached = loop {
+            match rig.hear().await {
+                (
+                    anchor,
+                    FromGateway::Act { request_id, action: StreamAction::Hold(_, it), .. },
+                ) => {
+                    named = it;
+                    rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(found.clone()) });
+                }
+                (_, FromGateway::Act { action: StreamAction::Attach(reader), .. }) => break reader,
+                _ => {}
+            }
+        };
+        assert_eq!(named, Some(attached));
+    }
 }
 
 /// Bug 372. The client may be reading through another gateway by now.

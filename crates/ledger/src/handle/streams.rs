@@ -35,7 +35,7 @@ impl Ledger {
                     return Ok(None);
                 }
             }
-            let resume = || Command::Resume(request.stream, request.account, request.gateway);
+            let resume = || resume(request);
             let opened = self.ask(resume()).await?;
             if opened.abandoned
                 && self.is_reopened_by_an_exit(request.stream, request.account).await?
@@ -80,7 +80,7 @@ impl Ledger {
     fn command_for(&self, request: &StreamRequest) -> Result<Option<Command>, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
         Ok(match state.find(request.lookup())? {
-            Some(_) => Some(Command::Resume(request.stream, request.account, request.gateway)),
+            Some(_) => Some(resume(request.lookup())),
             None if state.is_pending(request.stream) => None,
             None => {
                 state.target.check(request, &self.local.model.name)?;
@@ -100,6 +100,9 @@ impl Ledger {
         self.until_decided(request.stream).await;
         // The request that was admitted may have been a copy from another gateway.
         self.note_holder(request.gateway, [request.stream]);
+        if self.local.state().lacks_reader(request.lookup()) {
+            self.ask(resume(request.lookup())).await?;
+        }
         let state = self.local.state();
         match state.find(request.lookup())? {
             // Describe the stream as it was when it started, with nothing committed. That is how a
@@ -118,21 +121,24 @@ impl Ledger {
         account: Option<AccountId>,
     ) -> Result<Opened, Refusal> {
         self.while_serving(async {
-            if matches!(action, StreamAction::Find | StreamAction::Hold(_)) {
+            if matches!(action, StreamAction::Find | StreamAction::Hold(..)) {
                 self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
                 let describe = || {
                     let state = self.local.state();
                     state.check_key(account)?;
                     match action {
-                        StreamAction::Hold(gateway) => state.describe_to(stream, gateway),
+                        StreamAction::Hold(gateway, _) => state.describe_to(stream, gateway),
                         _ => state.describe(stream),
                     }
                 };
                 let opened = describe()?;
-                let StreamAction::Hold(gateway) = action else { return Ok(opened) };
+                let StreamAction::Hold(gateway, reader) = action else { return Ok(opened) };
                 let is_reopened = opened.abandoned
                     && self.is_reopened_by_an_exit(stream, account.unwrap_or_default()).await?;
-                if !is_reopened && !self.local.state().needs_hold(stream, gateway) {
+                if !is_reopened
+                    && reader.is_none()
+                    && !self.local.state().needs_hold(stream, gateway)
+                {
                     return describe();
                 }
             }
@@ -230,6 +236,10 @@ impl Ledger {
     pub fn follower(&self) -> Follower {
         Follower::new(self.local.clone(), self.replica.clone())
     }
+}
+
+fn resume(request: Lookup) -> Command {
+    Command::Resume(request.stream, request.account, request.gateway, request.reader)
 }
 
 fn as_standby(stream: &Running) -> StandbyStream {

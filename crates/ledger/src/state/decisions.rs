@@ -66,7 +66,7 @@ impl State {
             Decision::EndGrace { gateway } => self.end_grace(gateway)?,
             Decision::Revive { stream, to } => self.revive(stream, self.check_destination(to)?)?,
             Decision::Erase { stream, last_wanted } => {
-                self.unstored.get(&stream).filter(|it| it.last_wanted == Some(last_wanted))?;
+                self.unwanted_since(self.unstored.get(&stream)?).filter(|&it| it == last_wanted)?;
                 self.erase(stream, AccountId::default());
             }
             Decision::Abort { stream, epoch, end } => {
@@ -116,9 +116,12 @@ impl State {
         let revision = self.anchors.assign(to.placement.owner, id);
         self.running_charges.add(request.account, request.most_bytes);
         self.tombstones_to_come.add(request.account.blurred(), BYTES_PER_TOMBSTONE);
-        let gateway = request.gateway;
+        let (gateway, reader) = (request.gateway, request.reader);
         self.running.insert(Running::new(Checked::new(request), to, revision, self.now));
         self.hold(id, gateway);
+        if let Some(reader) = reader {
+            self.expect(id, gateway, reader);
+        }
         self.restart_retention(id);
         Some(())
     }

@@ -225,7 +225,7 @@ impl State {
         self.gateways.retain(|gateway, it| {
             self.now - it.heard <= FORGET_AFTER
                 || self.holders.iter().any(|(_, holders)| holders.contains(gateway))
-                || self.unstored.iter().any(|(_, readers)| readers.was_asked_for_by(*gateway))
+                || self.unstored.iter().any(|(_, readers)| readers.expects_one_at(*gateway))
         });
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use protocol::integrity::checksum;
 use protocol::serving::{Opened, Refusal};
-use protocol::{Epoch, GatewayId, StreamId};
+use protocol::{Epoch, GatewayId, ReaderId, StreamId};
 
 use super::checked_map::Checksummed;
 use super::{Running, State};
@@ -103,7 +103,9 @@ impl State {
         &mut self,
         stream: StreamId,
         gateway: GatewayId,
+        reader: Option<ReaderId>,
     ) -> Result<Opened, Refusal> {
+        self.expect_again(stream, gateway, reader);
         for choice in stream.choices() {
             self.mark_followed(choice);
             self.hold_for_a_reader(choice, gateway);
@@ -127,7 +129,6 @@ impl State {
             self.ask_for_revival(stream);
         }
         self.hold(stream, gateway);
-        self.expect_a_reader(stream, gateway);
         if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
         }

@@ -4,17 +4,17 @@
 //! twice. So the ledger remembers the readers, and erases nothing while one of them is present. A gateway
 //! that says nothing may only be paused, with its client still waiting.
 //!
-//! It may also be dead. So a reader whose client was answered supersedes those that were attached before it.
-//! A gateway answers only once its reader is attached, so late news of a client that has already gone
-//! supersedes no one.
+//! It may also be dead. So a reader whose client was answered supersedes those that both asked and were
+//! attached before it. A gateway answers only once its reader is attached, so late news of a client that has
+//! already gone supersedes no one.
 //!
 //! When no reader is present, the stream is erased at once if one was sent the whole reply. Otherwise the
 //! leader erases it once no one has wanted it for the grace period.
 //!
-//! A gateway may be paused after it has asked for the stream and before it has attached its reader. So the
-//! leader also waits for news of another reader, or until that gateway has had time to send some.
+//! A gateway may be paused after it has asked for the stream and before it has attached its reader. So each
+//! request names its reader, and the leader also waits for news of that one, or until its gateway has had time
+//! to send some. It does not wait if a reader that asked later has been answered.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::integrity::checksum;
@@ -24,26 +24,46 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::checked_map::Checksummed;
+use crate::Lookup;
 
 /// How many readers that have gone are remembered. Late news of one that has been forgotten can only
 /// keep the stream for longer.
 const MOST_GONE: usize = 16;
+/// How many readers are expected at one gateway. It says no more of a request that it refuses.
+const MOST_EXPECTED: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Readers {
     /// In the order in which the ledger first heard of them.
-    all: Vec<(ReaderId, Presence)>,
-    /// The gateways that have asked for the stream since a reader was last added, and when each did.
-    askers: BTreeMap<GatewayId, Duration>,
+    all: Vec<Reader>,
     /// While no reader is present, when anyone last followed the stream or asked for it.
-    pub last_wanted: Option<Duration>,
+    last_wanted: Option<Duration>,
+}
+
+/// A place in the order in which a stream's readers were attached.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+struct Turn(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Reader {
+    id: ReaderId,
+    presence: Presence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Presence {
-    Present,
+    /// Its gateway has asked for the stream, and has yet to attach it.
+    Expected {
+        gateway: GatewayId,
+        asked: Duration,
+    },
+    Present {
+        attached: Turn,
+    },
     /// It has been sent the whole reply.
-    Finished,
+    Finished {
+        attached: Turn,
+    },
     /// It has left, or has been superseded.
     Gone,
 }
@@ -54,44 +74,92 @@ impl Checksummed for Readers {
     }
 }
 
+impl Reader {
+    fn is_expected(&self) -> bool {
+        matches!(self.presence, Presence::Expected { .. })
+    }
+
+    fn is_expected_at(&self, at: GatewayId) -> bool {
+        matches!(self.presence, Presence::Expected { gateway, .. } if gateway == at)
+    }
+}
+
 impl Readers {
-    fn place_of(&self, reader: ReaderId) -> Option<usize> {
-        self.all.iter().position(|&(id, _)| id == reader)
+    fn presence_of(&self, reader: ReaderId) -> Option<Presence> {
+        self.all.iter().find(|it| it.id == reader).map(|it| it.presence)
     }
 
-    fn count(&self, presence: Presence) -> usize {
-        self.all.iter().filter(|(_, it)| *it == presence).count()
+    fn is_unattached(&self, reader: ReaderId) -> bool {
+        matches!(self.presence_of(reader), None | Some(Presence::Expected { .. }))
     }
 
-    fn add(&mut self, reader: ReaderId, presence: Presence) {
-        self.all.push((reader, presence));
-        self.askers.clear();
+    pub(super) fn expects_one_at(&self, gateway: GatewayId) -> bool {
+        self.all.iter().any(|it| it.is_expected_at(gateway))
     }
 
-    pub(super) fn was_asked_for_by(&self, gateway: GatewayId) -> bool {
-        self.askers.contains_key(&gateway)
+    fn next_turn(&self) -> Turn {
+        let following = self.all.iter().filter_map(|it| match it.presence {
+            Presence::Present { attached } | Presence::Finished { attached } => {
+                Some(attached.0 + 1)
+            }
+            Presence::Expected { .. } | Presence::Gone => None,
+        });
+        Turn(following.max().unwrap_or_default())
+    }
+
+    fn set(&mut self, id: ReaderId, presence: Presence) {
+        match self.all.iter_mut().find(|it| it.id == id) {
+            Some(reader) => reader.presence = presence,
+            None => self.all.push(Reader { id, presence }),
+        }
+    }
+
+    fn forget_oldest(&mut self, most: usize, is_counted: impl Fn(&Reader) -> bool) {
+        let excess = self.all.iter().filter(|it| is_counted(it)).count().saturating_sub(most);
+        self.all.extract_if(.., |it| is_counted(it)).take(excess).for_each(drop);
     }
 
     /// Returns `None` if the reader's word no longer counts.
     fn detach(&mut self, reader: ReaderId, sent: Sent) -> Option<()> {
-        match self.place_of(reader) {
-            Some(place) if self.all[place].1 != Presence::Present => return None,
-            Some(place) => {
-                let first = if sent == Sent::Nothing { place } else { 0 };
-                self.all[first..=place].iter_mut().for_each(|(_, it)| *it = Presence::Gone);
-                if sent == Sent::Everything {
-                    self.all[place].1 = Presence::Finished;
-                }
+        match self.presence_of(reader) {
+            Some(Presence::Finished { .. } | Presence::Gone) => return None,
+            Some(Presence::Present { attached }) if sent != Sent::Nothing => {
+                self.supersede(reader, attached);
+                let is_whole = sent == Sent::Everything;
+                self.set(
+                    reader,
+                    if is_whole { Presence::Finished { attached } } else { Presence::Gone },
+                );
             }
             // A forced recovery may have lost the news that it was attached.
-            None if self.all.is_empty() && sent == Sent::Everything => {
-                self.add(reader, Presence::Finished);
+            _ if sent == Sent::Everything && self.all.iter().all(Reader::is_expected) => {
+                let attached = self.next_turn();
+                self.set(reader, Presence::Finished { attached });
             }
-            None => self.add(reader, Presence::Gone),
+            _ => self.set(reader, Presence::Gone),
         }
-        let excess = self.count(Presence::Gone).saturating_sub(MOST_GONE);
-        self.all.extract_if(.., |(_, it)| *it == Presence::Gone).take(excess).for_each(drop);
+        self.forget_oldest(MOST_GONE, |it| it.presence == Presence::Gone);
         Some(())
+    }
+
+    /// Gives up the readers that are older than this one, whose client was answered. Where the order of
+    /// asking and the order of attaching disagree, it takes the one that keeps the stream.
+    fn supersede(&mut self, reader: ReaderId, attached: Turn) {
+        let mut has_asked_earlier = true;
+        self.all.retain_mut(|other| {
+            has_asked_earlier &= other.id != reader;
+            let is_older = match other.presence {
+                // It is forgotten and not marked as gone, so that it counts if it is attached after all.
+                Presence::Expected { .. } => return !has_asked_earlier,
+                Presence::Present { attached: turn } => has_asked_earlier && turn < attached,
+                Presence::Finished { attached: turn } => has_asked_earlier || turn < attached,
+                Presence::Gone => false,
+            };
+            if is_older {
+                other.presence = Presence::Gone;
+            }
+            true
+        });
     }
 }
 
@@ -99,18 +167,44 @@ impl State {
     /// The unstored streams whose readers have all left, with none about to come, and when each was last
     /// wanted.
     pub(crate) fn unwanted(&self) -> impl Iterator<Item = (StreamId, Duration)> {
-        self.unstored.iter().filter_map(|(stream, readers)| {
-            let last_wanted = readers.last_wanted?;
-            let is_settled = |(&gateway, &asked)| self.has_had_its_say(gateway, asked);
-            readers.askers.iter().all(is_settled).then_some((stream, last_wanted))
-        })
+        self.unstored.iter().filter_map(|(stream, it)| Some((stream, self.unwanted_since(it)?)))
     }
 
-    pub(super) fn expect_a_reader(&mut self, stream: StreamId, gateway: GatewayId) {
-        if let Some(mut readers) = self.unstored.get(&stream).cloned() {
-            readers.askers.insert(gateway, self.now);
+    pub(super) fn unwanted_since(&self, readers: &Readers) -> Option<Duration> {
+        let may_come = |reader: &Reader| match reader.presence {
+            Presence::Expected { gateway, asked } => !self.has_had_its_say(gateway, asked),
+            _ => false,
+        };
+        readers.last_wanted.filter(|_| !readers.all.iter().any(may_come))
+    }
+
+    /// Whether a request repeats an unstored stream, and names a reader that has yet to be recorded.
+    pub(crate) fn lacks_reader(&self, request: Lookup) -> bool {
+        let readers = self.unstored.get(&request.stream);
+        request.reader.zip(readers).is_some_and(|(id, readers)| readers.presence_of(id).is_none())
+            && matches!(self.find(request), Ok(Some(_)))
+    }
+
+    /// Notes that a stream is unstored, and that `gateway` is about to attach this reader.
+    pub(super) fn expect(&mut self, stream: StreamId, gateway: GatewayId, reader: ReaderId) {
+        let mut readers = self.unstored.get(&stream).cloned().unwrap_or_default();
+        if readers.is_unattached(reader) {
+            readers.set(reader, Presence::Expected { gateway, asked: self.now });
+            readers.forget_oldest(MOST_EXPECTED, |it| it.is_expected_at(gateway));
             self.unstored.insert(stream, readers);
             self.watch(gateway);
+        }
+    }
+
+    /// The same for a repeat. That may have used the key of a stored response, which must stay stored.
+    pub(super) fn expect_again(
+        &mut self,
+        stream: StreamId,
+        gateway: GatewayId,
+        reader: Option<ReaderId>,
+    ) {
+        if let Some(reader) = reader.filter(|_| self.unstored.get(&stream).is_some()) {
+            self.expect(stream, gateway, reader);
         }
     }
 
@@ -123,8 +217,9 @@ impl State {
 
     pub(super) fn attach(&mut self, stream: StreamId, reader: ReaderId) {
         let mut readers = self.unstored.get(&stream).cloned().unwrap_or_default();
-        if readers.place_of(reader).is_none() && self.reply(stream).is_some() {
-            readers.add(reader, Presence::Present);
+        if readers.is_unattached(reader) && self.reply(stream).is_some() {
+            let attached = readers.next_turn();
+            readers.set(reader, Presence::Present { attached });
             self.unstored.insert(stream, Readers { last_wanted: None, ..readers });
         }
     }
@@ -134,8 +229,9 @@ impl State {
         if self.reply(stream).is_none() || readers.detach(reader, sent).is_none() {
             return;
         }
-        let is_unread = readers.count(Presence::Present) == 0;
-        if is_unread && readers.count(Presence::Finished) > 0 {
+        let presences = || readers.all.iter().map(|it| it.presence);
+        let is_unread = !presences().any(|it| matches!(it, Presence::Present { .. }));
+        if is_unread && presences().any(|it| matches!(it, Presence::Finished { .. })) {
             self.erase(stream, AccountId::default());
         } else {
             let last_wanted = is_unread.then_some(self.now);

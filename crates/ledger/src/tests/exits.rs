@@ -33,7 +33,7 @@ fn with_a_stream_followed_until_now() -> Cluster {
 }
 
 fn resume(cluster: &mut Cluster, gateway: GatewayId) -> Opened {
-    match cluster.apply(Command::Resume(StreamId(1), opening(1).account, gateway)) {
+    match cluster.apply(Command::Resume(StreamId(1), opening(1).account, gateway, None)) {
         Outcome::Answer(answer) => answer.unwrap(),
         other => panic!("{other:?}"),
     }
@@ -54,7 +54,7 @@ fn a_client_has_a_whole_grace_from_the_exit_however_long_its_gateway_had_hung() 
             cluster.run(GRACE - TICK, ALL);
             let opened = if is_read_by_its_id {
                 assert!(cluster.state.needs_hold(StreamId(1), OTHER));
-                cluster.act(1, StreamAction::Hold(OTHER)).unwrap()
+                cluster.act(1, StreamAction::Hold(OTHER, None)).unwrap()
             } else {
                 resume(&mut cluster, OTHER)
             };

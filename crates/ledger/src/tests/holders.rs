@@ -57,7 +57,7 @@ fn a_release_from_before_a_revival_is_ignored() {
 fn a_gateway_holds_a_stream_from_the_moment_that_its_resume_is_answered() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
-    cluster.apply(Command::Resume(StreamId(1), opening(1).account, OTHER));
+    cluster.apply(Command::Resume(StreamId(1), opening(1).account, OTHER, None));
     cluster.run(GRACE + SECOND, &[0, 1, 2]);
     release(&mut cluster, 1, OPENER);
     ask_for_revival(&mut cluster);
@@ -82,7 +82,7 @@ fn a_read_of_a_responses_events_starts_its_grace_again() {
         cluster.open(&opening(1)).unwrap();
         cluster.run(GRACE - TICK, &[0, 1, 2]);
         assert!(cluster.state.needs_hold(StreamId(1), gateway));
-        cluster.act(1, StreamAction::Hold(gateway)).unwrap();
+        cluster.act(1, StreamAction::Hold(gateway, None)).unwrap();
         cluster.run(GRACE - TICK, &[0, 1, 2]);
         assert_eq!(cluster.progress(1), Some((0, None)));
         cluster.run(SECOND, &[0, 1, 2]);
@@ -98,7 +98,7 @@ fn a_resume_of_one_choice_holds_the_others_and_starts_their_grace_again() {
     [1, second.0].into_iter().for_each(|choice| drop(cluster.open(&opening(choice)).unwrap()));
     cluster.finish(1);
     cluster.run(GRACE - TICK, &[0, 1, 2]);
-    cluster.apply(Command::Resume(StreamId(1), opening(1).account, OTHER));
+    cluster.apply(Command::Resume(StreamId(1), opening(1).account, OTHER, None));
     cluster.run(GRACE - TICK, &[0, 1, 2]);
     assert_eq!(cluster.progress(second.0), Some((0, None)));
     cluster.run(SECOND, &[0, 1, 2]);
@@ -109,6 +109,7 @@ fn a_resume_of_one_choice_holds_the_others_and_starts_their_grace_again() {
 #[test]
 fn a_reader_is_told_whether_its_gateway_had_asked_before_the_stream_was_abandoned() {
     let mut cluster = with_an_abandoned_stream();
-    let is_held = |gateway| cluster.act(1, StreamAction::Hold(gateway)).unwrap().held_by_asker;
+    let is_held =
+        |gateway| cluster.act(1, StreamAction::Hold(gateway, None)).unwrap().held_by_asker;
     assert_eq!([OPENER, OTHER].map(is_held), [true, false]);
 }

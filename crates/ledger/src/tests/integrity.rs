@@ -184,7 +184,7 @@ fn a_replica_whose_clock_anchors_or_placement_have_gone_bad_applies_no_token_and
 fn a_replica_that_has_lost_a_holder_cancels_no_stream_whose_client_may_wait() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
-    _ = cluster.act(1, StreamAction::Hold(OTHER));
+    _ = cluster.act(1, StreamAction::Hold(OTHER, None));
     cluster.run(GRACE + SECOND, &[0, 1, 2]);
     cluster.state.damage_holders(STREAM);
     assert!(stops(|| release(&mut cluster, 1, OPENER.min(OTHER))));

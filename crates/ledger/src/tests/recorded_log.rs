@@ -104,6 +104,8 @@ fn history() -> Vec<Command> {
     for odd in [
         opening(1),
         next_turn(1, 1),
+        OpenStream { reader: Some(protocol::ReaderId(2)), ..opening(24) },
+        OpenStream { reader: Some(protocol::ReaderId(3)), ..opening(24) },
         OpenStream { resuming: true, ..opening(20) },
         OpenStream { at_once: Some(1.try_into().unwrap()), ..opening(21) },
         OpenStream {
@@ -133,7 +135,7 @@ fn history() -> Vec<Command> {
         _ = cluster.act(stream, StreamAction::Attach(reader));
         _ = cluster.act(stream, StreamAction::Detach { reader, sent });
     }
-    cluster.apply(Command::Resume(StreamId(10), AccountId(0), holders::OPENER));
+    cluster.apply(Command::Resume(StreamId(10), AccountId(0), holders::OPENER, None));
     cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
 
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");

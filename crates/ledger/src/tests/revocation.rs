@@ -16,7 +16,7 @@ fn a_revoked_key_can_neither_start_nor_resume_nor_cancel_nor_erase_a_stream() {
     for command in [
         submit(request(&opening_by(caller, 1))),
         submit(request(&opening_by(caller, 2))),
-        Command::Resume(StreamId(1), caller.into(), holders::OPENER),
+        Command::Resume(StreamId(1), caller.into(), holders::OPENER, None),
         Command::Act(StreamId(1), StreamAction::Cancel, Some(caller.into())),
         Command::Act(StreamId(1), StreamAction::Erase, Some(caller.into())),
     ] {

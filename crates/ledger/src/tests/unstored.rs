@@ -1,13 +1,19 @@
 //! A stream that is not to be stored lasts for as long as one of its readers could want it.
 
-use protocol::ReaderId;
 use protocol::serving::Sent;
+use protocol::{GatewayId, ReaderId};
 
 use super::exits::{report_exit, run_linked};
+use super::holders::{OPENER, OTHER};
 use super::*;
 
+fn ask(cluster: &mut Cluster, gateway: GatewayId, reader: u64) {
+    let opening = OpenStream { reader: Some(ReaderId(reader)), ..opening(1) };
+    cluster.submit(request(&opening).sent_by(gateway)).unwrap();
+}
+
 fn attach(cluster: &mut Cluster, reader: u64) {
-    cluster.open(&opening(1)).unwrap();
+    ask(cluster, OPENER, reader);
     cluster.act(1, StreamAction::Attach(ReaderId(reader))).unwrap();
 }
 
@@ -58,10 +64,17 @@ fn a_repeat_voids_the_erasure_that_it_overtakes() {
     cluster.finish(1);
     detach(&mut cluster, 1, Sent::Part);
     cluster.run(GRACE, &[0, 1, 2]);
-    let erasure = cluster.plan(TICK);
-    cluster.open(&opening(1)).unwrap();
-    cluster.apply(erasure);
-    assert!(cluster.progress(1).is_some());
+    let (erasure, before) = (cluster.plan(TICK), cluster.state.clone());
+    let repeats: [fn(&mut Cluster); 2] = [
+        |cluster| ask(cluster, OPENER, 2),
+        |cluster| _ = cluster.act(1, StreamAction::Hold(OPENER, Some(ReaderId(2)))),
+    ];
+    for repeat in repeats {
+        cluster.state = before.clone();
+        repeat(&mut cluster);
+        cluster.apply(erasure.clone());
+        assert!(cluster.progress(1).is_some());
+    }
 }
 
 /// Bug 374. The first reader's gateway asked two anchors, and one of them was slow.
@@ -139,9 +152,22 @@ fn a_stream_that_has_been_sent_is_erased_although_a_dead_gateways_reader_was_att
     assert!(cluster.progress(1).is_none(), "the response was not erased");
 }
 
+/// Bug 393. The dead gateway's request was logged late, but its reader was attached first.
+#[test]
+#[should_panic(expected = "the response was not erased")]
+fn a_stream_that_has_been_sent_is_erased_although_a_dead_gateways_request_was_logged_late() {
+    let mut cluster = Cluster::new();
+    ask(&mut cluster, OTHER, 2);
+    (1..=2).for_each(|reader| attach(&mut cluster, reader));
+    cluster.finish(1);
+    detach(&mut cluster, 2, Sent::Everything);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    assert!(cluster.progress(1).is_none(), "the response was not erased");
+}
+
 /// A client opens the stream and gives up before it is answered, so its gateway only says that it has left.
 fn give_up(cluster: &mut Cluster, reader: u64) {
-    cluster.open(&opening(1)).unwrap();
+    ask(cluster, OPENER, reader);
     detach(cluster, reader, Sent::Nothing);
 }
 
@@ -193,6 +219,27 @@ fn a_repeat_that_is_given_up_after_a_gateways_death_begins_the_grace() {
     assert!(cluster.progress(1).is_none(), "the response was not erased");
 }
 
+/// Bug 389. The first gateway has died before attaching its reader. The repeat is given up unanswered, or is
+/// logged before the first request and given up later.
+#[test]
+#[should_panic(expected = "the response was not erased: [true, true]")]
+fn a_repeat_that_is_given_up_begins_the_grace_although_a_dead_gateways_reader_is_expected() {
+    let kept = [false, true].map(|is_logged_first| {
+        let mut cluster = Cluster::new();
+        if is_logged_first {
+            attach(&mut cluster, 2);
+            ask(&mut cluster, OTHER, 1);
+            detach(&mut cluster, 2, Sent::Part);
+        } else {
+            ask(&mut cluster, OTHER, 1);
+            give_up(&mut cluster, 2);
+        }
+        cluster.run(GRACE + SECOND, &[0, 1, 2]);
+        cluster.progress(1).is_some()
+    });
+    assert!(kept == [false; 2], "the response was not erased: {kept:?}");
+}
+
 /// A client has read a part of a finished stream and has asked for it again. The ledger has heard that it left
 /// either before or after that.
 fn with_a_repeat_that_is_not_attached(has_left_first: bool) -> Cluster {
@@ -202,7 +249,7 @@ fn with_a_repeat_that_is_not_attached(has_left_first: bool) -> Cluster {
     if has_left_first {
         detach(&mut cluster, 1, Sent::Part);
     }
-    cluster.open(&opening(1)).unwrap();
+    ask(&mut cluster, OPENER, 2);
     detach(&mut cluster, 1, Sent::Part);
     cluster
 }
@@ -249,33 +296,137 @@ fn a_repeat_that_is_never_attached_keeps_its_stream_only_while_its_gateway_may_b
 #[test]
 fn a_dead_gateway_that_attached_no_reader_does_not_keep_a_stream_after_the_next_repeat() {
     let mut cluster = with_a_repeat_that_is_not_attached(true);
-    cluster.apply(Command::Resume(StreamId(1), opening(1).account, holders::OTHER));
-    cluster.act(1, StreamAction::Attach(ReaderId(2))).unwrap();
-    detach(&mut cluster, 2, Sent::Part);
+    ask(&mut cluster, OTHER, 3);
+    cluster.act(1, StreamAction::Attach(ReaderId(3))).unwrap();
+    detach(&mut cluster, 3, Sent::Part);
     cluster.run(GRACE + TICK, &[0, 1, 2]);
     assert_eq!(cluster.progress(1), None);
 }
 
-/// Bug 471. The first request was held up, and its gateway has written the reply to a connection that it does
-/// not know to be broken. The second reader's gateway is paused.
 #[test]
-#[should_panic(expected = "the response was erased")]
-fn a_late_request_whose_client_has_vanished_does_not_erase_the_stream_under_its_repeat() {
-    let mut cluster = Cluster::new();
-    [2, 1].into_iter().for_each(|reader| attach(&mut cluster, reader));
-    cluster.finish(1);
-    detach(&mut cluster, 1, Sent::Everything);
-    assert!(cluster.progress(1).is_some(), "the response was erased");
+fn repeats_that_are_refused_neither_grow_the_state_nor_crowd_out_another_gateways_reader() {
+    let mut cluster = with_a_repeat_that_is_not_attached(true);
+    let sizes = [1_000..1_200, 1_200..1_400].map(|readers| {
+        readers.for_each(|reader| ask(&mut cluster, OTHER, reader));
+        protocol::encoded_len(&cluster.state)
+    });
+    assert_eq!(sizes[0], sizes[1]);
+    for _ in 0..(2 * GRACE).as_secs() {
+        cluster.run(SECOND, &[0, 1, 2]);
+        cluster.send(2, |it| it.linked = vec![OTHER]);
+    }
+    assert!(cluster.progress(1).is_some());
+    run_linked(&mut cluster, 3 * SECOND, &[]);
+    assert_eq!(cluster.progress(1), None);
 }
 
-/// Bug 472. The repeat's gateway is paused before it has attached its reader.
+/// Bug 471. The first gateway is slow, and answers a client that it does not know to have gone. Either its
+/// request or its reader reaches the ledger before the repeat's.
+#[test]
+fn a_vanished_client_does_not_supersede_a_repeat_that_asked_or_was_attached_after_it() {
+    for (asks_first, is_attached_first) in [(1, 2), (2, 1)] {
+        for sent in [Sent::Part, Sent::Everything] {
+            let mut cluster = Cluster::new();
+            [asks_first, 3 - asks_first].into_iter().for_each(|it| ask(&mut cluster, OPENER, it));
+            for reader in [is_attached_first, 3 - is_attached_first] {
+                cluster.act(1, StreamAction::Attach(ReaderId(reader))).unwrap();
+            }
+            detach(&mut cluster, 1, sent);
+            cluster.run(GRACE + SECOND, &[0, 1, 2]);
+            assert!(cluster.progress(1).is_some(), "the response was erased");
+            detach(&mut cluster, 2, Sent::Part);
+            cluster.run(GRACE, &[0, 1, 2]);
+            assert!(cluster.progress(1).is_some(), "the repeat was given no grace");
+            cluster.run(TICK, &[0, 1, 2]);
+            assert_eq!(cluster.progress(1), None);
+        }
+    }
+}
+
+/// Bug 471. The first request was held up before it was logged, and its gateway has written to a
+/// connection that it does not know to be broken. The second reader's gateway is paused.
+#[test]
+#[should_panic(expected = "the response was erased: [true, true]")]
+fn a_late_request_whose_client_has_vanished_does_not_erase_the_stream_under_its_repeat() {
+    let erased = [Sent::Part, Sent::Everything].map(|sent| {
+        let mut cluster = Cluster::new();
+        [2, 1].into_iter().for_each(|reader| attach(&mut cluster, reader));
+        cluster.finish(1);
+        detach(&mut cluster, 1, sent);
+        cluster.run(GRACE + SECOND, &[0, 1, 2]);
+        cluster.progress(1).is_none()
+    });
+    assert!(erased == [false; 2], "the response was erased: {erased:?}");
+}
+
+/// The first gateway answers its vanished client, while the repeat's is paused before attaching its reader.
+fn is_erased_under_an_unattached_repeat(is_logged_late: bool, sent: Sent) -> bool {
+    let mut cluster = Cluster::new();
+    if !is_logged_late {
+        ask(&mut cluster, OPENER, 1);
+    }
+    ask(&mut cluster, OTHER, 2);
+    attach(&mut cluster, 1);
+    detach(&mut cluster, 1, sent);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    cluster.progress(1).is_none()
+}
+
+/// Bug 471.
+#[test]
+fn a_vanished_client_that_is_sent_a_part_does_not_supersede_a_later_repeat_that_is_not_attached() {
+    assert!(!is_erased_under_an_unattached_repeat(false, Sent::Part));
+}
+
+/// Bug 471.
+#[test]
+#[should_panic(expected = "the response was erased: [true, true, true]")]
+fn a_vanished_client_never_erases_the_stream_under_a_repeat_that_is_not_attached() {
+    let erased = [(false, Sent::Everything), (true, Sent::Part), (true, Sent::Everything)]
+        .map(|(is_logged_late, sent)| is_erased_under_an_unattached_repeat(is_logged_late, sent));
+    assert!(erased == [false; 3], "the response was erased: {erased:?}");
+}
+
+/// Bug 472. The repeat's gateway, which may also be the first one, is paused before it has attached its reader.
+#[test]
+fn a_repeat_that_is_not_attached_keeps_its_stream_although_the_first_reader_is_reported_late() {
+    for gateway in [OPENER, OTHER] {
+        for was_attached in [false, true] {
+            let mut cluster = Cluster::with(|it| it.settings.retention = 10 * GRACE);
+            ask(&mut cluster, OPENER, 1);
+            ask(&mut cluster, gateway, 2);
+            if was_attached {
+                attach(&mut cluster, 1);
+            }
+            detach(&mut cluster, 1, Sent::Nothing);
+            cluster.run(GRACE + SECOND, &[0, 1, 2]);
+            assert!(cluster.progress(1).is_some(), "the response was erased");
+            attach(&mut cluster, 2);
+            assert_kept_until_the_second_reader_has_sent_it(&mut cluster);
+        }
+    }
+}
+
+/// Bug 472. The repeat came in time, but its gateway was paused before it had told an anchor.
 #[test]
 #[should_panic(expected = "the response was erased")]
-fn a_repeat_that_is_not_attached_keeps_its_stream_although_the_first_reader_is_reported_late() {
+fn a_repeat_keeps_its_stream_although_its_gateway_is_paused_before_asking_for_it() {
+    let mut cluster = Cluster::new();
+    attach(&mut cluster, 1);
+    cluster.finish(1);
+    detach(&mut cluster, 1, Sent::Part);
+    run_linked(&mut cluster, SECOND, &[]);
+    cluster.run(GRACE, &[0, 1, 2]);
+    assert!(cluster.open(&opening(1)).is_ok(), "the response was erased");
+}
+
+/// The request is then refused as a conflict.
+#[test]
+fn a_request_that_names_a_reader_does_not_make_a_stored_stream_unstored() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
-    cluster.apply(Command::Resume(StreamId(1), opening(1).account, holders::OTHER));
-    detach(&mut cluster, 1, Sent::Nothing);
-    cluster.run(GRACE + SECOND, &[0, 1, 2]);
-    assert!(cluster.progress(1).is_some(), "the response was erased");
+    cluster.finish(1);
+    let before = cluster.state.clone();
+    cluster.act(1, StreamAction::Hold(OPENER, Some(ReaderId(1)))).unwrap();
+    assert_eq!(cluster.state, before);
 }

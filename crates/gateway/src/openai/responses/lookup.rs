@@ -68,7 +68,7 @@ impl StoredResponse {
     /// Finds the response for a client that will read it to its end.
     pub(super) async fn hold(&self) -> Result<(ResponseHead, Opening), ApiError> {
         let opening = self.opening();
-        Ok((self.act(self.gateway.upstream.hold()).await?, opening))
+        Ok((self.act(self.gateway.upstream.hold(None)).await?, opening))
     }
 
     /// Must be kept until there is a reader. The waits before that can outlast a short grace.
@@ -84,13 +84,16 @@ impl StoredResponse {
         streamed: bool,
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
         let (_opening, arrived) = (self.opening(), Instant::now());
-        let Some(head) = self.head(self.gateway.upstream.hold()).await? else { return Ok(None) };
+        let reader = (!request.store).then(|| self.gateway.upstream.fresh_reader());
+        let Some(head) = self.head(self.gateway.upstream.hold(reader)).await? else {
+            return Ok(None);
+        };
         if head.label.digest != request.digest || model.is_some_and(|it| it != head.opened.model) {
             return Err(Refusal::Conflict.into());
         }
         let mut reply = self.reread(&head, whole_copies(streamed)).await?;
         if !head.label.store {
-            reply.erase_afterwards(true, arrived);
+            reply.erase_afterwards(reader, arrived);
         }
         Ok(Some((reply, head)))
     }
