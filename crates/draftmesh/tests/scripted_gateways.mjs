@@ -8,7 +8,8 @@ Date.now = () => now;
 const startTimer = setTimeout;
 globalThis.setTimeout = (then, ms) => (ms <= 500 ? startTimer(then, ms) : undefined);
 
-function failIfAsked({ breaks, times_out }) {
+function failIfAsked({ refuses, breaks, times_out }) {
+  if (refuses) throw new TypeError("it refused", { cause: { code: "ECONNREFUSED" } });
   if (breaks) throw new TypeError("it broke", { cause: { code: "UND_ERR_SOCKET" } });
   if (times_out) throw new DOMException("it fell silent", "AbortError");
 }
@@ -21,19 +22,46 @@ async function* events(attempt) {
 }
 
 async function outcome(attempts) {
-  const query = attempts[0].after ? `?starting_after=${attempts[0].after}` : "";
-  const fetch = async (url) => {
-    const attempt = attempts.length > 1 ? attempts.shift() : attempts[0];
+  const [{ after, method, caller }] = attempts;
+  const query = new URLSearchParams(after ? { starting_after: after } : {});
+  if ("events" in attempts[0]) query.set("stream", "true");
+  let [made, text, beginLast] = [0, ""];
+  const lastBegan = new Promise((resolve) => (beginLast = resolve));
+  const fetch = async (url, { headers }) => {
+    let attempt = attempts[Math.min(made, attempts.length - 1)];
+    if (++made === attempts.length) beginLast();
     if (url.searchParams.get("starting_after") !== (attempt.after ?? null)) process.exit(1);
     now += 1000 * (attempt.seconds ?? 0);
+    if (attempt.withholds_if_compressed && headers.get("accept-encoding") !== "identity") {
+      attempt = { events: "", times_out: true };
+    }
     if ("events" in attempt) {
       return new Response(events(attempt), { headers: { "content-type": "text/event-stream" } });
     }
     failIfAsked(attempt);
-    return new Response(String(attempt.status), { status: attempt.status });
+    return new Response(attempt.body ?? String(attempt.status), { status: attempt.status });
   };
-  const answer = resumingFetch(["http://one", "http://two"], { fetch })(`http://one/${query}`);
-  return answer.then((it) => it.text()).catch(() => "failed");
+  try {
+    const resuming = resumingFetch(["http://one", "http://two"], { fetch });
+    const { body } = await resuming(`http://one/v1/responses/r?${query}`, { method });
+    if (caller === "leaves") {
+      await body.cancel();
+      await new Promise(setImmediate);
+      // Timers fire in order, so any pause before another attempt ends before this one.
+      await new Promise((resolve) => startTimer(resolve, 600));
+      return `attempts: ${made}`;
+    }
+    if (caller === "late") await lastBegan;
+    for await (const chunk of body) {
+      text += new TextDecoder().decode(chunk);
+      if (caller !== "busy") continue;
+      now += 1000;
+      if (text === attempts[0].events && made < attempts.length) return "not resumed";
+    }
+    return text;
+  } catch {
+    return caller ? `${text}failed` : "failed";
+  }
 }
 
 const outcomes = [];
