@@ -29,6 +29,10 @@ RETRIED_STATUSES = (502, 503, 504)
 REFUSAL_S = 5
 # The errors of a connection that was made, and then broke.
 BREAKS = (httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError)
+# The SDK's own limits, which it does not apply to a transport that it is given.
+LIMITS = httpx.Limits(max_connections=1000, max_keepalive_connections=100)
+# A repeat that waited for a connection behind new requests could miss the grace.
+REPEAT_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=100)
 # Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
 LAST_EVENT = re.compile(
     rb'^(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)$)',
@@ -47,7 +51,7 @@ class _Call:
             self.headers.setdefault("idempotency-key", str(uuid.uuid4()))
         if _is_streamed(request):
             self.timeout["read"] = SILENCE_S
-        self.deadline = None
+        self.deadline, self.is_repeat = None, False
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
         self.url, self.has_stepped_back, self.has_ended = request.url, False, False
@@ -69,6 +73,7 @@ class _Call:
     def may_retry(self, is_broken):
         """Notes a failure. The gateway goes to the back of the list, for later requests too."""
         self.gateways[:] = sorted(self.gateways, key=lambda gateway: gateway == self.gateway)
+        self.is_repeat = True
         # A connection that lasted before it broke was being served, so this failure is a new one.
         now = time.monotonic()
         has_lasted = now - self.began > min(REFUSAL_S, self.give_up_s / 2)
@@ -121,11 +126,13 @@ def _cannot_resume(response):
 
 class ResumingTransport(httpx.BaseTransport):
     """For `openai.OpenAI`. It gives up after failing for `give_up_s`, which should be less than
-    the anchors' --grace. Other options, such as `verify`, are those of `HTTPTransport`."""
+    the anchors' --grace. Other options, such as `verify`, are those of `HTTPTransport`.
+    `limits` applies only to a request's first attempt."""
 
     def __init__(self, gateways, give_up_s=25, **options):
         self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
-        self.inner = httpx.HTTPTransport(**options)
+        self.pool = httpx.HTTPTransport(**{"limits": LIMITS, **options})
+        self.repeat_pool = httpx.HTTPTransport(**{**options, "limits": REPEAT_LIMITS})
 
     def handle_request(self, request):
         request.read()
@@ -137,20 +144,24 @@ class ResumingTransport(httpx.BaseTransport):
 
     def send(self, call):
         while True:
+            pool = self.repeat_pool if call.is_repeat else self.pool
             try:
-                response = self.inner.handle_request(call.attempt())
+                response = pool.handle_request(call.attempt())
                 if not _is_events(response):
                     response.read()
                 status = response.status_code
                 if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
                     return response
+            except httpx.PoolTimeout:
+                raise  # No gateway has failed.
             except httpx.TransportError as error:
                 if not call.may_retry(isinstance(error, BREAKS)):
                     raise
             time.sleep(PAUSE_S)
 
     def close(self):
-        self.inner.close()
+        self.pool.close()
+        self.repeat_pool.close()
 
 
 class _Events(httpx.SyncByteStream):
@@ -182,7 +193,8 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
 
     def __init__(self, gateways, give_up_s=25, **options):
         self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
-        self.inner = httpx.AsyncHTTPTransport(**options)
+        self.pool = httpx.AsyncHTTPTransport(**{"limits": LIMITS, **options})
+        self.repeat_pool = httpx.AsyncHTTPTransport(**{**options, "limits": REPEAT_LIMITS})
 
     async def handle_async_request(self, request):
         await request.aread()
@@ -195,20 +207,24 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
 
     async def send(self, call):
         while True:
+            pool = self.repeat_pool if call.is_repeat else self.pool
             try:
-                response = await self.inner.handle_async_request(call.attempt())
+                response = await pool.handle_async_request(call.attempt())
                 if not _is_events(response):
                     await response.aread()
                 status = response.status_code
                 if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
                     return response
+            except httpx.PoolTimeout:
+                raise  # No gateway has failed.
             except httpx.TransportError as error:
                 if not call.may_retry(isinstance(error, BREAKS)):
                     raise
             await anyio.sleep(PAUSE_S)
 
     async def aclose(self):
-        await self.inner.aclose()
+        await self.pool.aclose()
+        await self.repeat_pool.aclose()
 
 
 class _AsyncEvents(httpx.AsyncByteStream):
