@@ -5,6 +5,9 @@
 //
 // Each request gets an Idempotency-Key, so repeating it finds the same reply. A broken stream is
 // asked for again after its last whole event, and the caller sees every event exactly once.
+//
+// A stream is read as fast as it comes, and kept until the caller takes it. Otherwise a slow caller
+// would reach a break only after the events before it, when the anchors might have ended the stream.
 
 // A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 const SILENCE_MS = 10_000;
@@ -23,6 +26,8 @@ const crypto = globalThis.crypto ?? (await import("node:crypto"));
 const isEvents = (response) =>
   response.headers.get("content-type")?.startsWith("text/event-stream");
 
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
 const isBreak = (error) => BREAKS.includes(error.cause?.code);
 
 /** It gives up after failing for `giveUpMs`, which should be less than the anchors' --grace. */
@@ -32,17 +37,36 @@ export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.
     const call = new Call(shared, new URL(url), init);
     const response = await call.send();
     if (!isEvents(response)) return response;
-    const events = call.events(response);
-    const pull = async (output) => {
-      const { done, value } = await events.next();
-      if (done) output.close();
-      else output.enqueue(new TextEncoder().encode(value));
-    };
-    return new Response(
-      new ReadableStream({ pull, cancel: () => call.cancelled.abort() }),
-      response,
-    );
+    return new Response(readAhead(call, response), response);
   };
+}
+
+/** The body for the caller. The size of the reply bounds what is kept for it. */
+function readAhead(call, response) {
+  const events = call.events(response);
+  let [isRead, lastYield] = [false, Date.now()];
+  // Each step holds the next. In a stream's own queue, an error would discard the events before it.
+  const read = async () => {
+    const step = await events.next().catch((error) => ({ done: true, error }));
+    isRead = step.done;
+    return step.done ? step : { ...step, next: read() };
+  };
+  let next = read();
+  const isResuming = () => call.deadline && !isRead;
+  const pull = async (output) => {
+    // A caller that kept the event loop busy would hide a break, and make attempts time out.
+    while (isResuming() || (!isRead && Date.now() - lastYield > PAUSE_MS)) {
+      await sleep(isResuming() ? PAUSE_MS : 0);
+      lastYield = Date.now();
+    }
+    const step = await next;
+    call.init.signal?.throwIfAborted();
+    next = step.next;
+    if (step.error) throw step.error;
+    if (step.done) output.close();
+    else output.enqueue(new TextEncoder().encode(step.value));
+  };
+  return new ReadableStream({ pull, cancel: () => call.cancelled.abort() }, { highWaterMark: 0 });
 }
 
 class Call {
@@ -148,7 +172,7 @@ class Call {
     const { giveUpMs } = this.shared;
     const hasLasted = Date.now() - this.began > Math.min(REFUSAL_MS, giveUpMs / 2);
     if (!this.deadline || (isBroken && hasLasted)) this.deadline = Date.now() + giveUpMs;
-    await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+    await sleep(PAUSE_MS);
     return Date.now() < this.deadline;
   }
 }

@@ -6,10 +6,17 @@
 
 Each request gets an Idempotency-Key, so repeating it finds the same reply. A broken stream is asked
 for again after its last whole event, and the caller sees every event exactly once.
+
+A stream is read as fast as it comes, and kept until the caller takes it. Otherwise a slow caller
+would reach a break only after the events before it, when the anchors might have ended the stream.
 """
 
+import asyncio
 import json
+import math
+import queue
 import re
+import threading
 import time
 import uuid
 
@@ -51,7 +58,7 @@ class _Call:
             self.headers.setdefault("idempotency-key", str(uuid.uuid4()))
         if _is_streamed(request):
             self.timeout["read"] = SILENCE_S
-        self.deadline, self.is_repeat = None, False
+        self.deadline, self.is_repeat, self.is_closed = None, False, False
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
         self.url, self.has_stepped_back, self.has_ended = request.url, False, False
@@ -72,6 +79,8 @@ class _Call:
 
     def may_retry(self, is_broken):
         """Notes a failure. The gateway goes to the back of the list, for later requests too."""
+        if self.is_closed:
+            return False
         self.gateways[:] = sorted(self.gateways, key=lambda gateway: gateway == self.gateway)
         self.is_repeat = True
         # A connection that lasted before it broke was being served, so this failure is a new one.
@@ -133,6 +142,7 @@ class ResumingTransport(httpx.BaseTransport):
         self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
         self.pool = httpx.HTTPTransport(**{"limits": LIMITS, **options})
         self.repeat_pool = httpx.HTTPTransport(**{**options, "limits": REPEAT_LIMITS})
+        self.streams = set()
 
     def handle_request(self, request):
         request.read()
@@ -160,18 +170,46 @@ class ResumingTransport(httpx.BaseTransport):
             time.sleep(PAUSE_S)
 
     def close(self):
+        for stream in self.streams.copy():
+            stream.close()
         self.pool.close()
         self.repeat_pool.close()
 
 
 class _Events(httpx.SyncByteStream):
+    """A thread of its own reads the stream. The size of the reply bounds the queue."""
+
     def __init__(self, transport, call, response):
         self.transport, self.call, self.response = transport, call, response
+        self.chunks, self.error = queue.SimpleQueue(), None
+        transport.streams.add(self)
+        threading.Thread(target=self.read_ahead, daemon=True).start()
 
     def __iter__(self):
+        try:
+            yield from iter(self.chunks.get, None)
+        finally:
+            self.close()
+        if self.error:
+            raise self.error
+
+    def read_ahead(self):
+        try:
+            self.read()
+        except Exception as error:
+            self.error = error
+        finally:
+            self.transport.streams.discard(self)
+            self.chunks.put(None)
+            self.response.close()
+
+    def read(self):
         while _is_events(self.response):
             try:
-                yield from map(self.call.new_events, self.response.iter_raw())
+                for chunk in self.response.iter_raw():
+                    self.chunks.put(self.call.new_events(chunk))
+                    if self.call.is_closed and not self.call.has_ended:
+                        raise httpx.ReadError("the stream was closed")
                 raise httpx.ReadError("the stream was cut short")
             except httpx.TransportError as error:
                 self.response.close()
@@ -185,7 +223,8 @@ class _Events(httpx.SyncByteStream):
         raise _cannot_resume(self.response)
 
     def close(self):
-        self.response.close()
+        # Only the thread may close the socket that it reads. A keep-alive wakes it, if nothing else.
+        self.call.is_closed = True
 
 
 class AsyncResumingTransport(httpx.AsyncBaseTransport):
@@ -195,6 +234,7 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
         self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
         self.pool = httpx.AsyncHTTPTransport(**{"limits": LIMITS, **options})
         self.repeat_pool = httpx.AsyncHTTPTransport(**{**options, "limits": REPEAT_LIMITS})
+        self.streams = set()
 
     async def handle_async_request(self, request):
         await request.aread()
@@ -223,19 +263,77 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
             await anyio.sleep(PAUSE_S)
 
     async def aclose(self):
+        for stream in self.streams.copy():
+            await stream.aclose()
         await self.pool.aclose()
         await self.repeat_pool.aclose()
 
 
+def _start_task(function, on_done):
+    """Starts a task that outlives its caller, which anyio has no way to do."""
+    try:
+        task = asyncio.get_running_loop().create_task(function())
+    except RuntimeError:
+        import trio
+
+        async def run():
+            try:
+                await function()
+            finally:
+                on_done()
+
+        return trio.lowlevel.spawn_system_task(run)
+    task.add_done_callback(lambda _: on_done())
+    return task
+
+
 class _AsyncEvents(httpx.AsyncByteStream):
+    """A task of its own reads the stream. The size of the reply bounds the queue."""
+
     def __init__(self, transport, call, response):
         self.transport, self.call, self.response = transport, call, response
+        self.sender, self.chunks = anyio.create_memory_object_stream(math.inf)
+        self.error = httpx.ReadError("the stream was closed")
+        self.scope, self.is_read = anyio.CancelScope(), anyio.Event()
+        transport.streams.add(self)
+        self.task = _start_task(self.read_ahead, self.finish)
 
     async def __aiter__(self):
+        try:
+            async for chunk in self.chunks:
+                # A caller that kept the event loop busy would make each attempt to resume time out.
+                while self.call.deadline is not None and not self.is_read.is_set():
+                    await anyio.sleep(PAUSE_S)
+                yield chunk
+        except anyio.ClosedResourceError:
+            raise httpx.ReadError("the stream was closed") from None
+        finally:
+            self.scope.cancel()
+        if self.error:
+            raise self.error
+
+    async def read_ahead(self):
+        try:
+            with self.scope:
+                await self.read()
+                self.error = None
+        except Exception as error:
+            self.error = error
+        finally:
+            with anyio.CancelScope(shield=True):
+                await self.response.aclose()
+
+    def finish(self):
+        self.transport.streams.discard(self)
+        self.sender.close()
+        self.is_read.set()
+
+    async def read(self):
         while _is_events(self.response):
             try:
                 async for chunk in self.response.aiter_raw():
-                    yield self.call.new_events(chunk)
+                    if events := self.call.new_events(chunk):
+                        self.sender.send_nowait(events)
                 raise httpx.ReadError("the stream was cut short")
             except httpx.TransportError as error:
                 await self.response.aclose()
@@ -249,4 +347,7 @@ class _AsyncEvents(httpx.AsyncByteStream):
         raise _cannot_resume(self.response)
 
     async def aclose(self):
-        await self.response.aclose()
+        self.call.is_closed = True
+        self.scope.cancel()
+        self.chunks.close()
+        await self.is_read.wait()
