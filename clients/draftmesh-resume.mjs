@@ -84,6 +84,8 @@ class Call {
     }
     const body = typeof init.body === "string" ? JSON.parse(init.body) : {};
     this.isStreamed = body.stream || url.searchParams.get("stream") === "true";
+    // A proxy that compresses may hold events and keep-alives back.
+    if (this.isStreamed) this.headers.set("accept-encoding", "identity");
   }
 
   async send() {

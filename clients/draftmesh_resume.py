@@ -58,6 +58,8 @@ class _Call:
             self.headers.setdefault("idempotency-key", str(uuid.uuid4()))
         if _is_streamed(request):
             self.timeout["read"] = SILENCE_S
+            # A proxy that compresses may hold events and keep-alives back.
+            self.headers["accept-encoding"] = "identity"
         self.deadline, self.is_repeat, self.is_closed = None, False, False
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
@@ -129,6 +131,13 @@ def _is_events(response):
     return response.headers.get("content-type", "").startswith("text/event-stream")
 
 
+def _with_events(response, stream):
+    """The response for the caller, whose events have been decoded already."""
+    headers = response.headers.copy()
+    headers.pop("content-encoding", None)
+    return httpx.Response(200, headers=headers, stream=stream)
+
+
 def _cannot_resume(response):
     return httpx.ReadError(f"the stream cannot be resumed: {response.status_code} {response.text}")
 
@@ -150,7 +159,7 @@ class ResumingTransport(httpx.BaseTransport):
         response = self.send(call)
         if not _is_events(response):
             return response
-        return httpx.Response(200, headers=response.headers, stream=_Events(self, call, response))
+        return _with_events(response, _Events(self, call, response))
 
     def send(self, call):
         while True:
@@ -206,12 +215,12 @@ class _Events(httpx.SyncByteStream):
     def read(self):
         while _is_events(self.response):
             try:
-                for chunk in self.response.iter_raw():
+                for chunk in self.response.iter_bytes():
                     self.chunks.put(self.call.new_events(chunk))
                     if self.call.is_closed and not self.call.has_ended:
                         raise httpx.ReadError("the stream was closed")
                 raise httpx.ReadError("the stream was cut short")
-            except httpx.TransportError as error:
+            except (httpx.TransportError, httpx.DecodingError) as error:
                 self.response.close()
                 if self.call.has_ended:
                     return
@@ -242,8 +251,7 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
         response = await self.send(call)
         if not _is_events(response):
             return response
-        stream = _AsyncEvents(self, call, response)
-        return httpx.Response(200, headers=response.headers, stream=stream)
+        return _with_events(response, _AsyncEvents(self, call, response))
 
     async def send(self, call):
         while True:
@@ -331,11 +339,11 @@ class _AsyncEvents(httpx.AsyncByteStream):
     async def read(self):
         while _is_events(self.response):
             try:
-                async for chunk in self.response.aiter_raw():
+                async for chunk in self.response.aiter_bytes():
                     if events := self.call.new_events(chunk):
                         self.sender.send_nowait(events)
                 raise httpx.ReadError("the stream was cut short")
-            except httpx.TransportError as error:
+            except (httpx.TransportError, httpx.DecodingError) as error:
                 await self.response.aclose()
                 if self.call.has_ended:
                     return
