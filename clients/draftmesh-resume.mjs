@@ -17,6 +17,8 @@ const RETRIED_STATUSES = [502, 503, 504];
 const REFUSAL_MS = 5000;
 // The codes of a connection that was made, and then broke.
 const BREAKS = ["UND_ERR_SOCKET", "ECONNRESET", "EPIPE", "CUT_SHORT"];
+// The codes of an attempt that sent nothing.
+const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 // Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
 const LAST_EVENT =
   /(^|\n)(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)\n)/;
@@ -30,13 +32,15 @@ const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 const isBreak = (error) => BREAKS.includes(error.cause?.code);
 
+const isUnsent = ({ cause }) => UNSENT.includes(cause?.code) || cause?.syscall === "connect";
+
 /** It gives up after failing for `giveUpMs`, which should be less than the anchors' --grace. */
 export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.fetch } = {}) {
   const shared = { gateways: [...gateways], giveUpMs, fetch };
   return async (url, init = {}) => {
     const call = new Call(shared, new URL(url), init);
     const response = await call.send();
-    if (!isEvents(response)) return response;
+    if (!isEvents(response)) return call.answer(response);
     return new Response(readAhead(call, response), response);
   };
 }
@@ -76,6 +80,8 @@ class Call {
   unnumbered = 0;
   hasSteppedBack = false;
   hasEnded = false;
+  // Whether an attempt that failed may yet have been carried out.
+  mayHaveActed = false;
 
   constructor(shared, url, init) {
     Object.assign(this, { shared, url, init, headers: new Headers(init.headers) });
@@ -105,10 +111,21 @@ class Call {
         if (!RETRIED_STATUSES.includes(status) || !(await this.mayRetry(status === 502))) {
           return new Response(body.byteLength ? body : null, response);
         }
+        this.mayHaveActed = true;
       } catch (error) {
+        this.mayHaveActed ||= !isUnsent(error);
         if (!(await this.mayRetry(isBreak(error)))) throw error;
       }
     }
+  }
+
+  /** A deletion finds nothing if an earlier attempt carried it out, and that is a success. */
+  async answer(response) {
+    const isDeletion = this.init.method?.toUpperCase() === "DELETE";
+    if (!(isDeletion && this.mayHaveActed && response.status === 404)) return response;
+    if (!(await response.clone().text()).includes('"response_not_found"')) return response;
+    const id = this.url.pathname.split("/").at(-1);
+    return Response.json({ id, object: "response", deleted: true });
   }
 
   async *events(response) {

@@ -36,6 +36,8 @@ RETRIED_STATUSES = (502, 503, 504)
 REFUSAL_S = 5
 # The errors of a connection that was made, and then broke.
 BREAKS = (httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError)
+# The errors of an attempt that sent nothing.
+UNSENT = (httpx.ConnectError, httpx.ConnectTimeout)
 # The SDK's own limits, which it does not apply to a transport that it is given.
 LIMITS = httpx.Limits(max_connections=1000, max_keepalive_connections=100)
 # A repeat that waited for a connection behind new requests could miss the grace.
@@ -61,6 +63,8 @@ class _Call:
             # A proxy that compresses may hold events and keep-alives back.
             self.headers["accept-encoding"] = "identity"
         self.deadline, self.is_repeat, self.is_closed = None, False, False
+        # Whether an attempt that failed may yet have been carried out.
+        self.may_have_acted = False
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
         self.url, self.has_stepped_back, self.has_ended = request.url, False, False
@@ -91,6 +95,15 @@ class _Call:
         if self.deadline is None or (is_broken and has_lasted):
             self.deadline = now + self.give_up_s
         return now < self.deadline
+
+    def answer(self, response):
+        """A deletion finds nothing if an earlier attempt carried it out, and that is a success."""
+        is_missing = response.status_code == 404 and b'"response_not_found"' in response.content
+        if not (is_missing and self.request.method == "DELETE" and self.may_have_acted):
+            return response
+        deleted = {"id": self.url.path.split("/")[-1], "object": "response", "deleted": True}
+        content = json.dumps(deleted, separators=(",", ":"))
+        return httpx.Response(200, headers={"content-type": "application/json"}, content=content)
 
     def step_back(self):
         """A stream that starts after its last event is empty. Asking for one event more shows that."""
@@ -158,7 +171,7 @@ class ResumingTransport(httpx.BaseTransport):
         call = _Call(request, self.gateways, self.give_up_s)
         response = self.send(call)
         if not _is_events(response):
-            return response
+            return call.answer(response)
         return _with_events(response, _Events(self, call, response))
 
     def send(self, call):
@@ -171,9 +184,11 @@ class ResumingTransport(httpx.BaseTransport):
                 status = response.status_code
                 if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
                     return response
+                call.may_have_acted = True
             except httpx.PoolTimeout:
                 raise  # No gateway has failed.
             except httpx.TransportError as error:
+                call.may_have_acted |= not isinstance(error, UNSENT)
                 if not call.may_retry(isinstance(error, BREAKS)):
                     raise
             time.sleep(PAUSE_S)
@@ -250,7 +265,7 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
         call = _Call(request, self.gateways, self.give_up_s)
         response = await self.send(call)
         if not _is_events(response):
-            return response
+            return call.answer(response)
         return _with_events(response, _AsyncEvents(self, call, response))
 
     async def send(self, call):
@@ -263,9 +278,11 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
                 status = response.status_code
                 if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
                     return response
+                call.may_have_acted = True
             except httpx.PoolTimeout:
                 raise  # No gateway has failed.
             except httpx.TransportError as error:
+                call.may_have_acted |= not isinstance(error, UNSENT)
                 if not call.may_retry(isinstance(error, BREAKS)):
                     raise
             await anyio.sleep(PAUSE_S)
