@@ -48,20 +48,20 @@ export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.
 /** The body for the caller. The size of the reply bounds what is kept for it. */
 function readAhead(call, response) {
   const events = call.events(response);
-  let [isRead, lastYield] = [false, Date.now()];
+  let [isRead, lastTurn] = [false, Date.now()];
   // Each step holds the next. In a stream's own queue, an error would discard the events before it.
   const read = async () => {
     const step = await events.next().catch((error) => ({ done: true, error }));
-    isRead = step.done;
+    [isRead, lastTurn] = [step.done, Date.now()];
     return step.done ? step : { ...step, next: read() };
   };
   let next = read();
   const isResuming = () => call.deadline && !isRead;
   const pull = async (output) => {
     // A caller that kept the event loop busy would hide a break, and make attempts time out.
-    while (isResuming() || (!isRead && Date.now() - lastYield > PAUSE_MS)) {
+    while (isResuming() || (!isRead && Date.now() - lastTurn > PAUSE_MS)) {
       await sleep(isResuming() ? PAUSE_MS : 0);
-      lastYield = Date.now();
+      lastTurn = Date.now();
     }
     const step = await next;
     call.init.signal?.throwIfAborted();

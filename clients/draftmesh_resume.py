@@ -194,8 +194,12 @@ class ResumingTransport(httpx.BaseTransport):
             time.sleep(PAUSE_S)
 
     def close(self):
-        for stream in self.streams.copy():
+        streams = self.streams.copy()
+        for stream in streams:
             stream.close()
+        # A thread whose socket was closed under it could read another that got the same descriptor.
+        for stream in streams:
+            stream.is_read.wait(CONNECT_S + SILENCE_S)
         self.pool.close()
         self.repeat_pool.close()
 
@@ -205,7 +209,7 @@ class _Events(httpx.SyncByteStream):
 
     def __init__(self, transport, call, response):
         self.transport, self.call, self.response = transport, call, response
-        self.chunks, self.error = queue.SimpleQueue(), None
+        self.chunks, self.error, self.is_read = queue.SimpleQueue(), None, threading.Event()
         transport.streams.add(self)
         threading.Thread(target=self.read_ahead, daemon=True).start()
 
@@ -223,9 +227,10 @@ class _Events(httpx.SyncByteStream):
         except Exception as error:
             self.error = error
         finally:
-            self.transport.streams.discard(self)
             self.chunks.put(None)
             self.response.close()
+            self.transport.streams.discard(self)
+            self.is_read.set()
 
     def read(self):
         while _is_events(self.response):

@@ -143,7 +143,7 @@ async def async_outcome(attempts):
                 if script.caller == "busy" and has_caught_up and not script.last_began.is_set():
                     return "not resumed"
         return text
-    except asyncio.TimeoutError:
+    except TimeoutError:
         return "not resumed"
     except httpx.TransportError:
         return text + "failed" if script.caller else "failed"
