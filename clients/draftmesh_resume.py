@@ -339,6 +339,7 @@ class _AsyncEvents(httpx.AsyncByteStream):
             raise httpx.ReadError("the stream was closed") from None
         finally:
             self.scope.cancel()
+            self.chunks.close()
         if self.error:
             raise self.error
 
