@@ -362,6 +362,10 @@ since changed; [a table below](#old-words) translates them.
 - [501](bug-501-compose-file-outside-the-specification.md): `compose.yml` had a mount option that the specification does not allow there.
 - [510](bug-510-count-outgrows-a-limit-on-files.md): a limit on the size of files stopped a gateway that had run for long.
 - [520](bug-520-restart-after-a-failed-sync.md): an anchor that restarted after a failed sync lost its ledger at the next reboot.
+- [521](bug-521-resume-waits-behind-new-requests.md): a Python transport's resume waited for a connection behind new requests.
+- [522](bug-522-slow-caller-sees-a-break-too-late.md): a slow caller of the transports saw a break only after the grace.
+- [523](bug-523-compressed-streams-cannot-be-read.md): the Python transports could read no stream behind a proxy that compresses.
+- [524](bug-524-repeated-deletion-gets-404.md): a deletion that a transport repeated got 404 although it had succeeded.
 - [528](bug-528-tagged-argument-is-rounded.md): a tool's number was rounded if the model wrote it between tags.
 - [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
 - [541](bug-541-long-install-after-a-recovery.md): after a forced recovery, an anchor never rejoined if the snapshot took over 5 s to install.
