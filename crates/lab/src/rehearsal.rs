@@ -88,6 +88,11 @@ struct Run {
 impl Rehearsal {
     /// Runs until the last measured stream has ended.
     pub fn run(&self) -> Outcome {
+        self.run_with_drafts_for(self.anchors)
+    }
+
+    /// The same, with peers that join only the first `favoured_anchors`, and stay where they have joined.
+    pub fn run_with_drafts_for(&self, favoured_anchors: usize) -> Outcome {
         sandbox::disable();
         let start = Instant::now();
         let mut events = EventQueue::default();
@@ -101,6 +106,7 @@ impl Rehearsal {
             clients: Clients::new(self, workload, start, &mut events),
             peers: Peers::new(
                 self.fleet.as_ref(),
+                favoured_anchors,
                 self.seed,
                 start + self.fleet_delay,
                 &mut events,

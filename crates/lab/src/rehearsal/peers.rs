@@ -31,6 +31,8 @@ pub(super) struct Peers {
     classes: Vec<Class>,
     pub(super) cohorts: Vec<Cohort>,
     churn_per_minute: f64,
+    /// The peers join this many anchors, counted from the first. If those are not all, no peer moves.
+    favoured_anchors: usize,
     members: BTreeMap<PeerId, Member>,
     connections: u64,
     rng: StdRng,
@@ -40,6 +42,7 @@ pub(super) struct Peers {
 impl Peers {
     pub(super) fn new(
         fleet: Option<&Fleet>,
+        favoured_anchors: usize,
         seed: u64,
         start: Instant,
         events: &mut EventQueue,
@@ -54,6 +57,7 @@ impl Peers {
             cohorts: classes.iter().map(|_| Cohort::default()).collect(),
             classes,
             churn_per_minute,
+            favoured_anchors,
             members: BTreeMap::new(),
             connections: 0,
             rng,
@@ -77,7 +81,7 @@ impl Peers {
                     self.rng.random(),
                     now,
                 );
-                let anchor = self.rng.random_range(0..anchors.len());
+                let anchor = self.rng.random_range(0..self.favoured_anchors);
                 self.connect(
                     Member { peer, class, anchor, wakes: None },
                     None,
@@ -123,6 +127,9 @@ impl Peers {
         events: &mut EventQueue,
         now: Instant,
     ) {
+        if self.favoured_anchors < anchors.len() {
+            return;
+        }
         for giver in 0..anchors.len() {
             let given = anchors[giver].engine.give_peers(AnchorId(giver as u32), shares);
             for (id, AnchorId(anchor), ticket) in given {
