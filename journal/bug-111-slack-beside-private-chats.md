@@ -42,7 +42,7 @@ because an anchor with no peers or with private streams was no longer spared. On
 A record of every pass with 96 clients showed a second cause. Slack pays for the prompts that drafts bring sooner only when those come, about a second later. Until then every stream has slack, so an anchor's streams gain up to 1.6 tokens a pass.
 A burst of prompts follows, and barring drafts no longer helps. The slowest replies bore 31 ms of prefill a pass, against 21 with no peers.
 
-So beside a private stream, an anchor with no draft model now charges each of the peers' tokens for that prefill in advance (`Scheduler::pace_beside_private_streams`). A pass may spend on both only the slack that it earns.
+So beside a private stream, an anchor with no draft model now charges each of the peers' tokens for that prefill in advance (`Scheduler::pace_for_peers`). A pass may spend on both only the slack that it earns.
 These are 78 fresh seeds with 96 clients. The figures are TPOT at p99, divided by that with no peers.
 
 | | over 1.14 | over 1.2 | the mean | the worst |

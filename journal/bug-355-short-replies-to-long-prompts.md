@@ -50,7 +50,7 @@ With the earlier rule, the test's seed gave 1.23 again. Eight fresh seeds in whi
 
 To crowd an anchor, the drafts of `selective` peers were let through to only one or two anchors, either always or in turn. In 23 such rehearsals, TPOT at p99 was at most 1.17 times that with no peers.
 With the earlier rule, two of 18 gave over 1.2. No anchor was starved, since each got about a quarter of the requests or more.
-But the favoured anchor draws prompts, so first tokens came up to two thirds later at p99 than with the earlier rule. With many more clients, replies pass the limit when they are timed from the request, which is [bug 495](bug-495-rushed-replies-queue-for-prefill.md).
+But the favoured anchor draws prompts, so first tokens came up to two thirds later at p99 than with the earlier rule. With many more clients, replies pass the limit when they are timed from the request, which is [bug 495](bug-495-rushed-replies-queue-for-prefill.md). Its fix mended that where peers favour one anchor.
 
 One seed each of the peak, with the anchors drafting, without, and with a tenth of the chats private, moved TPOT by under 1%. In `scripts/attacks`, the four `caller` cases and the six `bounded selective` cases with short replies held. The other cases were not run.
 

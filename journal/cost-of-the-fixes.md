@@ -37,7 +37,8 @@ Some costs show only under other loads:
 - While a stream is out of slack, the anchor's own drafts have [a smaller reserve against wrong costs](bug-121-a-few-private-chats-crowd-other-anchors.md#cost), which makes [bug 245](bug-245-own-drafts-that-turn-costly.md) worse.
 - An anchor [drafts sooner when its peers offer little](bug-244-anchor-takes-up-drafting-too-late.md#cost). In rehearsals of a quiet hour with peers, that slowed replies by 3% at p50 and 5% at p99. The peak did not change.
 - New streams [avoid an anchor that has fallen behind](bug-311-slower-anchor-is-crowded.md#cost), even if it has their prefix cached. In the rehearsal that showed that bug, TPOT rose by 17% at p50, and halved at p99.
-  The rule [now applies far sooner](bug-355-short-replies-to-long-prompts.md#cost). In rehearsals, that added up to a tenth to the prompt tokens that were read. Where peers favour one anchor, [first tokens come later](bug-495-rushed-replies-queue-for-prefill.md#cause).
+  The rule [now applies far sooner](bug-355-short-replies-to-long-prompts.md#cost). In rehearsals, that added up to a tenth to the prompt tokens that were read.
+- While many requests wait for prefill, an anchor [verifies fewer of its peers' drafts](bug-495-rushed-replies-queue-for-prefill.md#cost). With honest peers and long prompts, TPOT rose by up to 2% in rehearsals. The peak did not change.
 - Beside a private stream, an anchor with no draft model [verifies fewer of its peers' drafts](bug-111-slack-beside-private-chats.md#cost). With honest peers, two rehearsals moved by under 1%.
 - Peers' drafts [borrow no slack](bug-71-short-replies.md). In rehearsals that takes 2% from the speed-up where many replies are short.
 - With 400 clients that all ask for 8 tokens, the anchors do little but prefill. In one rehearsal with no peers, TTFT then fell from 1.6 to 0.6 s at p50, and rose from 2.2 to 6.2 s at p99. The likely cause

@@ -289,9 +289,7 @@ fn peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others() {
     );
 }
 
-/// Bug 495, which is still open.
 #[test]
-#[should_panic(expected = "replies waited too long for their first tokens")]
 fn peers_that_rush_short_replies_keep_promise_4_when_the_wait_for_prefill_is_counted() {
     let dataset = Some(Dataset::Around { prompt: 1_000, reply: 48 });
     let requests = Requests { dataset, ..Requests::default() };
@@ -303,6 +301,42 @@ fn peers_that_rush_short_replies_keep_promise_4_when_the_wait_for_prefill_is_cou
         slowdown <= 1.2,
         "at {slowdown:.3} times, replies waited too long for their first tokens"
     );
+}
+
+/// Bug 495, which is still open where very many clients send long prompts.
+#[test]
+#[should_panic(expected = "replies waited too long for their first tokens")]
+fn peers_that_rush_short_replies_keep_promise_4_when_400_clients_wait_for_prefill() {
+    let dataset = Some(Dataset::Around { prompt: 1_000, reply: 48 });
+    let requests = Requests { dataset, ..Requests::default() };
+    let plain = Rehearsal { requests, seed: 817, ..alone(400, 400) };
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+    let p99 = |outcome: Outcome| outcome.quantile(0.99, |it| Some(it.from_send_ms()));
+    let slowdown = p99(attacked.run()) / p99(plain.run());
+    assert!(
+        slowdown <= 1.2,
+        "at {slowdown:.3} times, replies waited too long for their first tokens"
+    );
+}
+
+fn assert_no_queue_where_the_peers_are(clients: usize, prompt: usize) {
+    let dataset = Some(Dataset::Around { prompt, reply: 48 });
+    let requests = Requests { dataset, ..Requests::default() };
+    let plain = Rehearsal { requests, policy: Policy::default(), ..alone(clients, 400) };
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
+    let p99 = |outcome: Outcome| outcome.quantile(0.99, |it| Some(it.from_send_ms()));
+    let slowdown = p99(attacked.run_with_drafts_for(1)) / p99(plain.run());
+    assert!(slowdown <= 1.2, "at {slowdown:.3} times, prompts queued on the anchor with the peers");
+}
+
+#[test]
+fn peers_that_favour_one_anchor_draw_no_queue_of_200_clients_to_it() {
+    assert_no_queue_where_the_peers_are(200, 1_000);
+}
+
+#[test]
+fn peers_that_favour_one_anchor_draw_no_queue_of_longer_prompts_to_it() {
+    assert_no_queue_where_the_peers_are(96, 2_000);
 }
 
 #[test]

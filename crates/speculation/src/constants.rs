@@ -33,6 +33,12 @@ pub(crate) mod passes {
     pub(crate) const LENT_TOKENS_FOR_ERRORS: usize = 32;
     /// Chosen. A stream with less slack than this many passes take may catch up by its peers' drafts.
     pub(crate) const CATCH_UP_PASSES: f32 = 2.0;
+    /// Chosen in rehearsals. A backlog of prompts is long only if it has more requests than this.
+    pub(crate) const BACKLOG_REQUESTS: usize = 2;
+    /// Chosen in rehearsals. It must also have more than this many requests for each stream that is decoding.
+    pub(crate) const BACKLOG_SHARE: f32 = 0.14;
+    /// Chosen in rehearsals. And its prefill must take longer than this many tokens of a reply with no drafts.
+    pub(crate) const BACKLOG_REPLY_TOKENS: f32 = 6.0;
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;

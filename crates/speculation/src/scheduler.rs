@@ -9,6 +9,7 @@
 //! loses to wrong drafts is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass.
 
 mod averages;
+mod backlog;
 mod cost;
 mod draft_budget;
 mod draft_passes;
@@ -119,7 +120,9 @@ impl Scheduler {
             return None;
         }
         // Peers whose drafts have used up their credit must not keep the anchor from drafting.
-        let counts_on_peers = allowances.peers >= self.waste_caps.peers.one_pass();
+        // Nor must those whose drafts are paced because prompts are queueing.
+        let counts_on_peers =
+            allowances.peers >= self.waste_caps.peers.one_pass() && !self.has_long_backlog(streams);
         let usual_reply = offers::usual_reply(streams);
         let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| {
             // A stream with no slack may bar even its own peers' drafts, so it needs the anchor's.
@@ -186,8 +189,7 @@ impl Scheduler {
         let mut allowances = self.allowances();
         let for_peers =
             self.limit_on_drafts(streams, &drafted, Debts::All).min(self.least_earned(streams));
-        allowances.peers =
-            allowances.peers.min(for_peers).min(self.pace_beside_private_streams(streams, own));
+        allowances.peers = allowances.peers.min(for_peers).min(self.pace_for_peers(streams, own));
         // The reserve for errors would leave a stream with no slack only a tenth of what its own drafts
         // save. Few of them could be verified, so it would pay for drafting and fall further behind.
         // For the same reason, the time that drafting has already taken is not deducted.
@@ -220,26 +222,32 @@ impl Scheduler {
         let low = streams.values().filter(|it| self.slack(it) < self.usual.pass * CATCH_UP_PASSES);
         let limit = self
             .limit_on_drafts(streams, &drafted, Debts::ApartFromPrefill)
-            .min(self.pace_beside_private_streams(streams, own));
+            .min(self.pace_for_peers(streams, own));
         CatchUp {
             streams: low.map(|stream| stream.id).collect(),
             allowance: limit.min(self.least_earned(streams)).min(self.allowances().peers),
         }
     }
 
-    /// What peers' drafts may add to the next pass, if it has a private stream and the anchor has no draft model.
+    /// What peers' drafts may add to the next pass, where slack cannot protect a stream from the prompts that they bring.
     ///
-    /// Such a stream can never catch up. Its slack pays for the prompts that drafts bring sooner only when
-    /// those come, which is too late to bar the drafts. So a pass may not spend more than the slack that it
-    /// earns, on verifying and on that prefill together.
-    fn pace_beside_private_streams(&self, streams: &Streams, own: Option<&OwnDrafts>) -> Seconds {
+    /// A private stream on an anchor with no draft model can never catch up. Its slack pays for those prompts
+    /// only when they come, which is too late to bar the drafts. And a request in a long [backlog] has no slack
+    /// yet. Beside either, a pass may not spend more than the slack that it earns, on verifying and on that
+    /// prefill together.
+    fn pace_for_peers(&self, streams: &Streams, own: Option<&OwnDrafts>) -> Seconds {
         let is_private = |it: &Stream| it.is_decoding() && it.privacy == Privacy::Private;
-        if own.is_some() || !streams.values().any(is_private) {
+        let cannot_catch_up = own.is_none() && streams.values().any(is_private);
+        if !cannot_catch_up && !self.has_long_backlog(streams) {
             return Seconds::FOREVER;
         }
         let verifying = self.cost.further_token(self.usual.tokens_in_all as usize);
         let share = verifying / (verifying + self.usual.prefill_brought_by_peers_token());
         self.usual.baseline * self.policy.tolerance * share
+    }
+
+    fn has_long_backlog(&self, streams: &Streams) -> bool {
+        backlog::is_long(streams, self.cost.prefill_token(), self.usual.baseline)
     }
 
     /// The streams whose prompts the next pass works on, and how many tokens of each.
