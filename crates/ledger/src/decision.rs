@@ -63,7 +63,8 @@ pub(crate) enum Decision {
     CompleteModelChange { to: Fingerprint },
     /// Lists an orphan that no anchor can run under `at`, so that its last owner can be drained.
     Park { stream: StreamId, epoch: Epoch, at: AnchorId },
-    /// Ends the grace period that the exit of a silent gateway began, and releases its streams.
+    /// Ends the grace period that a gateway's exit began. Its streams are released, and its clients
+    /// are no longer awaited.
     EndGrace { gateway: GatewayId },
 }
 

@@ -14,6 +14,7 @@ mod crashes;
 #[cfg(test)]
 mod damage;
 mod decisions;
+mod deliveries;
 mod entries;
 mod exits;
 mod expiring;
@@ -50,6 +51,7 @@ pub(crate) use self::charges::Charges;
 use self::checked_map::CheckedMap;
 pub(crate) use self::checksums::SPAN_TOKENS;
 pub(crate) use self::crashes::{Cause, Loss, Trial};
+use self::deliveries::LastReply;
 use self::entries::Entry;
 use self::exits::Liveness;
 pub(crate) use self::expiring::ENTRY_BYTES;
@@ -117,6 +119,8 @@ pub(crate) struct State {
     holders: CheckedMap<StreamId, BTreeSet<GatewayId>>,
     /// When each gateway was last heard, and whether it has exited.
     gateways: BTreeMap<GatewayId, Liveness>,
+    /// The gateways that may have yet to fetch the end of a finished reply.
+    undelivered: BTreeMap<GatewayId, LastReply>,
     /// The streams, running or ended, that are to be erased once their client is done with them.
     unstored: CheckedMap<StreamId, Readers>,
     /// What has been erased or has expired, by [`StreamId::completion`].
@@ -589,6 +593,9 @@ impl State {
         let Some(stream) = self.running.remove(id) else { return drop(self.take_pending(id)) };
         self.anchors.unassign(stream.placement.owner, id);
         self.last_end = Some(self.now);
+        if matches!(end, End::Finished(..)) {
+            self.await_delivery(id);
+        }
         if end != End::Abandoned {
             self.holders.remove(&id);
         }

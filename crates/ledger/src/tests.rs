@@ -6,6 +6,7 @@ mod changes;
 mod checksums;
 mod crashing_streams;
 mod decisions;
+mod deliveries;
 mod drafts;
 mod draining;
 mod exits;

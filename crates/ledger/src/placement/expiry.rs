@@ -26,7 +26,8 @@ pub(super) fn abandonments(state: &State, now: Duration, settings: &Settings) ->
     let is_abandoned = |stream: &Running| !stream.request.background && is_overdue(stream.followed);
     let abandoned = state.running().iter().filter(|(_, stream)| is_abandoned(stream));
     let unwanted = state.unwanted().filter(|&(_, last_wanted)| is_overdue(last_wanted));
-    let exits = state.exits_in_grace().filter(|&(_, seen)| is_overdue(seen));
+    let exits = state.exits_in_grace().chain(state.exits_before_delivery());
+    let exits = exits.filter(|&(_, seen)| is_overdue(seen));
     abandoned
         .map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed })
         .chain(unwanted.map(|(stream, last_wanted)| Decision::Erase { stream, last_wanted }))

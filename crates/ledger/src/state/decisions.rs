@@ -22,6 +22,7 @@ impl State {
                 self.record(decision, events);
             }
             self.forget_moot_revivals();
+            self.forget_deliveries();
             self.forget_idle_gateways();
             self.target.end_overdue_probation(self.now);
         }
@@ -63,7 +64,11 @@ impl State {
                 events.push(Event::Abandoned(stream));
                 self.release_for_exited(stream);
             }
-            Decision::EndGrace { gateway } => self.end_grace(gateway)?,
+            Decision::EndGrace { gateway } => {
+                self.end_grace(gateway);
+                self.final_exit(gateway)?;
+                self.undelivered.remove(&gateway);
+            }
             Decision::Revive { stream, to } => self.revive(stream, self.check_destination(to)?)?,
             Decision::Erase { stream, last_wanted } => {
                 self.unwanted_since(self.unstored.get(&stream)?).filter(|&it| it == last_wanted)?;

@@ -28,7 +28,7 @@ use super::State;
 use crate::command::{Heartbeat, LinkEnd};
 
 /// Anchors report a linked gateway several times in this period, and an exit well within it.
-const SILENCE: Duration = Duration::from_secs(1);
+pub(super) const SILENCE: Duration = Duration::from_secs(1);
 /// A gateway that has been heard for this long really runs, and has asked again for the streams of all its
 /// clients. One report shows neither, since it may come late from an anchor that was paused.
 const STEADY_AFTER: Duration = Duration::from_secs(2);
@@ -143,6 +143,23 @@ impl State {
         })
     }
 
+    pub(super) fn last_heard(&self, gateway: GatewayId) -> Duration {
+        self.gateways.get(&gateway).map(|it| it.heard).unwrap_or_default()
+    }
+
+    /// Whether one of this gateway's links has been closed at `time` or later, and did not time out.
+    pub(super) fn has_closed_since(&self, gateway: GatewayId, time: Duration) -> bool {
+        self.gateways.get(&gateway).is_some_and(|it| it.closed >= Some(time))
+    }
+
+    /// When this gateway's exit was seen, if it has exited for good.
+    pub(super) fn final_exit(&self, gateway: GatewayId) -> Option<Duration> {
+        match self.gateways.get(&gateway).filter(|it| it.is_gone())?.fate {
+            Fate::Final(seen) => Some(seen),
+            _ => None,
+        }
+    }
+
     pub(crate) fn ticks_of(&self, gateway: GatewayId) -> BTreeMap<usize, u64> {
         self.gateways.get(&gateway).map(|it| it.ticks.clone()).unwrap_or_default()
     }
@@ -224,6 +241,7 @@ impl State {
     pub(super) fn forget_idle_gateways(&mut self) {
         self.gateways.retain(|gateway, it| {
             self.now - it.heard <= FORGET_AFTER
+                || self.undelivered.contains_key(gateway)
                 || self.holders.iter().any(|(_, holders)| holders.contains(gateway))
                 || self.unstored.iter().any(|(_, readers)| readers.expects_one_at(*gateway))
         });

@@ -52,6 +52,7 @@ impl State {
             submissions,
             revivals,
             gateways,
+            undelivered,
             roster,
             terminals,
             target,
@@ -75,7 +76,7 @@ impl State {
         let times = (now, overruns, last_crash, last_outage, last_end);
         let anchors =
             anchors.iter().fold(0, |sum, anchor| checksum(&(sum, anchor.compute_checksum())));
-        let nodes = (leader, anchors, gateways, roster, terminals, target);
+        let nodes = (leader, anchors, gateways, undelivered, roster, terminals, target);
         checksum(&(times, nodes, submissions, revivals))
     }
 }

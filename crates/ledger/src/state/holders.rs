@@ -19,7 +19,7 @@ use super::{Running, State};
 use crate::command::Heartbeat;
 
 /// A gateway that runs has said by then whether it has a client for an abandoned stream.
-const ANSWER_TIME: Duration = Duration::from_secs(5);
+pub(super) const ANSWER_TIME: Duration = Duration::from_secs(5);
 
 impl Checksummed for BTreeSet<GatewayId> {
     fn checksum(&self) -> u64 {
@@ -65,7 +65,13 @@ impl State {
     }
 
     /// How many streams are running, or have been abandoned while a client may still wait for them.
+    /// While a change to another vocabulary is ordered, [undelivered](super::deliveries) ones count too.
     pub(crate) fn unfinished_streams(&self) -> usize {
+        self.streams_to_run() + self.undelivered_before_change()
+    }
+
+    /// How many streams only their own model can go on with.
+    pub(super) fn streams_to_run(&self) -> usize {
         self.running.len() + self.revivable().count()
     }
 

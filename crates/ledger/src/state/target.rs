@@ -1,8 +1,9 @@
 //! Which target model the cluster serves, and the change to another.
 //!
 //! A change has two steps. First the operator's order stops new streams being admitted. Once no
-//! stream is running or may yet be revived, the leader completes the change, which ends every anchor's
-//! session. An anchor then joins again only with the new model, so no stream is ever run by two models.
+//! stream is running or may yet be revived, and none that it would erase is [undelivered](super::deliveries),
+//! the leader completes the change, which ends every anchor's session.
+//! An anchor then joins again only with the new model, so no stream is ever run by two models.
 //! Until most have done so, an anchor that could not start the new model may bring the old one back,
 //! since the rest could not keep a quorum. That would erase every reply in a new vocabulary, so no
 //! stream is admitted in one until the change is final.
@@ -100,6 +101,7 @@ impl State {
         !self.target.is_on_probation
             && (self.target.change.is_none()
                 || self.awaits_a_silent_gateway()
+                || self.awaits_a_late_delivery()
                 || self.awaits_a_larger_anchor())
     }
 
@@ -136,7 +138,7 @@ impl State {
                 return Err(ModelRefusal::Serves(served));
             }
             Some(served) => {
-                self.spare_unfinished_streams(join, served)?;
+                self.spare_unfinished_streams(join, served, same_vocabulary)?;
                 self.switch_model(loaded.fingerprint, same_vocabulary);
             }
             None => self.target.model = Some(loaded.fingerprint),
@@ -157,13 +159,15 @@ impl State {
     }
 
     /// Refuses an anchor that was restarted with another file, while the old model may yet come back
-    /// to finish its streams.
+    /// to finish its streams, or to deliver those that the change would erase.
     fn spare_unfinished_streams(
         &mut self,
         join: &Join,
         model: Fingerprint,
+        same_vocabulary: bool,
     ) -> Result<(), ModelRefusal> {
-        let streams = self.unfinished_streams() as u32;
+        let undelivered = if same_vocabulary { 0 } else { self.undelivered_at_stop() };
+        let streams = (self.streams_to_run() + undelivered) as u32;
         if streams == 0 || join.cancel_replies_of == Some(model) {
             return Ok(());
         }

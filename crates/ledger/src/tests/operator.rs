@@ -5,6 +5,7 @@ use protocol::keys::{Grant, KeyLimits, Kind, Voters};
 use protocol::maintenance::ModelChange;
 use protocol::page::{Page, PageChange, PageRefusal};
 
+use super::exits::run_linked;
 use super::*;
 use crate::command::LoadedModel;
 use crate::command::ModelRefusal::{Serves, Unfinished};
@@ -99,6 +100,7 @@ fn finished_streams_outlive_a_change_only_if_their_tokens_keep_their_meaning() {
     for same_vocabulary in [true, false] {
         let mut cluster = serving();
         cluster.finish(0);
+        run_linked(&mut cluster, 3 * SECOND, &[]);
         cluster.order(OLD, NEW, same_vocabulary);
         cluster.run(3 * SECOND, &[0, 1, 2]);
         assert_eq!(cluster.state.target.model, Some(NEW));

@@ -1,0 +1,157 @@
+//! A change to another vocabulary erases no reply that a client may still wait for (bug 527).
+
+use super::exits::{report_exit, run_linked};
+use super::operator::{NEW, OLD, loaded};
+use super::*;
+use crate::command::{LoadedModel, ModelRefusal};
+
+const ALL: &[u32] = &[0, 1, 2];
+
+/// Stream 1 is running, and its gateway has followed it until now.
+fn serving() -> Cluster {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.retention = 3 * RETENTION);
+    (0..3).for_each(|anchor| _ = cluster.join_with(anchor, OLD));
+    cluster.open_with(1, OLD).unwrap();
+    run_linked(&mut cluster, 3 * SECOND, &[StreamId(1)]);
+    cluster
+}
+
+/// Stream 1 has just finished, and a change to another vocabulary was ordered before that.
+fn changing() -> Cluster {
+    let mut cluster = serving();
+    cluster.order(OLD, NEW, false);
+    cluster.finish(1);
+    cluster
+}
+
+fn restart_with_another_vocabulary(cluster: &mut Cluster) -> Outcome {
+    cluster.restart_with(0, LoadedModel { vocabulary: NEW, ..loaded(NEW) }, None)
+}
+
+fn assert_kept(cluster: &Cluster) {
+    assert_eq!(cluster.progress(1), Some((1, finished(Finish::Stop))), "the reply was erased");
+}
+
+fn assert_changed(cluster: &Cluster) {
+    assert_eq!(cluster.state.target.model, Some(NEW));
+}
+
+#[test]
+fn a_change_waits_until_a_silent_gateway_has_fetched_its_finished_reply() {
+    for silence in [5 * SECOND, 2 * RETENTION] {
+        let mut cluster = changing();
+        // Its link is reported until that times out.
+        run_linked(&mut cluster, SECOND, &[]);
+        cluster.run(silence, ALL);
+        run_linked(&mut cluster, 2 * SECOND, &[]);
+        assert_kept(&cluster);
+        run_linked(&mut cluster, 3 * SECOND, &[]);
+        assert_changed(&cluster);
+    }
+}
+
+#[test]
+fn a_change_waits_for_a_reply_that_had_finished_before_it_was_ordered() {
+    let mut cluster = serving();
+    cluster.finish(1);
+    cluster.run(10 * SECOND, ALL);
+    cluster.order(OLD, NEW, false);
+    cluster.run(10 * SECOND, ALL);
+    assert_kept(&cluster);
+}
+
+#[test]
+fn the_old_model_serves_while_a_gateway_is_silent_and_goes_once_the_reply_has_expired() {
+    let mut cluster = changing();
+    assert!(cluster.open_with(2, OLD).is_err(), "the gateway may be about to answer");
+    cluster.run(6 * SECOND, ALL);
+    let gateway = holders::OTHER;
+    cluster.submit(StreamRequest { model: Some(OLD), gateway, ..request(&opening(2)) }).unwrap();
+    cluster.finish(2);
+    for _ in 0..(3 * RETENTION - 2 * SECOND).as_millis() / TICK.as_millis() {
+        cluster.run(TICK, ALL);
+        cluster.send(2, |heartbeat| heartbeat.linked = vec![gateway]);
+    }
+    assert_changed(&cluster);
+}
+
+#[test]
+fn the_client_of_a_gateway_that_has_crashed_has_its_grace_before_the_change() {
+    for hung in [Duration::ZERO, 10 * SECOND] {
+        let mut cluster = changing();
+        cluster.run(hung, ALL);
+        report_exit(&mut cluster);
+        cluster.run(GRACE, ALL);
+        assert_kept(&cluster);
+        cluster.run(3 * SECOND, ALL);
+        assert_changed(&cluster);
+    }
+}
+
+#[test]
+fn a_restart_with_another_vocabulary_is_refused_until_a_silent_gateway_has_fetched_its_reply() {
+    let mut cluster = serving();
+    cluster.finish(1);
+    cluster.run(2 * SECOND, ALL);
+    let refusal = Outcome::OtherModel(ModelRefusal::Unfinished { streams: 1, model: OLD });
+    for _ in 0..2 {
+        assert_eq!(restart_with_another_vocabulary(&mut cluster), refusal);
+    }
+    (0..3).for_each(|anchor| _ = cluster.restart_with(anchor, loaded(OLD), None));
+    run_linked(&mut cluster, 3 * SECOND, &[]);
+    cluster.run(2 * SECOND, ALL);
+    assert_kept(&cluster);
+    restart_with_another_vocabulary(&mut cluster);
+    assert_changed(&cluster);
+}
+
+#[test]
+fn a_restart_with_another_vocabulary_is_refused_within_the_grace_of_a_crashed_gateways_reply() {
+    let mut cluster = serving();
+    report_exit(&mut cluster);
+    cluster.run(SECOND, ALL);
+    cluster.finish(1);
+    restart_with_another_vocabulary(&mut cluster);
+    assert_kept(&cluster);
+    (0..3).for_each(|anchor| _ = cluster.restart_with(anchor, loaded(OLD), None));
+    cluster.run(GRACE + SECOND, ALL);
+    restart_with_another_vocabulary(&mut cluster);
+    assert_changed(&cluster);
+}
+
+#[test]
+fn an_operator_may_stop_everything_as_soon_as_the_last_reply_has_come() {
+    let stop_the_gateway_with_the_anchors = |_: &mut Cluster| {};
+    let stop_it_first = |cluster: &mut Cluster| {
+        report_exit(cluster);
+        cluster.run(5 * SECOND, ALL);
+    };
+    let stop_it_on_a_machine_of_its_own = |cluster: &mut Cluster| {
+        cluster.send(2, |it| it.unlinked = vec![(holders::OPENER, crate::LinkEnd::Closed)]);
+        cluster.run(5 * SECOND, ALL);
+    };
+    for stop in [stop_the_gateway_with_the_anchors, stop_it_first, stop_it_on_a_machine_of_its_own]
+    {
+        let mut cluster = serving();
+        cluster.finish(1);
+        run_linked(&mut cluster, TICK, &[]);
+        stop(&mut cluster);
+        restart_with_another_vocabulary(&mut cluster);
+        assert_changed(&cluster);
+    }
+}
+
+#[test]
+fn a_silent_gateway_does_not_hold_up_a_change_that_keeps_its_reply() {
+    let (mut ordered, mut restarted) = (serving(), serving());
+    ordered.order(OLD, NEW, true);
+    for cluster in [&mut ordered, &mut restarted] {
+        cluster.finish(1);
+        cluster.run(3 * SECOND, ALL);
+    }
+    restarted.restart_with(0, loaded(NEW), None);
+    for cluster in [ordered, restarted] {
+        assert_changed(&cluster);
+        assert_kept(&cluster);
+    }
+}
