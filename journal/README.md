@@ -371,6 +371,7 @@ since changed; [a table below](#old-words) translates them.
 - [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
 - [541](bug-541-long-install-after-a-recovery.md): after a forced recovery, an anchor never rejoined if the snapshot took over 5 s to install.
 - [542](bug-542-dot-allows-a-carriage-return.md): `.` and `\s` in a pattern allowed characters that JSON Schema's do not.
+- [553](bug-553-dropped-pages-cannot-be-read.md): after a failed sync, the first fix of bug 520 kept an anchor from starting until a reboot.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -11,14 +11,14 @@ When a sync fails, Linux marks its pages clean and keeps them in the cache. The 
 Later syncs succeeded without writing those pages, and every later commit pointed to them. So until the next compaction, no commit on the disk itself was whole.
 
 ## Fix
-Before it opens its log, an anchor syncs the file and has the kernel drop it from the cache. It then reads what a loss of power would have left, and the failed commit is rolled back. No one had been told of that commit.
+Before it opens its log, an anchor writes the file's bytes again in place, and syncs them. It does not start if that fails, so nothing is ever built on pages that the disk lacks.
+On Linux it then drops the file from the cache, and so reads only what is really on the disk. The first version of the fix did only that, which was [bug 553](bug-553-dropped-pages-cannot-be-read.md).
 A snapshot needs nothing of the kind, because no log names one whose sync has failed.
 
-Copying the log to a new file would not depend on the kernel's taking advice. But it needs room for a second log just when the disk has been full, so it was not chosen.
-The cache is dropped only on Linux.
+Copying the log to a new file would do too. But it needs room for a second log just when the disk has been full, so it was not chosen.
 
 ## Test
 `replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot` fails without the fix. The simulated disk has learnt this fault for it.
 
 ## Cost
-Every start reads the log from the disk, where a restart used to find it in memory. A log is compacted at about 128 MiB. That was not timed.
+Every start writes the log once and reads it from the disk, where a restart used to find it in memory. A log is compacted at about 128 MiB.

@@ -2,13 +2,15 @@
 
 use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use redb::StorageBackend;
 use redb::backends::FileBackend;
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 
 const OWNER_ONLY: u32 = 0o600;
 
@@ -17,8 +19,8 @@ pub trait Disk: Send + Sync + 'static {
     /// Opens a file, which is created empty if there is none.
     fn open(&self, name: &str) -> io::Result<Box<dyn StorageBackend>>;
 
-    /// Makes later reads of a file return what is really on the disk.
-    fn drop_cache(&self, name: &str) -> io::Result<()>;
+    /// Makes what can be read of a file the same as what is on the disk, even if a sync has failed.
+    fn write_back(&self, name: &str) -> io::Result<()>;
 
     /// The names of all files.
     fn list(&self) -> io::Result<Vec<String>>;
@@ -136,11 +138,14 @@ impl Disk for Folder {
         Ok(Box::new(FileBackend::new(file)))
     }
 
-    fn drop_cache(&self, name: &str) -> io::Result<()> {
-        let file = File::open(self.path.join(name))?;
-        // Only clean pages can be dropped. A sync that fails cleans them too, and its error may be
-        // one that an earlier run left behind.
+    fn write_back(&self, name: &str) -> io::Result<()> {
+        let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
+        // This takes any error that an earlier run left behind.
         file.sync_data().ok();
+        rewrite(&file)?;
+        file.sync_data()?;
+        // In case the file system has still not kept those pages. Without the rewriting, ext4 may
+        // refuse to read them once they are dropped.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
@@ -167,5 +172,20 @@ impl Disk for Folder {
     fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::statvfs(&self.path)?;
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+}
+
+/// Writes a file's bytes again where they are. Its holes are left, since the disk may be nearly full.
+fn rewrite(file: &File) -> io::Result<()> {
+    let (mut buffer, mut offset) = (vec![0; 1 << 20], 0);
+    loop {
+        let start = match seek(file, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => return Ok(()),
+            start => start?,
+        };
+        offset = seek(file, SeekFrom::Hole(start))?.min(start + buffer.len() as u64);
+        let bytes = &mut buffer[..(offset - start) as usize];
+        file.read_exact_at(bytes, start)?;
+        file.write_all_at(bytes, start)?;
     }
 }

@@ -112,7 +112,7 @@ impl LogFile {
     pub(super) fn open(disk: &dyn Disk) -> Result<(Self, Contents), Unread> {
         // When a sync fails, Linux keeps its pages in the cache and never writes them. A commit that
         // built on those would leave the log corrupt after a reboot.
-        disk.drop_cache(NAME).map_err(|error| Unread::Failed(error.into()))?;
+        disk.write_back(NAME).map_err(|error| Unread::Failed(error.into()))?;
         let file = Self { database: database(disk.open(NAME)?)?, named: true };
         let contents = file.read()?;
         Ok((file, contents))

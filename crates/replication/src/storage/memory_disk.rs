@@ -52,10 +52,6 @@ struct Undo {
 }
 
 impl File {
-    fn holding(bytes: Vec<u8>) -> Self {
-        Self { bytes, ..Self::default() }
-    }
-
     fn durable(&self) -> Vec<u8> {
         if let Some(durable) = &self.behind_cache {
             return durable.clone();
@@ -152,7 +148,7 @@ impl MemoryDisk {
 
     /// Loses power, and comes back as `copy`.
     pub fn roll_back(&self, copy: &DiskCopy) {
-        let file = |bytes: &Vec<u8>| Mutex::new(File::holding(bytes.clone()));
+        let file = |bytes: &Vec<u8>| Mutex::new(File { bytes: bytes.clone(), ..File::default() });
         let mut drive = lock(&self.0);
         drive.files =
             copy.0.iter().map(|(name, bytes)| (name.clone(), file(bytes).into())).collect();
@@ -197,12 +193,11 @@ impl Disk for MemoryDisk {
         Ok(Box::new(Handle { disk: self.clone(), file, power_losses: drive.power_losses }))
     }
 
-    fn drop_cache(&self, name: &str) -> io::Result<()> {
+    fn write_back(&self, name: &str) -> io::Result<()> {
         let drive = lock(&self.0);
         let mut file = lock(drive.files.get(name).ok_or(io::ErrorKind::NotFound)?);
-        if file.behind_cache.is_some() {
+        if file.behind_cache.take().is_some() {
             file.sync();
-            *file = File::holding(file.durable());
         }
         Ok(())
     }

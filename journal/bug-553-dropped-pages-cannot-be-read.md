@@ -1,0 +1,17 @@
+# Bug 553: after a failed sync, an anchor could not start until its machine was rebooted
+
+## How it showed
+The independent tester who had found [bug 520](bug-520-restart-after-a-failed-sync.md) ran its case on the first version of that fix, which caused this bug. Nothing was lost any more.
+But once the pool had room again, every start ended with an I/O error and the advice to replace the disk, in four runs of four.
+
+## Cause
+That version only dropped the log from the cache. ext4 then refused to read the pages whose writing had failed, until it was mounted again. The database reads them when it checks its newest commit.
+
+## Fix
+The file's bytes are written again and synced before they are dropped. Its holes are skipped, so this needs no room beyond that of the failed commit.
+
+## Test
+`a_file_is_written_back_with_the_same_bytes_and_its_holes` fails without the fix. It shows only that the file is written again, since a real sync can be made to fail only by a privileged test.
+
+## Cost
+See bug 520. If the kernel has itself evicted those pages before the anchor starts, the start may still fail until the machine is rebooted, as it would have before. That was not seen.
