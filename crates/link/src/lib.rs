@@ -17,6 +17,8 @@ mod rate_limiter;
 mod revocation;
 #[cfg(feature = "simulation")]
 mod simulation;
+#[cfg(target_os = "linux")]
+mod slow_readers;
 mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};

@@ -99,7 +99,9 @@ impl Network for Tcp {
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
-        without_delay(TcpStream::connect(&*NAMES.resolve(address).await?).await?)
+        let connection = TcpStream::connect(&*NAMES.resolve(address).await?).await?;
+        connection.set_nodelay(true)?;
+        Ok(Box::new(connection))
     }
 
     fn locks(&self) -> Option<&dyn Locks> {
@@ -115,15 +117,13 @@ impl Listener for TcpListener {
 
     async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
         let (connection, from) = TcpListener::accept(self).await?;
-        Ok((without_delay(connection)?, from.ip().to_canonical()))
+        connection.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        let connection = crate::slow_readers::RetriedWrites::new(connection);
+        Ok((Box::new(connection), from.ip().to_canonical()))
     }
 
     fn address(&self) -> io::Result<Address> {
         Ok(self.local_addr()?.to_string())
     }
-}
-
-fn without_delay(connection: TcpStream) -> io::Result<Box<dyn Io>> {
-    connection.set_nodelay(true)?;
-    Ok(Box::new(connection))
 }
