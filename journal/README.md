@@ -366,6 +366,7 @@ since changed; [a table below](#old-words) translates them.
 - [522](bug-522-slow-caller-sees-a-break-too-late.md): a slow caller of the transports saw a break only after the grace.
 - [523](bug-523-compressed-streams-cannot-be-read.md): the Python transports could read no stream behind a proxy that compresses.
 - [524](bug-524-repeated-deletion-gets-404.md): a deletion that a transport repeated got 404 although it had succeeded.
+- [525](bug-525-refused-choices-lose-the-repeat.md): the repeat of a refused request with several choices got 200, and was then cancelled.
 - [527](bug-527-new-vocabulary-erases-an-undelivered-reply.md): a change to another vocabulary erased a finished reply that a silent gateway had yet to fetch.
 - [528](bug-528-tagged-argument-is-rounded.md): a tool's number was rounded if the model wrote it between tags.
 - [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.

@@ -21,6 +21,7 @@ mod expiring;
 mod field_checksums;
 mod grace_backstop;
 mod holders;
+mod partial_completions;
 mod revival;
 mod roster;
 mod running;

@@ -19,6 +19,7 @@ mod integrity;
 #[cfg(target_os = "linux")]
 mod memory;
 mod operator;
+mod partial_completions;
 mod private_chats;
 mod recorded_log;
 mod records;

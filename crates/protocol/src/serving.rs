@@ -22,6 +22,7 @@ use crate::{
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a box would only add an allocation to each `Open`")]
 pub enum FromGateway {
     /// Start a stream, or find it if it has been started. Answered by [`ToGateway::Answer`].
     Open {
@@ -221,6 +222,8 @@ pub struct OpenStream {
     pub account: AccountId,
     /// The most streams that the account may have running, this one included.
     pub at_once: Option<NonZeroU32>,
+    /// How many [choices](StreamId::choice) its completion has, this one included.
+    pub choices: u8,
     /// The name of the model that they ask for, unless any model will do.
     pub model: Option<String>,
     /// What they ask.
@@ -252,6 +255,7 @@ impl OpenStream {
             caller,
             account: caller.into(),
             at_once: None,
+            choices: 1,
             model: None,
             chat,
             cache_salt: None,

@@ -25,7 +25,7 @@ async fn choices_take_turns_whichever_is_faster_and_their_seeds_follow_the_first
         _ => None,
     });
     let (anchor, request_id, second) = asked.unwrap();
-    assert_eq!(second.chat.seed, Some(crate::rig::opened().seed + 1));
+    assert_eq!((second.chat.seed, second.choices), (Some(crate::rig::opened().seed + 1), 2));
     rig.say(
         anchor,
         protocol::serving::ToGateway::Answer { request_id, outcome: Ok(crate::rig::opened()) },

@@ -108,9 +108,14 @@ impl Plan<'_> {
     /// Refuses a stream if its account already has as many running as its key allows. A gateway
     /// cannot check this, because it counts only open requests, and a stream can run with none: in
     /// the background, or while it waits to be resumed.
-    fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
+    ///
+    /// A completion's first choice needs places for them all, so that it does not run for a request that
+    /// is going to be refused.
+    pub(super) fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
+        let is_first = request.choices > 1 && self.state.admitted_choices(request.stream) == 0;
+        let wanted = if is_first { u64::from(request.choices) } else { 1 };
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
-        let reached = request.at_once.filter(|most| running >= most.get().into());
+        let reached = request.at_once.filter(|most| running + wanted > most.get().into());
         reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
     }
 

@@ -2,6 +2,8 @@
 //!
 //! The stream was accepted once, so it is not refused and no quota applies. But it gave up its room
 //! in the KV cache, and must wait until there is room again. It is placed before any new request.
+//!
+//! A choice of a partial completion has not been accepted, so it also waits for a place in its quota.
 
 use super::Plan;
 use super::loads::{AnchorLoad, Holding};
@@ -10,6 +12,9 @@ use crate::decision::Decision;
 impl Plan<'_> {
     pub(super) fn revive(&mut self) {
         for (request, reply_tokens) in self.state.revivals() {
+            if self.state.is_partial(request) && self.check_quota(request).is_err() {
+                continue;
+            }
             let context = request.prompt_tokens() + reply_tokens;
             let holding = Holding { context, ..self.loads.new_holding(request, self.state) };
             let room = holding.reserved;

@@ -3,7 +3,8 @@
 //! A gateway *holds* every stream that it has opened or followed. It releases a stream only when that
 //! has been abandoned, and an anchor has asked whether a client still waits for it. When the last
 //! holder has done so, the stream is cancelled for good. Until then it may be revived, so it does not
-//! count as ended, and its storage is not given up.
+//! count as ended, and its storage is not given up. [Partial completions](super::partial_completions)
+//! are not cancelled in this way.
 //!
 //! A dead gateway's streams are released for it, once a node has seen it [exit](super::exits).
 
@@ -111,6 +112,7 @@ impl State {
         gateway: GatewayId,
         reader: Option<ReaderId>,
     ) -> Result<Opened, Refusal> {
+        self.erase_if_outdated(stream);
         self.expect_again(stream, gateway, reader);
         for choice in stream.choices() {
             self.mark_followed(choice);
@@ -131,7 +133,7 @@ impl State {
 
     /// Restarts the grace too, since the gateway may wait or die before it asks for any tokens.
     pub(super) fn hold_for_a_reader(&mut self, stream: StreamId, gateway: GatewayId) {
-        if self.awaits_its_client(stream) {
+        if self.awaits_its_client(stream) || self.awaits_a_repeat(stream) {
             self.ask_for_revival(stream);
         }
         self.hold(stream, gateway);
@@ -148,15 +150,19 @@ impl State {
         let mut holders = self.holders.remove(&stream).unwrap_or_default();
         holders.remove(&gateway);
         match holders.is_empty() {
+            true if self.abandoned(stream).is_some_and(|it| self.is_partial(&it.request)) => {
+                self.spare_choices(stream);
+            }
             true => self.cancel(stream),
             false => self.holders.insert(stream, holders),
         }
     }
 
-    /// Keeps the storage of all a completion's choices while one of them may be revived, since its
-    /// client needs every one.
+    /// Keeps the storage of all a completion's choices while a client may be waiting for one of them
+    /// to be revived, since it needs every one.
     pub(super) fn spare_choices(&mut self, stream: StreamId) {
-        let is_spared = stream.choices().any(|choice| self.abandoned(choice).is_some());
+        let is_wanted = |it| self.holders.get(&it).is_some() || self.awaits_revival(it);
+        let is_spared = stream.choices().any(|it| self.abandoned(it).is_some() && is_wanted(it));
         stream.choices().for_each(|choice| self.ended.set_spared(choice, is_spared));
     }
 

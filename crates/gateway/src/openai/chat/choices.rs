@@ -75,6 +75,7 @@ pub(super) async fn open_all(
     // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
     // request.
     opening.label = vec![choices].into();
+    opening.choices = choices;
     // The client's `seen` counts the tokens of all choices together, so read each choice from its
     // start, and skip events later.
     let reading = Reading { seen: Position(0), ..reading };
