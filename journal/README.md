@@ -370,6 +370,7 @@ since changed; [a table below](#old-words) translates them.
 - [527](bug-527-new-vocabulary-erases-an-undelivered-reply.md): a change to another vocabulary erased a finished reply that a silent gateway had yet to fetch.
 - [528](bug-528-tagged-argument-is-rounded.md): a tool's number was rounded if the model wrote it between tags.
 - [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
+- [535](bug-535-change-by-hand-erases-a-last-reply.md) (open): a change of vocabulary by hand can erase a reply whose gateway has just failed.
 - [538](bug-538-slow-reader-is-cut-off.md): a client that read a long reply slowly but steadily was cut off.
 - [541](bug-541-long-install-after-a-recovery.md): after a forced recovery, an anchor never rejoined if the snapshot took over 5 s to install.
 - [542](bug-542-dot-allows-a-carriage-return.md): `.` and `\s` in a pattern allowed characters that JSON Schema's do not.

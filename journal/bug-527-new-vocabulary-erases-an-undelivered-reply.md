@@ -15,7 +15,7 @@ once the reply has expired. `draftmesh model` waits for these records if the voc
 
 A restart with another vocabulary is refused only for a gateway that was already missing: one that had been unheard for a second when the anchors stopped, or had exited before its reply finished.
 An operator may stop everything as soon as the last reply has come, and the ledger then has had no time to hear that it was fetched. So a change by hand still loses the end of a reply if
-its gateway fails in the last two seconds or so before the anchors are stopped, or crashes in the moment between that reply's end and its delivery.
+its gateway fails in the last two seconds or so before the anchors are stopped, or crashes in the moment between that reply's end and its delivery. That is [bug 535](bug-535-change-by-hand-erases-a-last-reply.md).
 
 ## Test
 The scenarios in `ledger/src/tests/deliveries.rs` cover both kinds of change, for a silent gateway and for a crashed one. Six fail without the fix, such as

@@ -119,6 +119,19 @@ fn a_restart_with_another_vocabulary_is_refused_within_the_grace_of_a_crashed_ga
     assert_changed(&cluster);
 }
 
+/// Bug 535. The ledger sees the same as when an operator stops the gateway after the last reply.
+#[test]
+#[should_panic(expected = "the reply was erased")]
+fn a_restart_with_another_vocabulary_spares_a_reply_whose_gateway_crashed_just_as_it_finished() {
+    let mut cluster = serving();
+    cluster.finish(1);
+    run_linked(&mut cluster, TICK, &[]);
+    report_exit(&mut cluster);
+    cluster.run(5 * SECOND, ALL);
+    restart_with_another_vocabulary(&mut cluster);
+    assert_kept(&cluster);
+}
+
 #[test]
 fn an_operator_may_stop_everything_as_soon_as_the_last_reply_has_come() {
     let stop_the_gateway_with_the_anchors = |_: &mut Cluster| {};
