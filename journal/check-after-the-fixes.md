@@ -373,3 +373,38 @@ The cases that first showed bugs 1 to 79 were run on c3a0c6b3. Ten could not set
 - That of [bug 79](bug-79-restart-after-a-death.md), which is open.
 - That of peers that echo forced tokens, at a load of 287. Replies took 1.24 times the passes that they took with no peers, which themselves ranged from 30 to 81. At loads of 65 and 35, the ratio was 1.00.
 - That of [bug 75](bug-75-long-pause-after-forced-recovery.md#a-later-breach), by 0.13 s, at a load of 54.
+
+## A ninth check
+An independent tester ran the checker, with additions of their own, on a release build of 7b4723f5. The additions were corrupt, full and slow disks, stepped clocks, the official SDK, and a search of all that peers were sent.
+Apart from the control, which failed as it must, there were 34 runs with seeds from 120002 to 120036. They had 87,116 streams, 18.6 million tokens and 1,183 faults, at loads of 19 to 365.
+No delivered token was wrong or repeated, and no node's log had a panic. In 26 runs nothing broke. These are the others.
+
+| seeds | promises | what happened | judgement |
+|---|---|---|---|
+| 120021, 120025 | R1, R7, R16 | A response with `store: false` was erased before its client had it. In the second run, packets to the client were dropped on purpose. | Bug 543, which was new. That the first run had the same cause is inferred. |
+| 120007, 120028 | A12 | Two running anchors served nothing. | Bugs [78](bug-78-two-voters-then-a-crash.md) and [79](bug-79-restart-after-a-death.md), which are open. |
+| 120015, 120016 | A12, A15, B8, D4, O1, O2, O3, R7, R12, T13 | These runs aimed at open bugs. | Bugs 79, 89, 145, 146, 150, 183, 227, 228, 388 and 443 all showed on real processes. |
+| 120032 | B9 | With the usual 600 peers, replies took 69.3 ms a token at p99, against 56.1 with none. | Probably the machine, since the recorders stalled 281 times. Seed 120036, at a load of about 30, gave 45.9 against 52.1. |
+| 120018 | A13 | The peer did not start. | The check's own fault: its folder lacked the peer's program. |
+
+At the brief's size, two kills moved 130 and 106 streams, with pauses of 0.58 s at most. An anchor whose disk is full exits, as the runbook says, and the check restarted it and counted no breach of A13.
+Five unstored responses could still be read 3 to 7 s after they had been sent, each while its gateway was stuttering or cut off. Those were counted and not judged.
+
+Of the cases that first showed bugs 1 to 79, 72 held at once, and that of bug 79 broke. Six could not set themselves up, and were tried up to twice more. Four of those held, that of bug 72 never gave a result,
+and that of [bug 75](bug-75-long-pause-after-forced-recovery.md) broke, with 8.58 s against 8.5.
+
+The check did not reach T9, D10, L10, L17, P4, P5, P11, P12, S5, S7, S9, S11, S13 or S14, and reached 13 more promises only through those cases.
+
+### Other testers of the same commit
+Five more independent testers read the code and attacked real processes. They took the core, the clients, the operator's tools, and the latest fixes to replication and to the gateway.
+They found bugs 520 to 529, 538, 541, 542 and 546 to 550. Several of those lost data after one ordinary fault, and one lost the whole ledger. Eight checks of the promises had missed them all, so more such bugs are likely to remain.
+
+These leads were not followed:
+
+- A snapshot that an operator copies into place is never synced, so a power cut soon afterwards could have that disk emptied.
+- A disk that the ledger's own files have filled has no room for the snapshot that would free it. The test for [free room](bug-464-history-fills-the-disk.md) does not see a user's quota.
+- With a very short `--retention` and a slow link, a follower might need one snapshot after another.
+- The SDKs' own retries get a new `Idempotency-Key` from the transports, which could start a background response twice.
+- A request that is not streamed waits on a hung gateway for as long as the SDK allows.
+- `chat_template_kwargs` is ignored with no error, as are `max_tokens` and `response_format` in the Responses API. A `$ref` with `~1` or `%20` in it is not unescaped.
+- `draftmesh model` once seemed to hang while `secrets rotate --revoke-old` ran. A removal that was refused in a race once left its anchor drained.
