@@ -237,6 +237,11 @@ mod linux {
         }
     }
 
+    /// A child has copies of every test's sockets until it has started, and so holds their locks too.
+    /// A test that starts one must therefore not run beside a test that expects a lock to become free.
+    #[cfg(test)]
+    static CHILDREN: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
     #[test]
     fn what_a_gateway_last_noted_of_its_links_outlasts_its_lock() {
         for is_linked in [false, true] {
@@ -301,6 +306,7 @@ mod linux {
     /// Bug 510. The limit would apply to every test in a process, so this one runs in its own.
     #[test]
     fn a_count_that_outgrows_the_limit_on_files_does_not_stop_its_gateway() {
+        let _alone = CHILDREN.lock();
         if getrlimit(Resource::Fsize).current.is_none() {
             let mut test = std::process::Command::new("sh");
             test.args(["-c", r#"ulimit -c 0; ulimit -f 1; exec "$0" outgrows_the_limit_on_files"#]);
@@ -325,6 +331,7 @@ mod linux {
 
     #[test]
     fn a_lock_that_was_seen_held_becomes_free_although_its_gateway_left_no_marker() {
+        let _alone = CHILDREN.lock();
         let locks = of_this_machine().unwrap();
         let gateway = GatewayId::new(Some(locks.machine()), 1 << 31 | std::process::id());
         let socket = UnixDatagram::bind_addr(&address(gateway).unwrap()).unwrap();
@@ -361,6 +368,7 @@ mod linux {
 
     #[test]
     fn a_lock_is_held_by_one_gateway_until_that_drops_it() {
+        let _alone = CHILDREN.lock();
         let take = || super::GatewayLock::take(&crate::Tcp, std::process::id());
         let (locks, first) = (of_this_machine().unwrap(), take());
         let gateway = first.gateway;
