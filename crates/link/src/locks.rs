@@ -324,7 +324,7 @@ mod linux {
     #[test]
     fn a_lock_that_was_taken_on_a_copy_of_this_machine_is_not_free() {
         let locks = of_this_machine().unwrap();
-        let twin = GatewayId::new(Some(locks.machine()), !std::process::id());
+        let twin = GatewayId::new(Some(locks.machine()), 1 << 28 | std::process::id());
         locks.witness(twin);
         assert!(!locks.is_free(twin));
     }
