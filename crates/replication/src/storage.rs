@@ -179,6 +179,11 @@ fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
     let (file, contents) = LogFile::open(disk)?;
     let snapshot = contents.header.snapshot.as_ref();
     let data = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
+    if let Some(snapshot) = snapshot {
+        // An operator may have copied it into place a moment ago.
+        let synced = disk.open(&snapshot.name())?.sync_data();
+        synced.map_err(|error| Unread::Failed(io::Error::from(error).into()))?;
+    }
     remove_all_but(snapshot, disk)?;
     Ok(Some((file, contents, data)))
 }
@@ -356,6 +361,26 @@ mod tests {
             let stored = snapshots.store(meta.clone(), data, source).await;
             assert_eq!((stored.is_ok(), snapshots.covers(&meta)), (is_stored, is_stored));
         }
+    }
+
+    /// Bug 554.
+    #[tokio::test(start_paused = true)]
+    async fn a_snapshot_that_was_copied_into_place_outlasts_a_power_cut_after_the_start() {
+        let disk = MemoryDisk::new();
+        let start = || recover(Arc::new(disk.clone()), Clock::new(std::time::UNIX_EPOCH, None));
+        let Recovered { writer, snapshots, .. } = start().await.unwrap();
+        tokio::spawn(writer.run(false, Histogram::new([1.0])));
+        let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
+        let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
+        let source = Source::Leader(blake3::hash(b"state").into());
+        snapshots.store(meta, Box::new(|sink| sink.write_all(b"state")), source).await.unwrap();
+        disk.lose_power();
+
+        disk.remove("snapshot-8").unwrap();
+        disk.open("snapshot-8").unwrap().write(0, b"state").unwrap();
+        let _running = start().await.unwrap();
+        disk.lose_power();
+        assert!(start().await.unwrap().data.is_some(), "the disk was emptied");
     }
 
     #[tokio::test(start_paused = true)]
