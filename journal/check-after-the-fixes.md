@@ -399,12 +399,11 @@ The check did not reach T9, D10, L10, L17, P4, P5, P11, P12, S5, S7, S9, S11, S1
 Five more independent testers read the code and attacked real processes. They took the core, the clients, the operator's tools, and the latest fixes to replication and to the gateway.
 They found bugs 520 to 529, 538, 541, 542 and 546 to 550. Several of those lost data after one ordinary fault, and one lost the whole ledger. Eight checks of the promises had missed them all, so more such bugs are likely to remain.
 
-These leads were not followed:
+Three of their leads became bugs 554 to 556. These were not followed:
 
-- A snapshot that an operator copies into place is never synced, so a power cut soon afterwards could have that disk emptied.
 - A disk that the ledger's own files have filled has no room for the snapshot that would free it. The test for [free room](bug-464-history-fills-the-disk.md) does not see a user's quota.
 - With a very short `--retention` and a slow link, a follower might need one snapshot after another.
 - The SDKs' own retries get a new `Idempotency-Key` from the transports, which could start a background response twice.
 - A request that is not streamed waits on a hung gateway for as long as the SDK allows.
-- `chat_template_kwargs` is ignored with no error, as are `max_tokens` and `response_format` in the Responses API. A `$ref` with `~1` or `%20` in it is not unescaped.
+- The Responses API ignores `max_tokens` and `response_format`, like any other field that is not its own.
 - `draftmesh model` once seemed to hang while `secrets rotate --revoke-old` ran. A removal that was refused in a race once left its anchor drained.

@@ -41,6 +41,7 @@ const UNSUPPORTED: &[(&str, &[&str])] = &[
     ("audio", &[]),
     ("echo", &["false"]),
     ("chat_template", &[]),
+    ("chat_template_kwargs", &["{}"]),
     ("add_generation_prompt", &["true"]),
     ("continue_final_message", &["false"]),
     ("truncate_prompt_tokens", &[]),

@@ -60,6 +60,7 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("logit_bias", json!({"5": 101}), ""),
         ("response_format", json!({"type": "json_schema"}), ""),
         ("modalities", json!(["audio"]), ""),
+        ("chat_template_kwargs", json!({"enable_thinking": false}), ""),
         ("temperature", json!(-1), ""),
         ("top_p", json!("high"), ""),
         ("top_k", json!(-2), ""),

@@ -41,8 +41,10 @@ pub(super) fn fault(mut schema: Value) -> Option<String> {
     close_objects(&mut schema);
     let schemas = subschemas::all(&schema);
     let lacks_unicode_escapes = schemas.iter().copied().any(may_hide_a_key);
+    let root = &schema;
     schemas.into_iter().find_map(|schema| {
         numbers::fault(schema)
+            .or_else(|| subschemas::fault(root, schema))
             .or_else(|| count_fault(schema))
             .or_else(|| lacks_unicode_escapes.then(|| escapes::fault(schema))?)
     })

@@ -305,6 +305,8 @@ fn what_cannot_be_enforced_is_refused_by_its_keyword() {
         (json!({"const": {"id": large}}), "`const`"),
         (json!({"enum": [[large]]}), "`enum`"),
         (json!({"multipleOf": 0.9_f64.next_down()}), "`multipleOf`"),
+        (json!({"$ref": "#/$defs/a~1b", "$defs": {"a/b": {"const": 1}, "a~1b": {}}}), "`$ref`"),
+        (json!({"$ref": "#/$defs/a%20b", "$defs": {"a b": {"const": 1}, "a%20b": {}}}), "`$ref`"),
     ] {
         let error = prepare(&schema).unwrap_err();
         assert!(error.message.contains(keyword), "{error}");

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use percent_encoding::percent_decode_str;
 use serde_json::{Map, Value};
 
 use crate::grammar::source::MAX_SOURCE_BYTES;
@@ -67,6 +68,14 @@ fn look_up<'a>(resource: &'a Value, reference: &str) -> Option<&'a Value> {
         Value::Array(items) => items.get(segment.parse::<usize>().ok()?),
         _ => value.get(segment),
     })
+}
+
+/// llguidance does not undo the escapes in a `$ref`, so it may find another schema than the one meant.
+pub(super) fn fault(root: &Value, schema: &Map<String, Value>) -> Option<String> {
+    let reference = schema.get("$ref")?.as_str()?;
+    let pointer = percent_decode_str(reference.strip_prefix('#')?).decode_utf8().ok()?;
+    let is_meant = std::ptr::eq(look_up(root, reference)?, root.pointer(&pointer)?);
+    (!is_meant).then(|| "a `$ref` with an escape, such as `~1` or `%20`, is not supported".into())
 }
 
 /// Rewrites each `$ref` that is within a nested `$id` so that it starts from the root. JSON Schema
