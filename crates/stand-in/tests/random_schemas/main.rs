@@ -115,9 +115,29 @@ fn a_dot_or_a_space_allows_only_what_it_does_in_javascript() {
     let allows = |pattern, texts| assert_allows_only_the_first(json!({"pattern": pattern}), texts);
     allows("^a.$", &[r#""a\"""#, r#""a\r""#, r#""a\n""#, "\"a\u{2028}\"", "\"a\u{2029}\""]);
     allows(r"^(.|\r)$", &[r#""\r""#, r#""\n""#]);
+    allows("^(?s:.)$", &[r#""\n""#]);
     allows(r"^\s$", &[r#""\t""#, "\"\u{85}\""]);
     allows(r"^\S$", &["\"é\"", "\"\u{feff}\""]);
     allows(r#"^[^\s"]$"#, &["\"é\"", "\"\u{feff}\"", r#""\"""#]);
+}
+
+/// Bug 557.
+#[test]
+fn a_key_that_matches_a_pattern_in_javascript_gets_that_patterns_schema() {
+    for (pattern, key) in [
+        (r"^[\s\S]$", '\u{85}'),
+        (r"^[\s\S]$", '\u{feff}'),
+        (r"^\S$", '\u{85}'),
+        (r"^[^\s]$", '\u{85}'),
+        (r"^\s$", '\u{feff}'),
+    ] {
+        let schema =
+            json!({"patternProperties": {pattern: {"const": 1}}, "additionalProperties": true});
+        let texts = [1, 2].map(|value| format!(r#"{{"{key}": {value}}}"#));
+        assert_allows_only_the_first(schema, &[&texts[0], &texts[1]]);
+    }
+    let closed = json!({"patternProperties": {r"^.\s$": {}}, "additionalProperties": false});
+    assert_allows_only_the_first(closed, &[r#"{"a ": 1}"#, r#"{"\r ": 1}"#, "{\"a\u{85}\": 1}"]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Adjusting patterns and formats, where llguidance would allow strings that they do not.
 
 use regex_syntax::ast::parse::Parser;
-use regex_syntax::ast::{Ast, ClassSet, ClassSetBinaryOpKind, ClassSetItem, Visitor, visit};
+use regex_syntax::ast::{Ast, ClassSet, ClassSetBinaryOpKind, ClassSetItem, Span, Visitor, visit};
 use serde_json::{Map, Value, json};
 
 /// When llguidance writes a class as JSON, and the class holds every control character, it adds `\"`
@@ -22,18 +22,18 @@ const REAL_YEAR: &str = "^0{0,3}[1-9]";
 /// Narrows the schema's patterns and format until llguidance allows no string outside them.
 pub(super) fn narrow(schema: &mut Map<String, Value>) {
     if let Some(Value::String(pattern)) = schema.get_mut("pattern") {
-        *pattern = narrow_classes(pattern);
+        *pattern = narrow_value(pattern);
     }
     if let Some(Value::Object(patterns)) = schema.get_mut("patternProperties") {
         let narrowed = std::mem::take(patterns).into_iter();
-        *patterns = narrowed.map(|(pattern, schema)| (narrow_classes(&pattern), schema)).collect();
+        *patterns = narrowed.map(|(pattern, schema)| (narrow_key(&pattern), schema)).collect();
     }
     // A reference may lead through one of those patterns.
     if let Some(Value::String(reference)) = schema.get_mut("$ref") {
         let mut is_pattern = false;
         let segments = reference.split('/').map(|segment| {
             let was_pattern = std::mem::replace(&mut is_pattern, segment == "patternProperties");
-            if was_pattern { narrow_classes(segment) } else { segment.into() }
+            if was_pattern { narrow_key(segment) } else { segment.into() }
         });
         *reference = segments.collect::<Vec<_>>().join("/");
     }
@@ -51,50 +51,94 @@ pub(super) fn narrow(schema: &mut Map<String, Value>) {
     }
 }
 
-/// Replaces each class that would allow too much. This only reads the pattern's syntax, and takes
-/// time in proportion to its length.
-fn narrow_classes(pattern: &str) -> String {
-    let text = llguidance::regex_to_lark(pattern, "dw");
-    let visitor = NarrowedClasses { text: &text, narrowed: String::new(), copied_bytes: 0 };
-    let narrowed = Parser::new().parse(&text).ok().and_then(|it| visit(&it, visitor).ok());
-    narrowed.unwrap_or_else(|| pattern.into())
+/// A string may be kept from the characters on which validators disagree.
+fn narrow_value(pattern: &str) -> String {
+    narrow_classes(pattern, DISPUTED_SPACES)
 }
 
-/// Copies a pattern with its classes narrowed. Fails if none had to be.
-struct NarrowedClasses<'a> {
+/// A key that was kept from matching would become a further property, and so escape the pattern's
+/// schema. So a key's pattern gets JavaScript's meaning exactly.
+fn narrow_key(pattern: &str) -> String {
+    let exact = replace_classes(pattern, |_, class| match class {
+        r"\s" => Some(r"[\s\x{feff}--\x{85}]".into()),
+        r"\S" => Some(r"[\S\x{85}--\x{feff}]".into()),
+        _ => None,
+    });
+    narrow_classes(&exact, "")
+}
+
+/// Narrows each class that would allow too much. One with `\s` or `\S` loses `spaces`.
+fn narrow_classes(pattern: &str, spaces: &str) -> String {
+    // The flag `s` asks for a dot that matches everything.
+    let keeps_dots = pattern.contains("(?s");
+    replace_classes(pattern, |syntax, class| {
+        let mut left_out = String::new();
+        match syntax? {
+            Ast::Dot(_) => return (!keeps_dots).then(|| DOT.into()),
+            syntax if is_widened(syntax) => left_out += &format!(r"\x{:02x}", LEFT_OUT as u8),
+            _ => {}
+        }
+        if class.contains(r"\s") || class.contains(r"\S") {
+            left_out += spaces;
+        }
+        (!left_out.is_empty()).then(|| format!("[{class}--{left_out}]"))
+    })
+}
+
+/// Offers `replace` the syntax and the text of each part of a pattern that matches one character. If
+/// it leaves a bracketed class alone, it is offered the text of each `\s` or the like within that.
+/// This takes time in proportion to the pattern's length.
+fn replace_classes(
+    pattern: &str,
+    replace: impl Fn(Option<&Ast>, &str) -> Option<String>,
+) -> String {
+    let text = llguidance::regex_to_lark(pattern, "dw");
+    let visitor = Replacing { text: &text, replace, copy: String::new(), copied_bytes: 0 };
+    let replaced = Parser::new().parse(&text).ok().and_then(|it| visit(&it, visitor).ok());
+    replaced.unwrap_or_else(|| pattern.into())
+}
+
+/// Copies a pattern, with some classes replaced. Fails if none was.
+struct Replacing<'a, F> {
     text: &'a str,
-    narrowed: String,
+    replace: F,
+    copy: String,
     copied_bytes: usize,
 }
 
-impl Visitor for NarrowedClasses<'_> {
+impl<F: Fn(Option<&Ast>, &str) -> Option<String>> Replacing<'_, F> {
+    fn offer(&mut self, syntax: Option<&Ast>, span: &Span) {
+        let (start, end) = (span.start.offset, span.end.offset);
+        if start >= self.copied_bytes
+            && let Some(replacement) = (self.replace)(syntax, &self.text[start..end])
+        {
+            self.copy.extend([&self.text[self.copied_bytes..start], &replacement]);
+            self.copied_bytes = end;
+        }
+    }
+}
+
+impl<F: Fn(Option<&Ast>, &str) -> Option<String>> Visitor for Replacing<'_, F> {
     type Output = String;
     type Err = ();
 
     fn visit_pre(&mut self, syntax: &Ast) -> Result<(), ()> {
-        let (start, end) = (syntax.span().start.offset, syntax.span().end.offset);
-        let class = &self.text[start..end];
-        let mut left_out = String::new();
-        if is_widened(syntax) {
-            left_out += &format!(r"\x{:02x}", LEFT_OUT as u8);
+        use Ast::{ClassBracketed, ClassPerl, ClassUnicode, Dot, Literal};
+        if let Literal(_) | Dot(_) | ClassPerl(_) | ClassUnicode(_) | ClassBracketed(_) = syntax {
+            self.offer(Some(syntax), syntax.span());
         }
-        if matches!(syntax, Ast::ClassPerl(_) | Ast::ClassBracketed(_))
-            && (class.contains(r"\s") || class.contains(r"\S"))
-        {
-            left_out += DISPUTED_SPACES;
+        Ok(())
+    }
+
+    fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), ()> {
+        if let ClassSetItem::Perl(class) = item {
+            self.offer(None, &class.span);
         }
-        let replacement = match syntax {
-            Ast::Dot(_) => DOT.into(),
-            _ if left_out.is_empty() => return Ok(()),
-            _ => format!("[{class}--{left_out}]"),
-        };
-        self.narrowed.extend([&self.text[self.copied_bytes..start], &replacement]);
-        self.copied_bytes = end;
         Ok(())
     }
 
     fn finish(self) -> Result<String, ()> {
-        (self.copied_bytes > 0).then(|| self.narrowed + &self.text[self.copied_bytes..]).ok_or(())
+        (self.copied_bytes > 0).then(|| self.copy + &self.text[self.copied_bytes..]).ok_or(())
     }
 }
 
