@@ -372,12 +372,15 @@ since changed; [a table below](#old-words) translates them.
 - [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
 - [535](bug-535-change-by-hand-erases-a-last-reply.md) (open): a change of vocabulary by hand can erase a reply whose gateway has just failed.
 - [538](bug-538-slow-reader-is-cut-off.md): a client that read a long reply slowly but steadily was cut off.
+- [539](bug-539-refused-request-keeps-its-first-choices.md) (open): a request with several choices can be refused while some of them run.
+- [540](bug-540-choices-of-two-models.md): one completion could have choices from two models.
 - [541](bug-541-long-install-after-a-recovery.md): after a forced recovery, an anchor never rejoined if the snapshot took over 5 s to install.
 - [542](bug-542-dot-allows-a-carriage-return.md): `.` and `\s` in a pattern allowed characters that JSON Schema's do not.
 - [553](bug-553-dropped-pages-cannot-be-read.md): after a failed sync, the first fix of bug 520 kept an anchor from starting until a reboot.
 - [554](bug-554-copied-snapshot-is-not-synced.md): a snapshot that an operator had copied into place was never synced.
 - [555](bug-555-template-arguments-are-ignored.md): `chat_template_kwargs` was ignored with no error.
 - [556](bug-556-escaped-reference-finds-another-schema.md): a `$ref` with an escape could find another definition.
+- [557](bug-557-narrowed-key-escapes-its-schema.md): a key with U+0085 or U+FEFF could escape its pattern's schema.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

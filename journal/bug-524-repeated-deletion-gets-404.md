@@ -18,3 +18,4 @@ The tester's case now reports every deletion as done.
 
 ## Cost
 A deletion of a response that never existed, or that is another key's, also reports success if its first attempt broke off. The transport cannot tell the two apart.
+An independent tester saw that a proxy's 502 counts as such a break too, even if no gateway got the attempt.

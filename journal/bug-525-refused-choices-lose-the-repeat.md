@@ -21,6 +21,8 @@ Admitting all the choices in one decision would be cleaner, but changes every pa
 - the earlier ones hold their places for `--grace`;
 - a repeat gets 410 once they have expired, or if the model has been changed before they could finish.
 
+That is [bug 539](bug-539-refused-request-keeps-its-first-choices.md).
+
 ## Test
 `no_choice_starts_unless_the_quota_has_places_for_all` and `a_late_repeat_of_a_refused_request_runs_every_choice` fail without the fix, as do four of the tests beside them.
 

@@ -8,10 +8,10 @@ Twelve replies of a real model with no bias did not show it.
 JSON Schema's patterns are those of JavaScript, and llguidance reads them as Rust's. In Rust, `.` matches a carriage return, U+2028 and U+2029. The two also disagree on whether U+0085 and U+FEFF are white space.
 
 ## Fix
-`.` is replaced by a class that leaves out those three. A class that holds `\s` or `\S` leaves out the other two.
+`.` is replaced by a class that leaves out those three. A class that holds `\s` or `\S` leaves out the other two. The patterns of keys [are treated differently](bug-557-narrowed-key-escapes-its-schema.md).
 
 ## Test
 `a_dot_or_a_space_allows_only_what_it_does_in_javascript` fails without the fix.
 
 ## Cost
-A schema with such a pattern can give other text for the same seed. Syntax that only Rust has, such as `[[:digit:]]`, still has Rust's meaning.
+A schema with such a pattern can give other text for the same seed, and each dot counts about 28 bytes against the limit of 64 KiB. Syntax that only Rust has, such as `[[:digit:]]`, still has Rust's meaning.

@@ -474,6 +474,10 @@ impl State {
             let resume = |_| self.resume(stream, request.gateway, request.reader);
             return Outcome::Answer(answer.and_then(resume));
         }
+        if self.has_choice_of_an_earlier_model(stream) {
+            self.erase(stream, request.account);
+            return Outcome::Answer(Err(Refusal::Erased));
+        }
         if !self.is_pending(stream) {
             self.refusals.remove(stream);
             self.submissions += 1;

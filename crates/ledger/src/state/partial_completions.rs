@@ -30,6 +30,12 @@ impl State {
             .is_some_and(|it| self.is_partial(&it.request) || self.holders.get(&stream).is_none())
     }
 
+    /// Whether a choice of this stream's completion had ended when the model was last changed.
+    pub(super) fn has_choice_of_an_earlier_model(&self, stream: StreamId) -> bool {
+        let mut ends = stream.choices().filter_map(|choice| self.ended.written(choice));
+        self.target.switched.is_some_and(|switched| ends.any(|end| end <= switched))
+    }
+
     /// Erases a partial completion whose model is no longer served. Its repeat is then refused, where
     /// it would be accepted with choices that cannot go on.
     pub(super) fn erase_if_outdated(&mut self, stream: StreamId) {

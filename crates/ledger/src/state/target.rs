@@ -38,6 +38,8 @@ pub(crate) struct Target {
     pub model: Option<Fingerprint>,
     /// The model before the latest change, until most anchors have joined with the new one.
     previous: Option<Fingerprint>,
+    /// When the latest change was made, by the retention clock.
+    pub switched: Option<Duration>,
     /// Whether the latest change was to another vocabulary, and may yet be undone.
     is_on_probation: bool,
     /// When the first anchor joined with the model, by the ledger's clock.
@@ -198,7 +200,9 @@ impl State {
     /// Ends all that belongs to the old model: its streams, and its anchors' sessions.
     fn switch_model(&mut self, to: Fingerprint, same_vocabulary: bool) {
         let Target { model: previous, vocabulary, .. } = self.target;
-        self.target = Target { model: Some(to), previous, vocabulary, ..Target::default() };
+        let switched = Some(self.retention_now());
+        self.target =
+            Target { model: Some(to), previous, switched, vocabulary, ..Target::default() };
         self.pending.clear();
         for stream in Vec::from_iter(self.running.keys().copied().chain(self.revivable())) {
             self.cancel(stream);

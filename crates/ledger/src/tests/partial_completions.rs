@@ -126,3 +126,36 @@ fn a_repeat_of_a_refused_request_is_told_that_it_is_gone_after_a_change_of_model
     assert_eq!(cluster.state.target.model, Some(NEW));
     assert_eq!(cluster.submit(first(NEW)), Err(Refusal::Erased));
 }
+
+/// Bug 540.
+#[test]
+fn choices_that_finished_before_a_change_of_model_are_not_joined_by_the_new_models() {
+    let under = |model, index| StreamRequest { model: Some(model), ..request(&choice(index)) };
+    let mut cluster = Cluster::new();
+    (0..3).for_each(|anchor| _ = cluster.join_with(anchor, OLD));
+    cluster.submit(under(OLD, 0)).unwrap();
+    cluster.finish(id(0));
+    cluster.order(OLD, NEW, true);
+    cluster.run(3 * SECOND, &[0, 1, 2]);
+    (0..3).for_each(|anchor| _ = cluster.join_with(anchor, NEW));
+    assert_eq!(cluster.submit(under(NEW, 1)), Err(Refusal::Erased));
+
+    cluster.run(SECOND, &[0, 1, 2]);
+    let later = |index| StreamRequest { stream: StreamId(2).choice(index), ..under(NEW, index) };
+    cluster.submit(later(0)).unwrap();
+    cluster.finish(later(0).stream.0);
+    cluster.submit(later(1)).unwrap();
+}
+
+/// Bug 539.
+#[test]
+#[should_panic(expected = "a refused request has streams")]
+fn nothing_runs_for_a_request_whose_last_choice_was_refused() {
+    let mut cluster = Cluster::new();
+    (0..2).for_each(|index| drop(cluster.open(&choice(index)).unwrap()));
+    open_another(&mut cluster, 2);
+    let is_refused = cluster.open(&choice(2)).is_err();
+    cluster.run(SECOND, &[0, 1, 2]);
+    let is_running = cluster.state.running().contains_key(&StreamId(id(0)));
+    assert!(!(is_refused && is_running), "a refused request has streams");
+}
