@@ -381,6 +381,8 @@ since changed; [a table below](#old-words) translates them.
 - [555](bug-555-template-arguments-are-ignored.md): `chat_template_kwargs` was ignored with no error.
 - [556](bug-556-escaped-reference-finds-another-schema.md): a `$ref` with an escape could find another definition.
 - [557](bug-557-narrowed-key-escapes-its-schema.md): a key with U+0085 or U+FEFF could escape its pattern's schema.
+- [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
+- [568](bug-568-evicted-pages-need-a-reboot.md) (open): after a failed sync, an anchor may not start until its machine is rebooted.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

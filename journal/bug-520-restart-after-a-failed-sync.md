@@ -11,7 +11,7 @@ When a sync fails, Linux marks its pages clean and keeps them in the cache. The 
 Later syncs succeeded without writing those pages, and every later commit pointed to them. So until the next compaction, no commit on the disk itself was whole.
 
 ## Fix
-Before it opens its log, an anchor writes the file's bytes again in place, and syncs them. It does not start if that fails, so nothing is ever built on pages that the disk lacks.
+Before it opens its log, an anchor compares the file with what is on the disk, writes whatever differs again in place, and syncs it. It does not start if that fails, so nothing is ever built on pages that the disk lacks.
 On Linux it then drops the file from the cache, and so reads only what is really on the disk. The first version of the fix did only that, which was [bug 553](bug-553-dropped-pages-cannot-be-read.md).
 A snapshot needs nothing of the kind, because no log names one whose sync has failed.
 
@@ -21,4 +21,4 @@ Copying the log to a new file would do too. But it needs room for a second log j
 `replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot` fails without the fix. The simulated disk has learnt this fault for it.
 
 ## Cost
-Every start writes the log once and reads it from the disk, where a restart used to find it in memory. A log is compacted at about 128 MiB.
+Every start reads the log from the disk twice, where a restart used to find it in memory. Where the cache cannot be passed by, it also writes the whole log once. A log is compacted at about 128 MiB.

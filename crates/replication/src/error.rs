@@ -12,7 +12,9 @@ pub enum Error {
     #[error("{0} is not among the anchors; add it to --anchors")]
     Unlisted(AnchorId),
     /// The disk is full or failing.
-    #[error("the disk failed: {0}; free some space in --data or replace the disk, and start again")]
+    #[error(
+        "the disk failed: {0}; free some space in --data or reboot, and start again; if that fails, replace the disk"
+    )]
     Disk(String),
     /// Another process has the disk.
     #[error("another anchor is using this --data folder; give each anchor its own")]

@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::DirEntry;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, Mutex};
-use std::time::UNIX_EPOCH;
 
 use draftmesh_replication::{Disk, Error, Folder, Machine, Replica, Settings};
 use link::{Identity, Links, Tcp};
@@ -315,24 +313,4 @@ async fn a_replay_decodes_no_second_state_until_the_memory_that_it_shares_has_go
         error = replica.failed() => assert!(matches!(error, Error::Damaged { .. })),
         () = proposing => {}
     }
-}
-
-/// Bug 553. Only a privileged test could make a real sync fail, so this one looks for the writing.
-#[test]
-fn a_file_is_written_back_with_the_same_bytes_and_its_holes() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("log");
-    let file = std::fs::File::create(&path).unwrap();
-    file.set_len(32 << 20).unwrap();
-    let data = Vec::from_iter((0..3_000_000_u32).map(|at| (at % 251) as u8));
-    [5, 16 << 20].into_iter().for_each(|offset| file.write_all_at(&data, offset).unwrap());
-    file.sync_all().unwrap();
-    file.set_modified(UNIX_EPOCH).unwrap();
-    let (bytes, blocks) = (std::fs::read(&path).unwrap(), file.metadata().unwrap().blocks());
-
-    Folder::new(folder.path()).write_back("log").unwrap();
-    let after = file.metadata().unwrap();
-    assert!(after.modified().unwrap() > UNIX_EPOCH, "nothing was written");
-    assert!(std::fs::read(&path).unwrap() == bytes);
-    assert!(after.blocks() < 2 * blocks, "the holes were filled");
 }

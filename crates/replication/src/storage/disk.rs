@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,6 +13,9 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
 const OWNER_ONLY: u32 = 0o600;
+const CHUNK_BYTES: usize = 1 << 20;
+/// A read that passes the cache by must be aligned to this.
+const PAGE_BYTES: usize = 4096;
 
 /// A flat set of named files. A change of names is durable once it returns.
 pub trait Disk: Send + Sync + 'static {
@@ -139,10 +142,11 @@ impl Disk for Folder {
     }
 
     fn write_back(&self, name: &str) -> io::Result<()> {
-        let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
+        let path = self.path.join(name);
+        let file = OpenOptions::new().read(true).write(true).open(&path)?;
         // This takes any error that an earlier run left behind.
         file.sync_data().ok();
-        rewrite(&file)?;
+        rewrite_differences(&file, open_uncached(&path).as_ref())?;
         file.sync_data()?;
         // In case the file system has still not kept those pages. Without the rewriting, ext4 may
         // refuse to read them once they are dropped.
@@ -175,17 +179,75 @@ impl Disk for Folder {
     }
 }
 
-/// Writes a file's bytes again where they are. Its holes are left, since the disk may be nearly full.
-fn rewrite(file: &File) -> io::Result<()> {
-    let (mut buffer, mut offset) = (vec![0; 1 << 20], 0);
+/// Opens a file so that reading it passes the cache by, if the system can do that.
+fn open_uncached(path: &Path) -> Option<File> {
+    #[cfg(target_os = "linux")]
+    let flags = Some(rustix::fs::OFlags::DIRECT.bits());
+    #[cfg(not(target_os = "linux"))]
+    let flags: Option<u32> = None;
+    OpenOptions::new().read(true).custom_flags(flags?.cast_signed()).open(path).ok()
+}
+
+/// Writes a file's bytes again where they are, except those that `on_disk` can be seen to have. Its
+/// holes are left too, since the disk may be nearly full.
+fn rewrite_differences(file: &File, on_disk: Option<&File>) -> io::Result<()> {
+    let (mut cached, mut stored) = (vec![0; CHUNK_BYTES], vec![0; CHUNK_BYTES + PAGE_BYTES]);
+    let aligned = stored.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+    let (stored, mut end) = (&mut stored[aligned..], 0);
     loop {
-        let start = match seek(file, SeekFrom::Data(offset)) {
+        let start = match seek(file, SeekFrom::Data(end)) {
             Err(Errno::NXIO) => return Ok(()),
             start => start?,
         };
-        offset = seek(file, SeekFrom::Hole(start))?.min(start + buffer.len() as u64);
-        let bytes = &mut buffer[..(offset - start) as usize];
-        file.read_exact_at(bytes, start)?;
-        file.write_all_at(bytes, start)?;
+        end = seek(file, SeekFrom::Hole(start))?.min(start + CHUNK_BYTES as u64);
+        let cached = &mut cached[..(end - start) as usize];
+        file.read_exact_at(cached, start)?;
+        let pages = &mut stored[..cached.len().next_multiple_of(PAGE_BYTES)];
+        let length = on_disk.and_then(|it| it.read_at(pages, start).ok()).unwrap_or(0);
+        if !pages[..length].starts_with(cached) {
+            file.write_all_at(cached, start)?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+    use std::time::UNIX_EPOCH;
+
+    use super::*;
+
+    /// A file with holes, whose two stretches of data end in `last`.
+    fn sparse(last: u8) -> File {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(32 << 20).unwrap();
+        let data = Vec::from_iter((0..3_000_000_u32).map(|at| (at % 251) as u8).chain([last]));
+        [5, 16 << 20].into_iter().for_each(|offset| file.write_all_at(&data, offset).unwrap());
+        file.sync_all().unwrap();
+        file.set_modified(UNIX_EPOCH).unwrap();
+        file
+    }
+
+    fn bytes_of(file: &File) -> Vec<u8> {
+        let mut bytes = vec![0; file.metadata().unwrap().len() as usize];
+        file.read_exact_at(&mut bytes, 0).unwrap();
+        bytes
+    }
+
+    /// Bugs 553 and 567. Only a privileged test could make a real sync fail, so a second file stands
+    /// for what is on the disk.
+    #[test]
+    fn a_file_is_written_again_only_if_the_disk_is_not_seen_to_have_it() {
+        let unreadable = File::open(std::env::temp_dir()).unwrap();
+        let disks = [Some(sparse(2)), Some(unreadable), None, Some(sparse(1))];
+        for (on_disk, needs_writing) in disks.iter().zip([true, true, true, false]) {
+            let file = sparse(1);
+            let (bytes, blocks) = (bytes_of(&file), file.metadata().unwrap().blocks());
+            rewrite_differences(&file, on_disk.as_ref()).unwrap();
+            let after = file.metadata().unwrap();
+            assert_eq!(after.modified().unwrap() > UNIX_EPOCH, needs_writing);
+            assert!(bytes_of(&file) == bytes);
+            assert!(after.blocks() < blocks + (16 << 20) / 512, "the holes were filled");
+        }
     }
 }

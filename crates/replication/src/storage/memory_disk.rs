@@ -42,6 +42,7 @@ struct File {
     unsynced: Vec<Undo>,
     /// What is durable, if a failed sync has left changes in `bytes` that will never be written.
     behind_cache: Option<Vec<u8>>,
+    is_unreadable: bool,
 }
 
 #[derive(Debug)]
@@ -111,6 +112,14 @@ impl MemoryDisk {
     /// Fails one sync. As on Linux, its changes can still be read, but no later sync writes them.
     pub fn fail_next_sync(&self) {
         lock(&self.0).fails_next_sync = true;
+    }
+
+    /// Drops what a failed sync has left in the cache. As on ext4, such a file cannot be read until a reboot.
+    pub fn evict_cache(&self) {
+        for file in lock(&self.0).files.values() {
+            let mut file = lock(file);
+            file.is_unreadable = file.behind_cache.is_some();
+        }
     }
 
     /// Has the disk report this size. A write beyond it still succeeds, and shows in `bytes_used`.
@@ -196,6 +205,9 @@ impl Disk for MemoryDisk {
     fn write_back(&self, name: &str) -> io::Result<()> {
         let drive = lock(&self.0);
         let mut file = lock(drive.files.get(name).ok_or(io::ErrorKind::NotFound)?);
+        if file.is_unreadable {
+            return Err(io::Error::other("its pages cannot be read"));
+        }
         if file.behind_cache.take().is_some() {
             file.sync();
         }

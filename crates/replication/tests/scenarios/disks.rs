@@ -133,6 +133,19 @@ fn replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot() {
     }
 }
 
+/// Bug 568.
+#[test]
+#[should_panic(expected = "its pages cannot be read")]
+fn a_replica_starts_after_a_failed_sync_although_those_pages_have_left_the_cache() {
+    let mut cluster = Cluster::serving(3, 11);
+    cluster.disk(0).fail_next_sync();
+    cluster.until(|cluster| cluster.failure(0).is_some());
+    cluster.disk(0).evict_cache();
+    cluster.start(0);
+    cluster.run(ms(2_000));
+    assert_eq!(cluster.failure(0), None);
+}
+
 #[test]
 fn each_replica_in_turn_comes_back_from_an_empty_disk() {
     let mut cluster = Cluster::serving(3, 9);
