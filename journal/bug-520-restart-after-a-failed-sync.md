@@ -12,7 +12,7 @@ Later syncs succeeded without writing those pages, and every later commit pointe
 
 ## Fix
 Before it opens its log, an anchor compares the file with what is on the disk, writes whatever differs again in place, and syncs it. It does not start if that fails, so nothing is ever built on pages that the disk lacks.
-On Linux it then drops the file from the cache, and so reads only what is really on the disk. The first version of the fix did only that, which was [bug 553](bug-553-dropped-pages-cannot-be-read.md).
+If it wrote any, it then has Linux drop the file from the cache, and so reads only what is really on the disk. The first version of the fix did only that, which was [bug 553](bug-553-dropped-pages-cannot-be-read.md).
 A snapshot needs nothing of the kind, because no log names one whose sync has failed.
 
 Copying the log to a new file would do too. But it needs room for a second log just when the disk has been full, so it was not chosen.
@@ -21,4 +21,8 @@ Copying the log to a new file would do too. But it needs room for a second log j
 `replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot` fails without the fix. The simulated disk has learnt this fault for it.
 
 ## Cost
-Every start reads the log from the disk twice, where a restart used to find it in memory. Where the cache cannot be passed by, it also writes the whole log once. A log is compacted at about 128 MiB.
+Every start reads the log from the disk once more. Where the cache cannot be passed by, it writes the whole log and reads it back instead. With a log of 150 MiB on a disk of 125 MB/s, that added 3.5 s to a restart. A log is compacted at about 128 MiB.
+
+## Independent check
+A tester ran the first case in seven variants, on the fix as it stood after bug 553, and every response was kept. They also made random writes fail under all three anchors, with restarts and then reboots or power cuts.
+In 55 rounds on ext4, XFS and btrfs, no log was found corrupt, and all 11,693 responses were read back unchanged. Without the fix, a log was corrupt in the fourth round. The check found bugs [567](bug-567-start-needs-room-for-a-second-log.md) and [568](bug-568-evicted-pages-need-a-reboot.md).

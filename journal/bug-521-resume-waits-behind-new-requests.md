@@ -19,3 +19,6 @@ In the tester's case, all 200 streams now run at once and come whole, and the lo
 
 ## Cost
 After a failure, an application may have more connections than its `limits` allow, by one for each request that is being repeated.
+
+## Independent check
+An independent tester ran the first case again, and all 200 streams came whole. So did 1,256 requests from 60 threads on a pool of 20, under 27 kills and cuts.

@@ -17,3 +17,6 @@ such as "a stream that is compressed all the same is read and resumed", failed b
 
 ## Cost
 None, except that a proxy no longer compresses a stream for the JavaScript transport outside a browser.
+
+## Independent check
+An independent tester ran the first case again, and the text was right.

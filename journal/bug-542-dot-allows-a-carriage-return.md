@@ -15,3 +15,6 @@ JSON Schema's patterns are those of JavaScript, and llguidance reads them as Rus
 
 ## Cost
 A schema with such a pattern can give other text for the same seed, and each dot counts about 28 bytes against the limit of 64 KiB. Syntax that only Rust has, such as `[[:digit:]]`, still has Rust's meaning.
+
+## Independent check
+An independent tester ran the first case again, and no reply was rejected. Nor was any of 1,660 replies to 500 random patterns. The check found bug 557.

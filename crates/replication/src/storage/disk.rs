@@ -146,7 +146,9 @@ impl Disk for Folder {
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
         // This takes any error that an earlier run left behind.
         file.sync_data().ok();
-        rewrite_differences(&file, open_uncached(&path).as_ref())?;
+        if !rewrite_differences(&file, open_uncached(&path).as_ref())? {
+            return Ok(());
+        }
         file.sync_data()?;
         // In case the file system has still not kept those pages. Without the rewriting, ext4 may
         // refuse to read them once they are dropped.
@@ -189,14 +191,14 @@ fn open_uncached(path: &Path) -> Option<File> {
 }
 
 /// Writes a file's bytes again where they are, except those that `on_disk` can be seen to have. Its
-/// holes are left too, since the disk may be nearly full.
-fn rewrite_differences(file: &File, on_disk: Option<&File>) -> io::Result<()> {
+/// holes are left too, since the disk may be nearly full. Returns whether it wrote any.
+fn rewrite_differences(file: &File, on_disk: Option<&File>) -> io::Result<bool> {
     let (mut cached, mut stored) = (vec![0; CHUNK_BYTES], vec![0; CHUNK_BYTES + PAGE_BYTES]);
     let aligned = stored.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-    let (stored, mut end) = (&mut stored[aligned..], 0);
+    let (stored, mut end, mut has_written) = (&mut stored[aligned..], 0, false);
     loop {
         let start = match seek(file, SeekFrom::Data(end)) {
-            Err(Errno::NXIO) => return Ok(()),
+            Err(Errno::NXIO) => return Ok(has_written),
             start => start?,
         };
         end = seek(file, SeekFrom::Hole(start))?.min(start + CHUNK_BYTES as u64);
@@ -206,6 +208,7 @@ fn rewrite_differences(file: &File, on_disk: Option<&File>) -> io::Result<()> {
         let length = on_disk.and_then(|it| it.read_at(pages, start).ok()).unwrap_or(0);
         if !pages[..length].starts_with(cached) {
             file.write_all_at(cached, start)?;
+            has_written = true;
         }
     }
 }
@@ -243,7 +246,7 @@ mod tests {
         for (on_disk, needs_writing) in disks.iter().zip([true, true, true, false]) {
             let file = sparse(1);
             let (bytes, blocks) = (bytes_of(&file), file.metadata().unwrap().blocks());
-            rewrite_differences(&file, on_disk.as_ref()).unwrap();
+            assert_eq!(rewrite_differences(&file, on_disk.as_ref()).unwrap(), needs_writing);
             let after = file.metadata().unwrap();
             assert_eq!(after.modified().unwrap() > UNIX_EPOCH, needs_writing);
             assert!(bytes_of(&file) == bytes);
