@@ -66,6 +66,8 @@ pub(crate) enum Decision {
     /// Ends the grace period that a gateway's exit began. Its streams are released, and its clients
     /// are no longer awaited.
     EndGrace { gateway: GatewayId },
+    /// Has the old model admit streams although a change of model has been ordered, or ends that.
+    PostponeModelChange { is_postponed: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! When the leader completes a change of model, which restarts every anchor.
+//! When the leader completes or postpones a change of model, which restarts every anchor.
 
 use std::time::Duration;
 
@@ -10,6 +10,9 @@ const DELIVERY_TIME: Duration = Duration::from_secs(2);
 /// How long the change waits after an anchor has died. One that is only restarting is back by then,
 /// and one that is dead has usually lost its vote.
 const DEMOTION_TIME: Duration = Duration::from_secs(15);
+/// How long requests are refused after the last stream has ended, before a change that still waits for
+/// an anchor is postponed.
+const LONGEST_IDLE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct ModelChangeTimer {
@@ -18,15 +21,22 @@ pub(super) struct ModelChangeTimer {
 }
 
 impl ModelChangeTimer {
-    /// A voter that restarts waits for every other voter, so nothing is due unless `can_all_restart`.
+    /// A voter that restarts waits for every other voter, so no change is completed unless
+    /// `can_all_restart`.
     pub(super) fn due(&mut self, state: &State, can_all_restart: bool) -> Option<Decision> {
         let now = state.now();
         let change = state.target.change.filter(|_| state.unfinished_streams() == 0);
         self.idle_since = change.map(|_| self.idle_since.unwrap_or(now));
-        let is_delivered = now.saturating_sub(self.idle_since?) >= DELIVERY_TIME;
+        let idle = self.idle_since.map_or(Duration::ZERO, |since| now.saturating_sub(since));
         let can_restart = can_all_restart
             && (state.anchors().iter())
                 .all(|anchor| anchor.member.alive || now - anchor.heard >= DEMOTION_TIME);
+        let is_held_up = state.target.change.is_some() && !can_restart;
+        let is_postponed = is_held_up && (state.target.is_postponed || idle >= LONGEST_IDLE);
+        if is_postponed != state.target.is_postponed {
+            return Some(Decision::PostponeModelChange { is_postponed });
+        }
+        let is_delivered = idle >= DELIVERY_TIME;
         (is_delivered && can_restart).then_some(Decision::CompleteModelChange { to: change?.to })
     }
 }

@@ -81,6 +81,9 @@ impl State {
             }
             Decision::Park { stream, epoch, at } => self.park(stream, epoch, at)?,
             Decision::CompleteModelChange { to } => self.complete_change(to)?,
+            Decision::PostponeModelChange { is_postponed } => {
+                self.target.is_postponed = is_postponed;
+            }
             Decision::Expire { records, expired } => match records {
                 Records::EndedStreams => self.expire_streams(expired),
                 Records::Tombstones => drop(self.tombstones.expire(expired)),

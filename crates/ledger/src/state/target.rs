@@ -53,6 +53,8 @@ pub(crate) struct Target {
     pub holders: BTreeSet<AnchorId>,
     /// A change that has been ordered and is not complete.
     pub change: Option<ModelChange>,
+    /// The leader has found that the anchors cannot restart for that change, because one is away.
+    pub is_postponed: bool,
 }
 
 impl Target {
@@ -97,11 +99,12 @@ impl Target {
 
 impl State {
     /// Whether new streams may be admitted, as far as a change of model is concerned. A silent gateway
-    /// can hold a change up for a whole retention, and a stream that fits on no anchor for ever, so the
-    /// old model goes on serving meanwhile.
+    /// can hold a change up for a whole retention, a hung voter for minutes, and a stream that fits on no
+    /// anchor for ever, so the old model goes on serving meanwhile.
     pub(crate) fn admits_streams(&self) -> bool {
         !self.target.is_on_probation
             && (self.target.change.is_none()
+                || self.target.is_postponed
                 || self.awaits_a_silent_gateway()
                 || self.awaits_a_late_delivery()
                 || self.awaits_a_larger_anchor())

@@ -311,6 +311,32 @@ fn a_change_waits_for_as_long_as_a_silent_anchor_keeps_its_vote() {
     assert_eq!(cluster.state.target.model, Some(NEW));
 }
 
+/// Bug 546.
+#[test]
+fn the_old_model_goes_on_serving_while_a_change_waits_for_a_hung_voter() {
+    let mut cluster = serving();
+    cluster.order(OLD, NEW, true);
+    cluster.is_voter_away = true;
+    cluster.run(20 * SECOND, &[0, 1]);
+    let early = cluster.open_with(1, OLD);
+    assert!(matches!(early, Err(Refusal::Full { .. })), "the change still waits for a reply");
+    cluster.finish(0);
+    cluster.run(5 * SECOND, &[0, 1]);
+    assert!(cluster.open_with(2, OLD).is_ok(), "every request is refused");
+    cluster.run(20 * SECOND, &[1, 0]);
+    assert!(cluster.open_with(3, OLD).is_ok(), "it stopped, for a stream or for a new leader");
+
+    cluster.is_voter_away = false;
+    cluster.run(SECOND, &[1, 0]);
+    assert!(matches!(cluster.open_with(4, OLD), Err(Refusal::Full { .. })));
+    cluster.finish(2);
+    cluster.run(5 * SECOND, &[1, 0]);
+    assert_eq!(cluster.state.target.model, Some(OLD), "an accepted reply was cut");
+    cluster.finish(3);
+    cluster.run(3 * SECOND, &[1, 0]);
+    assert_eq!(cluster.state.target.model, Some(NEW));
+}
+
 #[test]
 fn of_two_orders_the_first_stands_and_a_late_copy_changes_nothing() {
     let (mut cluster, third) = (serving(), Fingerprint([3; 16]));

@@ -206,6 +206,9 @@ fn history() -> Vec<Command> {
     for stream in Vec::from_iter(cluster.state.running().keys().copied()) {
         _ = cluster.act(stream.0, StreamAction::Cancel);
     }
+    cluster.is_voter_away = true;
+    cluster.run(7 * SECOND, &[2, 1]);
+    cluster.is_voter_away = false;
     cluster.run(3 * SECOND, &[2, 1]);
     cluster.join_loaded(1, LoadedModel { is_changeable: false, ..loaded(OLD) });
 
