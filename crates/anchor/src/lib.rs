@@ -248,6 +248,7 @@ impl Anchor {
             server_certificate,
             challenge_key,
             model_changes: settings.model_changes,
+            preparations: Arc::default(),
             draft_model: draft_model.clone(),
         });
         let service = GatewayService {

@@ -45,6 +45,8 @@ pub(crate) struct Maintenance {
     pub challenge_key: [u8; 32],
     pub draft_model: Option<Arc<DraftModelFile>>,
     pub model_changes: Option<ModelChanges>,
+    /// Each link on which a change of model is being prepared holds a clone of this.
+    pub preparations: Arc<()>,
 }
 
 /// The files that have been uploaded on one link. Dropping this deletes them.
@@ -52,6 +54,8 @@ pub(crate) struct Maintenance {
 struct Upload {
     file: Option<(NamedTempFile, blake3::Hasher)>,
     staged: Option<TempDir>,
+    /// Held from the trial of another model, since the order to change to it may follow.
+    preparation: Option<Arc<()>>,
 }
 
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
@@ -101,7 +105,9 @@ impl Maintenance {
             }
             Request::TryModel => {
                 let staged = upload.staged.take().ok_or("no model has been sent")?;
+                let preparation = self.preparations.clone();
                 let (model, vocabulary) = spawn_blocking(move || this.try_model(staged)).await??;
+                upload.preparation = (model != self.model).then_some(preparation);
                 Ok(Some(Inspection { model, vocabulary, ..self.inspect().await }))
             }
             _ => {
@@ -178,6 +184,7 @@ impl Maintenance {
                 added.map_err(|error| format!("cannot write in {}: {error}", folder.display()))?
             }
             Request::InstallDraftModel(digest) => {
+                self.check_no_change()?;
                 upload.whole_file(digest)?.persist(draft_path()?)?;
                 fs::File::open(draft_path()?.with_file_name("."))?.sync_all()?;
                 tracing::info!("now offering a new draft model");
@@ -197,6 +204,16 @@ impl Maintenance {
             | Request::ForgetSurvivors(_)
             | Request::TryModel
             | Request::ChangeModel(..) => {}
+        }
+        Ok(())
+    }
+
+    /// Fails from the trial of another model until this anchor runs it. That model's folder already has
+    /// its draft model, so one that was installed now would be deleted with the old model.
+    fn check_no_change(&self) -> Outcome<()> {
+        let is_ordered = self.ledger.intended_model().is_some_and(|it| it != self.model);
+        if is_ordered || Arc::strong_count(&self.preparations) > 1 {
+            return Err("the model is being changed; run this again once that has finished".into());
         }
         Ok(())
     }

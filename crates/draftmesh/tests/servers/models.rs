@@ -4,11 +4,15 @@ use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
 use lab::oracle;
 use lab::workload::Workload;
+use link::{Links, Purpose, Tcp};
+use protocol::maintenance::{Reply, Request};
+use secrets::Role;
 use serde_json::json;
 use stand_in::Weights;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -116,8 +120,12 @@ async fn a_command_that_cannot_have_its_effect_does_not_report_success() {
 
 /// One server with the stand-in, and an API key that it accepts.
 async fn pilot() -> (Server, String) {
+    pilot_with("--stand-in").await
+}
+
+async fn pilot_with(flags: &str) -> (Server, String) {
     let mut pilot = Server::bare();
-    pilot.invite(&format!("init {} --no-standby --stand-in", pilot.name), &mut []).await;
+    pilot.invite(&format!("init {} --no-standby {flags}", pilot.name), &mut []).await;
     let key = pilot.run("secrets add DIR api-key catalogue").await;
     until(async || pilot.answers(&key).await == 200).await;
     (pilot, key)
@@ -182,6 +190,54 @@ async fn no_server_is_invited_while_the_model_is_being_changed() {
     assert!(refusal.contains("the model is being changed"), "{refusal}");
 }
 
+/// Adds a setting, which the running anchor does not read.
+fn add_setting(server: &Server, line: &str) {
+    let file = server.path("/here.toml");
+    let settings = fs::read_to_string(&file).unwrap();
+    fs::write(&file, settings.replace("[anchor]\n", &format!("[anchor]\n{line}\n"))).unwrap();
+}
+
+/// Bug 547.
+#[tokio::test]
+async fn no_draft_model_is_installed_while_a_change_of_model_would_undo_it() {
+    let model = small_model();
+    let (pilot, key) = pilot_with(&format!("--model {model} --draft-model {model}")).await;
+    add_setting(&pilot, "context-tokens = 4096");
+    let (mut change, reply) = waiting_change(&pilot, &key).await;
+    let install = format!("draft-model {model}");
+    let refusal = pilot.refusal(&install).await;
+    assert!(refusal.contains("the model is being changed"), "{refusal}");
+
+    reply.cancel(&pilot, &key).await;
+    assert!(timeout(TIMEOUT, change.wait()).await.unwrap().unwrap().success());
+    pilot.run(&install).await;
+}
+
+/// Bug 547.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_draft_model_is_installed_between_the_trial_of_a_model_and_its_order() {
+    let model = small_model();
+    let (pilot, _) = pilot_with(&format!("--model {model} --draft-model {model}")).await;
+    add_setting(&pilot, "context-tokens = 4096");
+    let bytes = fs::read(&model).unwrap();
+    let stage = Request::StageFile("new.gguf".into(), blake3::hash(&bytes).into());
+    let links = Links::new(Arc::new(Tcp), pilot.secrets().identity(Role::Anchor).unwrap());
+    let link = links.dial(&pilot.address(), Purpose::Maintenance).await.unwrap();
+    let (mut requests, mut replies) = link.split::<Request, Reply>();
+    let parts = bytes.chunks(1 << 20).map(|part| Request::FilePart(part.into()));
+    for request in parts.chain([stage, Request::TryModel]) {
+        requests.send(&request).await.unwrap();
+        replies.recv().await.unwrap().unwrap();
+    }
+    let install = format!("draft-model {model}");
+    let refusal = pilot.refusal(&install).await;
+    assert!(refusal.contains("the model is being changed"), "{refusal}");
+
+    // No order follows, as when `draftmesh model` is interrupted.
+    drop((requests, replies));
+    until(async || pilot.try_run(&install).await.status.success()).await;
+}
+
 #[tokio::test]
 async fn a_server_that_starts_with_the_old_model_after_a_change_gets_no_vote() {
     let ((pilot, _), mut late) = (pilot().await, Server::bare());
@@ -215,11 +271,9 @@ async fn a_model_on_which_peers_cannot_be_probed_fails_its_trial() {
     let template = "{% for it in messages %}{% if 'join the library' in it.content %}\
         {{ raise_exception('no') }}{% endif %}<|im_start|>{{ it.role }}\n{{ it.content }}<|im_end|>\n\
         {% endfor %}<|im_start|>assistant\n";
-    let (file, settings) = (pilot.path("/chat.jinja"), pilot.path("/here.toml"));
+    let file = pilot.path("/chat.jinja");
     fs::write(&file, template).unwrap();
-    let line = format!("[anchor]\nchat-template = '{}'\n", file.display());
-    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace("[anchor]\n", &line))
-        .unwrap();
+    add_setting(&pilot, &format!("chat-template = '{}'", file.display()));
     let refusal = pilot.refusal(&format!("model {}", small_model())).await;
     assert!(refusal.contains("the model did not load") && refusal.contains("probe"), "{refusal}");
 }
