@@ -39,7 +39,7 @@ pub use self::main_loop::ModelThread;
 use self::main_loop::{PassSettings, StatusClient};
 use self::maintenance::Maintenance;
 pub use self::maintenance::ModelChanges;
-pub use self::model_folder::{DRAFT_MODEL, ModelFolder};
+pub use self::model_folder::{DRAFT_MODEL, ModelFolder, ModelSettings};
 pub use self::models::Models;
 use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
 

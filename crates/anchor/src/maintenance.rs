@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use crate::model_folder::STAGED;
 use crate::peers::DraftModelFile;
-use crate::{DRAFT_MODEL, ModelFolder};
+use crate::{DRAFT_MODEL, ModelFolder, ModelSettings};
 
 /// What an upload must leave free, unless that is over a quarter of the disk.
 const KEPT_FREE_BYTES: u64 = 1 << 30;
@@ -33,6 +33,8 @@ pub struct ModelChanges {
     /// A program and its arguments. Given a folder as one more, it loads the model there as this
     /// anchor would, and prints the encoded fingerprints of the model and of its vocabulary.
     pub trial: Vec<OsString>,
+    /// The settings with which this anchor loaded its model. A trial reads them anew.
+    pub settings: ModelSettings,
 }
 
 pub(crate) struct Maintenance {
@@ -227,7 +229,7 @@ impl Maintenance {
     /// Loads the uploaded model, and returns its fingerprints. That happens in another process, so
     /// that a model that crashes or exhausts the memory harms no stream.
     fn try_model(&self, staged: TempDir) -> Outcome<(Fingerprint, Fingerprint)> {
-        let ModelChanges { folder, trial } = self.model_changes()?;
+        let ModelChanges { folder, trial, settings } = self.model_changes()?;
         let tried = Command::new(&trial[0]).args(&trial[1..]).arg(staged.path()).output()?;
         if !tried.status.success() {
             let reason = String::from_utf8_lossy(&tried.stderr);
@@ -241,6 +243,7 @@ impl Maintenance {
             fs::hard_link(old_draft, draft)?;
         }
         if model != self.model {
+            folder.keep_settings(self.model, settings)?;
             folder.keep(staged, model)?;
         }
         Ok((model, vocabulary))

@@ -6,6 +6,7 @@
 //! 5f0c.../draft.gguf        the draft model
 //! 91ab.../                  a model that has been tried, named by its fingerprint
 //! changing                  a note that is kept, with the old model, until most anchors have the new one
+//! old-settings              the old model's settings, from the trial of a new one until the same time
 //! ```
 
 use std::fs::{self, File};
@@ -23,6 +24,7 @@ pub const DRAFT_MODEL: &str = "draft.gguf";
 pub(crate) const STAGED: &str = "model-";
 const CURRENT: &str = "current";
 const CHANGING: &str = "changing";
+const OLD_SETTINGS: &str = "old-settings";
 /// How often an anchor is started with a new model, before it goes back to the old one.
 const STARTS_OF_A_NEW_MODEL: u32 = 3;
 
@@ -35,6 +37,15 @@ struct Change {
     new: PathBuf,
     /// How often the anchor has been started since.
     starts: u32,
+}
+
+/// The settings that a model's fingerprint depends on, besides its files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ModelSettings {
+    /// The most tokens in one chat, if that was set.
+    pub context_tokens: Option<usize>,
+    /// The text of the chat template, if it is not the model's own.
+    pub chat_template: Option<String>,
 }
 
 /// One server's models.
@@ -91,10 +102,28 @@ impl ModelFolder {
         File::open(&self.0)?.sync_all()
     }
 
+    /// Keeps the settings with which the current files are `model`. The operator edits them before a
+    /// change, and yet an anchor that crashes must load `model` again if replies are unfinished.
+    pub(crate) fn keep_settings(
+        &self,
+        model: Fingerprint,
+        settings: &ModelSettings,
+    ) -> io::Result<()> {
+        self.write(OLD_SETTINGS, &protocol::encode(&(model, settings)))
+    }
+
+    /// The settings of `model`, if they were kept for a change that has not finished.
+    pub fn old_settings(&self, model: Fingerprint) -> Option<ModelSettings> {
+        let bytes = fs::read(self.0.join(OLD_SETTINGS)).ok()?;
+        let (kept_for, settings): (Fingerprint, _) = protocol::decode(&bytes).ok()?;
+        (kept_for == model).then_some(settings)
+    }
+
     /// Makes `folder` the current one, and deletes all other models and unfinished uploads.
     pub fn switch_to(&self, folder: &Path) -> io::Result<()> {
         let name = Path::new(folder.file_name().unwrap_or_default());
         fs::remove_file(self.0.join(CHANGING)).ok();
+        fs::remove_file(self.0.join(OLD_SETTINGS)).ok();
         self.make_current(name)?;
         self.delete_all_but(&[name])
     }
@@ -138,6 +167,7 @@ impl ModelFolder {
     pub fn finish_change(&self) -> io::Result<()> {
         let Some(Change { old, new, .. }) = self.change() else { return Ok(()) };
         let unused = if self.current().read_link()? == old { new } else { old };
+        fs::remove_file(self.0.join(OLD_SETTINGS)).ok();
         fs::remove_file(self.0.join(CHANGING))?;
         File::open(&self.0)?.sync_all()?;
         let unused = self.0.join(unused);
@@ -149,10 +179,14 @@ impl ModelFolder {
     }
 
     fn note(&self, change: &Change) -> io::Result<()> {
+        self.write(CHANGING, &protocol::encode(change))
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let mut file = NamedTempFile::with_prefix_in(STAGED, &self.0)?;
-        file.write_all(&protocol::encode(change))?;
+        file.write_all(bytes)?;
         file.as_file().sync_all()?;
-        file.persist(self.0.join(CHANGING))?;
+        file.persist(self.0.join(name))?;
         File::open(&self.0)?.sync_all()
     }
 

@@ -35,6 +35,9 @@ pub struct Choice {
     /// The SIMD instructions for --model. They change no text [default: the best that there are]
     #[arg(long, value_name = "avx512|avx2|portable", value_parser = instructions)]
     pub instructions: Option<InstructionSet>,
+    /// The text of the chat template. If this is set, --chat-template is not read.
+    #[arg(skip)]
+    pub template_text: Option<String>,
 }
 
 /// The flags that size a real model's KV cache.
@@ -115,12 +118,18 @@ impl Choice {
         Ok(reason.with_context(|| unusable(path))?.map(warning))
     }
 
-    fn settings(&self) -> Result<cpu::Settings> {
+    /// The text of the chat template that replaces the model's own, if there is one.
+    pub fn read_template(&self) -> Result<Option<String>> {
         let read = |file: &PathBuf| {
             read_to_string(file)
                 .with_context(|| format!("cannot read --chat-template {}", file.display()))
         };
-        let chat_template = self.chat_template.as_ref().map(read).transpose()?;
+        let known = self.template_text.clone().map(Ok);
+        known.or_else(|| self.chat_template.as_ref().map(read)).transpose()
+    }
+
+    fn settings(&self) -> Result<cpu::Settings> {
+        let chat_template = self.read_template()?;
         Ok(cpu::Settings { context_tokens: self.context_tokens, chat_template })
     }
 }

@@ -12,7 +12,8 @@ use std::time::{Duration, SystemTime};
 
 use anchor::peers::DraftModelFile;
 use anchor::{
-    Anchor, DRAFT_MODEL, KvCacheSettings, ModelChanges, ModelFolder, ModelThread, Models, Settings,
+    Anchor, DRAFT_MODEL, KvCacheSettings, ModelChanges, ModelFolder, ModelSettings, ModelThread,
+    Models, Settings,
 };
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -29,6 +30,10 @@ use cli::models::{CacheSize, Choice, Loaded};
 use cli::{scraping, shared_memory, stop};
 
 use crate::self_draft;
+
+/// The environment variable with which an anchor that restarts itself names the model whose
+/// [old settings](ModelFolder::old_settings) it is to use.
+const OLD_SETTINGS_OF: &str = "DRAFTMESH_OLD_SETTINGS_OF";
 
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
@@ -162,6 +167,8 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     }
     flags.count_start()?;
     flags.find_models()?;
+    let reverted_to = std::env::var(OLD_SETTINGS_OF).ok().and_then(|model| model.parse().ok());
+    flags.resolve_model_settings(reverted_to)?;
     // An anchor's usual size depends on its model, so only growth makes it return freed memory.
     sandbox::watch_resident_memory(usize::MAX, |_| {})?;
     let (program, runtime) = (std::env::current_exe(), Runtime::new()?);
@@ -169,20 +176,30 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     let ended = runtime.block_on(run(flags));
     // A thread may be stuck in a write to a disk that hangs.
     runtime.shutdown_timeout(Duration::from_secs(1));
+    let mut revert_to = None;
     match (ended.as_ref().err().and_then(|error| error.downcast_ref()), folder) {
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }
         (Some(&anchor::Error::OtherModel { own, served }), Some(folder)) => {
-            if !folder.begin_change(own, served).context("cannot change to the new model")? {
+            if folder.begin_change(own, served).context("cannot change to the new model")? {
+                tracing::info!("restarting, with the cluster's new model");
+            } else if reverted_to != Some(served) && folder.old_settings(served).is_some() {
+                tracing::warn!(
+                    "restarting, with the model's former settings, since the cluster still serves \
+                     those; the edited ones take effect when `draftmesh model` has finished"
+                );
+                revert_to = Some((OLD_SETTINGS_OF, served.to_string()));
+            } else {
                 return ended;
             }
-            tracing::info!("restarting, with the cluster's new model");
         }
         _ => return ended,
     }
     cli::log::flush();
-    let error = Command::new(program?).args(std::env::args_os().skip(1)).exec();
+    let mut restart = Command::new(program?);
+    restart.args(std::env::args_os().skip(1)).env_remove(OLD_SETTINGS_OF).envs(revert_to);
+    let error = restart.exec();
     Err(error).context("cannot restart; start this anchor again")
 }
 
@@ -239,6 +256,19 @@ impl Flags {
         Ok(())
     }
 
+    /// Reads the chat template once, so that the anchor knows what it has loaded however the file is
+    /// edited later. If `reverted_to` names a model, its old settings replace those that were given.
+    fn resolve_model_settings(&mut self, reverted_to: Option<Fingerprint>) -> Result<()> {
+        let (folder, choice) = (self.model_folder.as_ref(), &mut self.choice);
+        if let Some(old) = reverted_to.and_then(|model| folder?.old_settings(model)) {
+            choice.context_tokens = old.context_tokens;
+            (choice.chat_template, choice.template_text) = (None, old.chat_template);
+        } else if choice.model.is_some() {
+            choice.template_text = choice.read_template()?;
+        }
+        Ok(())
+    }
+
     fn count_start(&mut self) -> Result<()> {
         if let Some(folder) = self.choice.model.clone().filter(|path| path.is_dir()) {
             self.gave_up_new_model =
@@ -276,8 +306,16 @@ impl Flags {
         let trial =
             [std::env::current_exe()?.into()].into_iter().chain(std::env::args_os().skip(1));
         let trial = trial.chain(["--try-model".into()]).collect();
+        let settings = ModelSettings {
+            context_tokens: self.choice.context_tokens,
+            chat_template: self.choice.template_text.clone(),
+        };
         Ok(Settings {
-            model_changes: self.model_folder.clone().map(|folder| ModelChanges { folder, trial }),
+            model_changes: (self.model_folder.clone()).map(|folder| ModelChanges {
+                folder,
+                trial,
+                settings,
+            }),
             ledger: self.ledger(kv_cache.tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),

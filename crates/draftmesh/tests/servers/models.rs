@@ -340,3 +340,30 @@ async fn the_old_model_comes_back_if_only_one_anchor_of_three_can_start_the_new_
     let question = json!({"model": "stand-in", "input": "Hello.", "max_output_tokens": 16});
     assert_eq!(servers[0].http("POST /v1/responses", &key, &question.to_string()).await.0, 200);
 }
+
+/// Bug 548.
+#[tokio::test]
+async fn a_change_of_settings_carries_on_although_the_anchor_crashes_while_it_waits() {
+    let (mut pilot, key) = pilot_with(&format!("--model {}", small_model())).await;
+    let template = "{% for it in messages %}<|im_start|>{{ it.role }}\n{{ it.content }}<|im_end|>\n\
+        {% endfor %}<|im_start|>assistant\n";
+    let file = pilot.path("/chat.jinja");
+    fs::write(&file, template).unwrap();
+    add_setting(&pilot, &format!("chat-template = '{}'", file.display()));
+    add_setting(&pilot, "context-tokens = 4096");
+    let (mut change, reply) = waiting_change(&pilot, &key).await;
+
+    pilot.anchor.take().unwrap().kill().await.unwrap();
+    let mut anchor = pilot.command("anchor").spawn().unwrap();
+    let finishing = async {
+        // Only an anchor with the old settings may join while this reply is unfinished.
+        reply.cancel(&pilot, &key).await;
+        timeout(TIMEOUT, change.wait()).await.unwrap().unwrap()
+    };
+    tokio::select! {
+        status = finishing => assert!(status.success()),
+        status = anchor.wait() => panic!("the anchor has exited: {status:?}"),
+    }
+    let models = pilot.path("/var/lib/draftmesh-models");
+    until(async || models.read_dir().unwrap().count() == 2).await;
+}

@@ -69,7 +69,7 @@ pub(crate) struct Flags {
 impl Flags {
     fn settings(self) -> Result<Settings> {
         let cost = self.cost.unwrap_or_else(|| self.choice.usual_cost().into());
-        let Choice { corpus, model, context_tokens, chat_template, threads, instructions } =
+        let Choice { corpus, model, context_tokens, chat_template, threads, instructions, .. } =
             self.choice;
         let if_real = |value: String| model.is_some().then_some(value);
         let fleet = match self.fleet.as_deref() {
