@@ -16,6 +16,7 @@ The other way was to take the hung voter's vote at once, as a planned stop does.
 
 ## Test
 `the_old_model_goes_on_serving_while_a_change_waits_for_a_hung_voter`, in `ledger/src/tests/operator.rs`, fails without the fix.
+With real processes, requests are refused for 8 s, and the change completes when the anchor goes on.
 
 ## Cost
 A postponed change refuses requests twice, each time for as long as the longest reply. The ledger has one more kind of decision, and one more flag in its state.

@@ -18,6 +18,7 @@ An anchor that restarts after the edit but before the trial is refused as before
 
 ## Test
 `a_change_of_settings_carries_on_although_the_anchor_crashes_while_it_waits`, in `draftmesh/tests/servers/models.rs`, fails without the fix.
+In the tester's cases, with one anchor and with three, the reply now finishes and the change follows.
 
 ## Cost
 Such an anchor loads its model twice before it serves. If a trial passed and no order followed, an anchor that restarts goes on with the former settings, and only its log says so.
