@@ -12,6 +12,7 @@ use regex::Regex;
 use sandbox::{Limits, Pool, Service, Stopped};
 use serde::{Deserialize, Serialize};
 
+use crate::long_numbers::LongNumbers;
 use crate::{Error, python};
 
 const NAME: &str = "chat";
@@ -47,11 +48,13 @@ impl Jinja {
     pub(crate) fn render(
         &self,
         variables: &serde_json::Value,
+        numbers: &LongNumbers,
         options: &PromptOptions,
     ) -> Result<String, Error> {
         let is_limited = options.must_be_quick;
         let limits = if is_limited { QUICK_LIMITS } else { LIMITS };
-        let call = || self.0.call(0, (variables.to_string(), options.date.0), limits);
+        let call =
+            || self.0.call(0, (variables.to_string(), numbers.clone(), options.date.0), limits);
         // Try once more if the worker was unavailable. It may have been killed while it was idle,
         // and the next call starts a new process.
         let answer = match call() {
@@ -73,22 +76,22 @@ pub struct Renderer(Result<Environment<'static>, String>);
 impl Service for Renderer {
     const NAME: &str = "chat template";
     type Setup = Program;
-    /// The template's variables as JSON, and the date that `strftime_now` gives.
-    type Request = (String, Date);
+    /// The template's variables as JSON, their long numbers, and the date that `strftime_now` gives.
+    type Request = (String, LongNumbers, Date);
     type Response = Result<String, String>;
 
     fn new(program: &Program) -> Self {
         Self(environment(program).map_err(reason))
     }
 
-    fn handle(&mut self, (variables, date): Self::Request) -> Self::Response {
+    fn handle(&mut self, (variables, numbers, date): Self::Request) -> Self::Response {
         let environment = self.0.as_mut().map_err(|reason| reason.clone())?;
         environment.add_function("strftime_now", move |format: &str| {
             jiff::fmt::strtime::format(format, date.at(0, 0, 0, 0)).map_err(invalid)
         });
         let variables: Value = serde_json::from_str(&variables).map_err(reason)?;
         let template = environment.get_template(NAME).map_err(reason)?;
-        let prompt = template.render(variables).map_err(reason)?;
+        let prompt = numbers.restore(template.render(variables).map_err(reason)?);
         if prompt.len() > MAX_PROMPT_BYTES {
             return Err(format!("the prompt would be longer than {MAX_PROMPT_BYTES} bytes"));
         }

@@ -3,6 +3,7 @@
 mod call_format;
 mod control_tokens;
 mod jinja;
+mod long_numbers;
 mod python;
 mod variables;
 
@@ -19,6 +20,7 @@ use crate::control_tokens::Marks;
 pub use crate::control_tokens::{ControlTokens, Piece};
 pub use crate::jinja::Renderer;
 use crate::jinja::{Jinja, Program};
+use crate::long_numbers::LongNumbers;
 
 /// The longest real templates have about 20 kB.
 const MAX_SOURCE_BYTES: usize = 1 << 20;
@@ -188,8 +190,9 @@ impl ChatTemplate {
         add_generation_prompt: bool,
     ) -> Result<Vec<Piece>, Error> {
         variables::check_arguments(messages)?;
-        let variables = self.variables(messages, options, add_generation_prompt);
-        Ok(self.marks.split(&self.jinja.render(&variables, options)?))
+        let mut numbers = LongNumbers::new(messages, options.tools);
+        let variables = self.variables(messages, options, add_generation_prompt, &mut numbers);
+        Ok(self.marks.split(&self.jinja.render(&variables, &numbers, options)?))
     }
 }
 

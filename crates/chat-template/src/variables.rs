@@ -4,6 +4,7 @@ use model::{Message, PromptOptions, Role, Tool, ToolCall};
 use serde_json::{Value, json};
 
 use crate::control_tokens::without_marks;
+use crate::long_numbers::LongNumbers;
 use crate::{ChatTemplate, Error};
 
 /// Mistral's templates refuse a call whose id has any other length.
@@ -19,10 +20,11 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
         add_generation_prompt: bool,
+        numbers: &mut LongNumbers,
     ) -> Value {
         let tools: Vec<_> = options.tools.iter().map(Tool::to_json).collect();
         let mut variables = json!({
-            "messages": messages.iter().map(|message| self.turn(message)).collect::<Vec<_>>(),
+            "messages": messages.iter().map(|message| self.turn(message, numbers)).collect::<Vec<_>>(),
             "tools": (!tools.is_empty()).then_some(tools),
             "documents": null,
             "add_generation_prompt": add_generation_prompt,
@@ -39,9 +41,9 @@ impl ChatTemplate {
     }
 
     /// A message as templates expect it, with a call's arguments as an object.
-    fn turn(&self, message: &Message) -> Value {
+    fn turn(&self, message: &Message, numbers: &mut LongNumbers) -> Value {
         let call = |ToolCall { id, name, arguments }: &ToolCall| {
-            let arguments = serde_json::from_str(arguments).unwrap_or_else(|_| json!(arguments));
+            let arguments = numbers.parse(arguments).unwrap_or_else(|_| json!(arguments));
             let function = json!({"name": name, "arguments": arguments});
             json!({"id": self.call_id(id), "type": "function", "function": function})
         };

@@ -88,3 +88,23 @@ fn the_prompts_end_says_whether_the_reply_begins_with_reasoning() {
         assert_eq!(format.reasoning, expected);
     }
 }
+
+/// Python would round the fractions among these, and write `inf`.
+#[test]
+fn a_number_in_an_earlier_call_is_shown_with_all_its_digits() {
+    let template = template(&calling(
+        "<f {{ c.function.name }}>{{ c.function.arguments | tojson }}\
+         {% set n = c.function.arguments.n %}{% if n is number %}{{ n }} {{ [n] }}{% endif %}",
+    ));
+    let options = PromptOptions { tools: &find("", "{}"), ..Default::default() };
+    let shown = |arguments: &str| prompt(&template, &after_calls(&[arguments], "ok"), &options);
+    let (long, round) = ("123456789".repeat(9), format!("1{}", "0".repeat(400)));
+    let integers = ["12", "18446744073709551616", "-9223372036854775809", &long, &round];
+    for n in integers.into_iter().chain(["0.1234567890123456789012", "-1E+999", "1e-999"]) {
+        let arguments = format!(r#"{{"n": {n}, "text": "\"{long}\\", "more": [{{"m": 2e999}}]}}"#);
+        let prompt = shown(&arguments);
+        assert!(prompt.contains(&format!("<f find>{arguments}{n} [{n}]</s>")), "{prompt}");
+    }
+    assert!(shown(r#"{"n":1.50e-5}"#).contains(r#"<f find>{"n": 1.5e-05}"#));
+    assert!(shown(&format!("[0{long}]")).contains(&format!("[0{long}]")));
+}
