@@ -36,7 +36,7 @@ const isUnsent = ({ cause }) => UNSENT.includes(cause?.code) || cause?.syscall =
 
 /** It gives up after failing for `giveUpMs`, which should be less than the anchors' --grace. */
 export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.fetch } = {}) {
-  const shared = { gateways: [...gateways], giveUpMs, fetch };
+  const shared = { gateways: [...gateways], giveUpMs, fetch, reading: new Set() };
   return async (url, init = {}) => {
     const call = new Call(shared, new URL(url), init);
     const response = await call.send();
@@ -48,19 +48,25 @@ export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.
 /** The body for the caller. The size of the reply bounds what is kept for it. */
 function readAhead(call, response) {
   const events = call.events(response);
-  let [isRead, lastTurn] = [false, Date.now()];
+  const { reading } = call.shared;
+  reading.add(call);
+  let lastTurn = Date.now();
   // Each step holds the next. In a stream's own queue, an error would discard the events before it.
   const read = async () => {
     const step = await events.next().catch((error) => ({ done: true, error }));
-    [isRead, lastTurn] = [step.done, Date.now()];
+    lastTurn = Date.now();
+    if (step.done) reading.delete(call);
     return step.done ? step : { ...step, next: read() };
   };
   let next = read();
-  const isResuming = () => call.deadline && !isRead;
   const pull = async (output) => {
     // A caller that kept the event loop busy would hide a break, and make attempts time out.
-    while (isResuming() || (!isRead && Date.now() - lastTurn > PAUSE_MS)) {
-      await sleep(isResuming() ? PAUSE_MS : 0);
+    if (Date.now() - lastTurn > PAUSE_MS) {
+      await yieldToReaders(reading);
+      lastTurn = Date.now();
+    }
+    while (call.isResuming()) {
+      await sleep(PAUSE_MS);
       lastTurn = Date.now();
     }
     const step = await next;
@@ -71,6 +77,14 @@ function readAhead(call, response) {
     else output.enqueue(new TextEncoder().encode(step.value));
   };
   return new ReadableStream({ pull, cancel: () => call.cancelled.abort() }, { highWaterMark: 0 });
+}
+
+/** Lets every stream be read, and waits for those that then turn out to be broken. */
+async function yieldToReaders(reading) {
+  await sleep(0);
+  for (const call of [...reading].filter((call) => call.isResuming())) {
+    while (call.isResuming()) await sleep(PAUSE_MS);
+  }
 }
 
 class Call {
@@ -92,6 +106,10 @@ class Call {
     this.isStreamed = body.stream || url.searchParams.get("stream") === "true";
     // A proxy that compresses may hold events and keep-alives back.
     if (this.isStreamed) this.headers.set("accept-encoding", "identity");
+  }
+
+  isResuming() {
+    return this.deadline && this.shared.reading.has(this);
   }
 
   async send() {

@@ -31,6 +31,8 @@ except ImportError:  # Releases of the SDK before 3.
 SILENCE_S = 10
 CONNECT_S = 2
 PAUSE_S = 0.1
+# How long the event loop is left to the readers, after a caller has had it for `PAUSE_S` or more.
+READING_S = 0.01
 RETRIED_STATUSES = (502, 503, 504)
 # A gateway that cannot serve a request says so within this time.
 REFUSAL_S = 5
@@ -329,12 +331,18 @@ class _AsyncEvents(httpx.AsyncByteStream):
         self.task = _start_task(self.read_ahead, self.finish)
 
     async def __aiter__(self):
+        worked_s = 0
         try:
             async for chunk in self.chunks:
-                # A caller that kept the event loop busy would make each attempt to resume time out.
-                while self.call.deadline is not None and not self.is_read.is_set():
-                    await anyio.sleep(PAUSE_S)
-                yield chunk
+                # A caller that kept the event loop busy would hide a break, and make attempts time out.
+                for event in chunk.split(b"\n\n")[:-1]:
+                    if worked_s > PAUSE_S:
+                        await self.yield_to_readers()
+                        worked_s = 0
+                    await self.wait_while_resuming()
+                    began = time.monotonic()
+                    yield event + b"\n\n"
+                    worked_s += time.monotonic() - began
         except anyio.ClosedResourceError:
             raise httpx.ReadError("the stream was closed") from None
         finally:
@@ -342,6 +350,19 @@ class _AsyncEvents(httpx.AsyncByteStream):
             self.chunks.close()
         if self.error:
             raise self.error
+
+    def is_resuming(self):
+        return self.call.deadline is not None and not self.is_read.is_set()
+
+    async def yield_to_readers(self):
+        """Lets every stream be read, and waits for those that then turn out to be broken."""
+        await anyio.sleep(READING_S)
+        for stream in [stream for stream in self.transport.streams if stream.is_resuming()]:
+            await stream.wait_while_resuming()
+
+    async def wait_while_resuming(self):
+        while self.is_resuming():
+            await anyio.sleep(PAUSE_S)
 
     async def read_ahead(self):
         try:

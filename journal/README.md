@@ -384,6 +384,9 @@ since changed; [a table below](#old-words) translates them.
 - [555](bug-555-template-arguments-are-ignored.md): `chat_template_kwargs` was ignored with no error.
 - [556](bug-556-escaped-reference-finds-another-schema.md): a `$ref` with an escape could find another definition.
 - [557](bug-557-narrowed-key-escapes-its-schema.md): a key with U+0085 or U+FEFF could escape its pattern's schema.
+- [558](bug-558-earlier-call-is-rounded-in-the-prompt.md): a number in an earlier call was rounded in the next turn's prompt.
+- [559](bug-559-busy-caller-starves-the-readers.md): an application that blocked its event loop between events still lost a stream.
+- [560](bug-560-blocked-event-loop-cannot-resume.md) (open): a stream is lost if the application leaves its event loop no time to resume it.
 - [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
 - [568](bug-568-evicted-pages-need-a-reboot.md) (open): after a failed sync, an anchor may not start until its machine is rebooted.
 

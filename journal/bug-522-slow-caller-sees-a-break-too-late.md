@@ -18,9 +18,9 @@ it none while they are resuming, or else each attempt could time out. Closing a 
 ## Test
 Three cases of `the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_throughout`,
 such as "a stream is resumed while its caller takes nothing", failed before the fix in both languages. A fourth checks that a closed stream is not resumed.
-The tester's case now gives all 8,000 tokens in both languages, and also to callers that block the event loop between events.
+The tester's case now gives all 8,000 tokens in both languages. Some callers that block the event loop between events still lost a stream, which is [bug 559](bug-559-busy-caller-starves-the-readers.md).
 
 ## Cost
 A slow application holds up to a whole reply's events in memory, and the blocking Python transport has a thread for each stream.
 Closing that transport waits for those threads, each of which stops at its next event or keep-alive, or after 10 s of silence.
-An asynchronous application that blocks its event loop for the whole grace at once still cannot resume in time.
+An asynchronous application that blocks its event loop for the whole grace at once still cannot resume in time ([bug 560](bug-560-blocked-event-loop-cannot-resume.md)).

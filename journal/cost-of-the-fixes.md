@@ -105,6 +105,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
   `/tokenize` takes a chat of [over about 400 messages](bug-249-empty-messages-fill-the-tokenizers-queue.md) as a long prompt, as a completion does. For both, [each tool call](bug-250-empty-calls-fill-the-tokenizers-queue.md) counts as 72 bytes more.
 - A few schemas that were served wrongly, or only by luck rightly, now get 400. That includes one that lists [a number with more digits than a double holds](bug-183-numbers-that-doubles-round.md), or has [a `multipleOf` with nine or more decimal places](bug-211-multiple-wraps-around.md).
 - The transports in `clients/` [keep up to a whole reply in memory](bug-522-slow-caller-sees-a-break-too-late.md) for a slow application, and the blocking Python one has a thread for each stream. Python's repeats [are not bound by `limits`](bug-521-resume-waits-behind-new-requests.md).
+- The asynchronous transports [hold back a slow caller](bug-559-busy-caller-starves-the-readers.md): in Python for 10 ms after each 0.1 s of its work, and in both languages while another stream is resuming, which can take 25 s if that fails.
 - A request with [more choices than its key's `--at-once`](bug-525-refused-choices-lose-the-repeat.md) always gets 429.
 
 ## Formats and protocols

@@ -2,6 +2,9 @@
 
 import { resumingFetch } from "../../../clients/draftmesh-resume.mjs";
 
+const OTHER_EVENTS = `${"data: other\n\n".repeat(20)}data: [DONE]\n\n`;
+const EVENT_HEADERS = { "content-type": "text/event-stream" };
+
 let now = 1;
 Date.now = () => now;
 // A stream must be resumed well within the shortest grace. A longer pause never ends, so Node fails.
@@ -17,7 +20,7 @@ function failIfAsked({ refuses, breaks, times_out }) {
 async function* events(attempt) {
   if (attempt.events) yield new TextEncoder().encode(attempt.events);
   // An error would discard what the reader has yet to take.
-  await new Promise(setImmediate);
+  for (let turn = 0; turn < (attempt.turns ?? 1); turn++) await new Promise(setImmediate);
   failIfAsked(attempt);
 }
 
@@ -26,9 +29,12 @@ async function outcome(attempts) {
   const query = new URLSearchParams(after ? { starting_after: after } : {});
   if ("events" in attempts[0]) query.set("stream", "true");
   let [made, text, beginLast] = [0, ""];
+  const began = now;
   const lastBegan = new Promise((resolve) => (beginLast = resolve));
   const fetch = async (url, { headers }) => {
+    if (url.pathname === "/other") return new Response(OTHER_EVENTS, { headers: EVENT_HEADERS });
     let attempt = attempts[Math.min(made, attempts.length - 1)];
+    if (now - began > 1000 * (attempt.grace ?? Infinity)) attempt = { status: 410 };
     if (++made === attempts.length) beginLast();
     if (url.searchParams.get("starting_after") !== (attempt.after ?? null)) process.exit(1);
     now += 1000 * (attempt.seconds ?? 0);
@@ -36,7 +42,7 @@ async function outcome(attempts) {
       attempt = { events: "", times_out: true };
     }
     if ("events" in attempt) {
-      return new Response(events(attempt), { headers: { "content-type": "text/event-stream" } });
+      return new Response(events(attempt), { headers: EVENT_HEADERS });
     }
     failIfAsked(attempt);
     return new Response(attempt.body ?? String(attempt.status), { status: attempt.status });
@@ -52,6 +58,11 @@ async function outcome(attempts) {
       return `attempts: ${made}`;
     }
     if (caller === "late") await lastBegan;
+    if (caller === "elsewhere") {
+      for await (const _ of (await resuming("http://one/other")).body) now += 1000;
+      if (made < attempts.length) return "not resumed";
+    }
+    if (caller === "stuck") now += 60_000;
     for await (const chunk of body) {
       text += new TextDecoder().decode(chunk);
       if (caller !== "busy") continue;

@@ -3,9 +3,13 @@
 Usage: scripted_gateways.py UNUSED CASES. Prints what the caller got in each case.
 
 A case lists its attempts, of which the last repeats. `others` is how many other requests want a
-connection during an attempt. The first attempt also gives the request's `method`, and its `caller`:
+connection during an attempt. With `turns`, the events come at once, and the event loop must turn
+that often to find what follows them. An attempt gets 410 if it comes after `grace` seconds.
+The first attempt also gives the request's `method`, and its `caller`:
 - One that is `late` takes nothing until the last attempt has begun.
 - One that is `busy` waits for nothing but the stream, which must be resumed before it catches up.
+- One that is `elsewhere` is first busy with another stream, whose events have all come.
+- One that is `stuck` blocks the event loop for a minute before it takes anything.
 - One that `leaves` closes the stream before it breaks.
 """
 
@@ -25,6 +29,7 @@ GATEWAYS = ["http://one", "http://two"]
 # A limit that is reached only if something hangs.
 TIMEOUT_S = 120
 DEFAULT_LIMITS = httpx.Limits(max_connections=100)
+OTHER_EVENTS = b"data: other\n\n" * 20 + b"data: [DONE]\n\n"
 
 
 def pause(seconds):
@@ -50,6 +55,7 @@ class Script:
     def __init__(self, attempts, event_type):
         self.attempts, self.caller = attempts, attempts[0].get("caller")
         self.made, self.last_began, self.has_left = 0, event_type(), event_type()
+        self.began = clock.now
         params = {"starting_after": attempts[0]["after"]} if "after" in attempts[0] else {}
         if "events" in attempts[0]:
             params["stream"] = "true"
@@ -61,7 +67,12 @@ class Script:
         return httpx.MockTransport(lambda request: self.answer(request, limits.max_connections))
 
     def answer(self, request, max_connections):
+        headers = {"content-type": "text/event-stream"}
+        if request.url.path == "/other":
+            return httpx.Response(200, headers=headers, content=OTHER_EVENTS)
         attempt = self.attempts[min(self.made, len(self.attempts) - 1)]
+        if "grace" in attempt and clock.now - self.began > attempt["grace"]:
+            attempt = {"status": 410}
         if max_connections and attempt.get("others", 0) >= max_connections:
             clock.now += 600
             raise httpx.PoolTimeout("no connection came free")
@@ -74,9 +85,8 @@ class Script:
             fail_if_asked(attempt)
             text = attempt.get("body", str(attempt["status"]))
             return httpx.Response(attempt["status"], text=text)
-        headers = {"content-type": "text/event-stream"}
         chunks = attempt["events"].encode().splitlines(keepends=True)
-        if not self.caller:
+        if not self.caller or "turns" in attempt:
             chunks = [b"".join(chunks)]
         if attempt.get("compresses"):
             headers["content-encoding"], chunks = "gzip", [gzip.compress(b"".join(chunks))]
@@ -99,6 +109,8 @@ class Body(httpx.SyncByteStream, httpx.AsyncByteStream):
     async def __aiter__(self):
         for chunk in self.chunks:
             yield chunk
+        for _ in range(self.attempt.get("turns", 0)):
+            await asyncio.sleep(0)
         if self.script.caller == "leaves":
             await self.script.has_left.wait()
         fail_if_asked(self.attempt)
@@ -137,8 +149,18 @@ async def async_outcome(attempts):
                 return f"attempts: {script.made}"
             if script.caller == "late":
                 await asyncio.wait_for(script.last_began.wait(), TIMEOUT_S)
+            if script.caller == "elsewhere":
+                async with client.stream("GET", "http://one/other") as other:
+                    async for _ in other.aiter_bytes():
+                        clock.now += 1
+                if not script.last_began.is_set():
+                    return "not resumed"
+            if script.caller == "stuck":
+                clock.now += 60
             async for chunk in response.aiter_bytes():
                 text += chunk.decode()
+                if script.caller == "busy":
+                    clock.now += 1
                 has_caught_up = text == attempts[0].get("events")
                 if script.caller == "busy" and has_caught_up and not script.last_began.is_set():
                     return "not resumed"

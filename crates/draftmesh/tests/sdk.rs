@@ -310,3 +310,17 @@ async fn the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_
         }
     }
 }
+
+/// Bug 560.
+#[tokio::test]
+#[should_panic(expected = "the stream was lost")]
+async fn a_stream_is_resumed_although_its_event_loop_is_blocked_for_the_whole_grace() {
+    let first = json!({"caller": "stuck", "turns": 4, "events": "id: 1\n\n", "breaks": true});
+    let cases = json!([[first, {"grace": 30, "events": "data: [DONE]\n\n"}]]);
+    for (interpreter, script) in
+        [(PYTHON, "scripted_gateways.py"), ("node", "scripted_gateways.mjs")]
+    {
+        let got = run(interpreter, script, Path::new("unused"), &cases).await;
+        assert_eq!(got[0], "id: 1\n\ndata: [DONE]\n\n", "{script}: the stream was lost");
+    }
+}
