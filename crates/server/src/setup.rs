@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use link::{Generation, Links};
 use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId, ClusterId};
@@ -145,11 +146,26 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
         return flags.announce();
     }
     let cluster = replication::operator::found(&links, &anchors, models::START_TIMEOUT).await?;
-    let request = Request::RecordCluster(cluster);
-    for anchor in &anchors {
-        retrying(async || Session::open(&links, anchor).await?.ask(&request).await).await?;
+    let records = join_all(anchors.iter().map(|it| record_cluster(&links, it, cluster))).await;
+    // The cluster exists, so this command cannot be run again to show the keys.
+    flags.announce()?;
+    let failed = anchors.iter().zip(records).filter_map(|(at, it)| Some((at, it.err()?)));
+    let failures = Vec::from_iter(failed.map(|(at, error)| {
+        format!("{error:#}\nWrite {cluster} in /etc/draftmesh/secrets/cluster-id for {at}.")
+    }));
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+/// Has an anchor record its cluster's id. A founding waits only for the voters, so any other anchor
+/// may still be loading its model.
+async fn record_cluster(links: &Links, anchor: &Address, cluster: ClusterId) -> Result<()> {
+    if Session::open(links, anchor).await.is_err() {
+        println!("Still waiting for {anchor}.");
+        await_anchor(links, anchor, |_| true).await?;
     }
-    flags.announce()
+    let request = Request::RecordCluster(cluster);
+    retrying(async || Session::open(links, anchor).await?.ask(&request).await).await.map(drop)
 }
 
 impl Init {

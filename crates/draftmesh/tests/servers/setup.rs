@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
@@ -12,8 +12,10 @@ use lab::oracle;
 use lab::workload::Workload;
 use serde_json::json;
 use stand_in::Weights;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
 
-use crate::rig::{PROGRAM, Server, cluster, sum, until};
+use crate::rig::{PROGRAM, Server, TIMEOUT, cluster, sum, until};
 
 /// Asserts that `doctor` fails, and that it names each fault with its fix.
 async fn assert_faults(server: &Server, flags: &str, faults: &[(&str, &str)]) {
@@ -143,6 +145,37 @@ async fn a_mistyped_name_or_a_join_on_the_wrong_server_does_a_pilot_no_harm() {
     assert_eq!(pilot.read("draftmesh.toml"), settings);
     let join = format!("{join} --root {}", second.root.path().display());
     until(async || second.try_run(&join).await.status.success()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn init_waits_for_a_fourth_server_that_starts_after_the_founding() {
+    let mut servers = [(); 4].map(|()| Server::bare());
+    let names = servers.each_ref().map(|server| server.name.clone()).join(" ");
+    let [first, others @ ..] = &mut servers;
+    let (name, root) = (&first.name, first.root.path().display());
+    let init = format!("init {names} --stand-in --root {root} --listen {name}:7404");
+    let mut init = first.command(&init).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(init.stdout.take().unwrap()).lines();
+    let mut line_with = async |words: &str| loop {
+        let line = timeout(TIMEOUT, lines.next_line()).await.unwrap().unwrap();
+        let line = line.unwrap_or_else(|| panic!("init ended before it said {words:?}"));
+        if line.contains(words) {
+            return line;
+        }
+    };
+    for other in others {
+        let join = line_with("  draftmesh join").await.replacen("draftmesh", "", 1);
+        other.run(&format!("{join} --root {}", other.root.path().display())).await;
+    }
+    let [voters @ .., late] = &mut servers;
+    voters.iter_mut().for_each(Server::start);
+    line_with(&format!("Still waiting for {}", late.address())).await;
+    until(async || voters.iter().all(|it| it.secrets().cluster().unwrap().is_some())).await;
+
+    late.start();
+    line_with(&voters[0].read("operator-key")).await;
+    assert!(init.wait().await.unwrap().success());
+    assert_eq!(late.read("secrets/cluster-id"), voters[0].read("secrets/cluster-id"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
