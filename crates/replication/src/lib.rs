@@ -50,6 +50,7 @@ pub use rpc::messages::Removal;
 pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
+pub use storage::has_no_ledger;
 #[cfg(feature = "simulation")]
 pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]

@@ -134,6 +134,21 @@ fn was_discarded(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == DISCARDED))
 }
 
+/// Whether a lone replica would begin a new ledger on this disk. No replica may be using the disk.
+pub fn has_no_ledger(disk: &dyn Disk) -> Result<bool, Error> {
+    if aside::exists(disk)? {
+        return Ok(false);
+    }
+    if !disk.list()?.iter().any(|name| name == log_file::NAME) {
+        return Ok(true);
+    }
+    match LogFile::open(disk) {
+        Ok((_, Contents { header, .. })) => Ok(header.lineage.is_none() && header.lead.is_none()),
+        Err(Unread::Corrupt(_)) => Ok(true),
+        Err(Unread::Failed(error)) => Err(error),
+    }
+}
+
 /// Whether the disk has a log that was set aside.
 pub(crate) async fn has_aside(disk: &Arc<dyn Disk>) -> io::Result<bool> {
     on_disk(disk, aside::exists).await

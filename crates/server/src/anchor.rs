@@ -21,7 +21,7 @@ use cost::{Charged, Cost, Pacing, TransferCost};
 use link::Tcp;
 use model::{Fingerprint, Model};
 use prometheus_client::registry::Registry;
-use protocol::{Address, AnchorId, Privacy};
+use protocol::{Address, AnchorId, ClusterId, Privacy};
 use replication::Folder;
 use secrets::Role;
 use tokio::runtime::Runtime;
@@ -169,6 +169,9 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     flags.find_models()?;
     let reverted_to = std::env::var(OLD_SETTINGS_OF).ok().and_then(|model| model.parse().ok());
     flags.resolve_model_settings(reverted_to)?;
+    if let Err(error) = flags.name_new_pilot() {
+        tracing::warn!("cannot give this pilot's cluster an id of its own: {error:#}");
+    }
     // An anchor's usual size depends on its model, so only growth makes it return freed memory.
     sandbox::watch_resident_memory(usize::MAX, |_| {})?;
     let (program, runtime) = (std::env::current_exe(), Runtime::new()?);
@@ -276,6 +279,22 @@ impl Flags {
         }
         if self.gave_up_new_model {
             tracing::error!("the new model would not start, so the old one is loaded again");
+        }
+        Ok(())
+    }
+
+    /// Gives a pilot that starts afresh a new cluster id, as `init` gave it the first. Without one it
+    /// could not grow. A pilot is known by the [`ModelFolder`] that `init` made. Any other lone anchor
+    /// may lose its secrets folder along with its disk, and must then come back with the same id.
+    fn name_new_pilot(&self) -> Result<()> {
+        let secrets = secrets::Folder::at(&self.secrets);
+        let is_pilot =
+            self.no_standby && self.model_folder.is_some() && secrets.anchors().len() <= 1;
+        if is_pilot
+            && secrets.cluster()?.is_none()
+            && replication::has_no_ledger(&Folder::new(&self.data))?
+        {
+            secrets.set_cluster(ClusterId(rand::random()))?;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use lab::client::{Client, Outcome};
 use lab::load::{Load, Traffic};
 use lab::oracle;
 use lab::workload::Workload;
+use protocol::ClusterId;
 use serde_json::json;
 use stand_in::Weights;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -176,6 +177,55 @@ async fn init_waits_for_a_fourth_server_that_starts_after_the_founding() {
     line_with(&voters[0].read("operator-key")).await;
     assert!(init.wait().await.unwrap().success());
     assert_eq!(late.read("secrets/cluster-id"), voters[0].read("secrets/cluster-id"));
+}
+
+/// Follows the runbook for starting afresh, and also deletes the files `more` of the secrets folders.
+async fn start_afresh(servers: &mut [Server], more: &[&str]) {
+    for server in &mut *servers {
+        server.stop().await;
+        fs::remove_dir_all(server.path("/var/lib/draftmesh")).unwrap();
+        for name in ["cluster-id", "servers.json"].iter().chain(more) {
+            fs::remove_file(server.path("/etc/draftmesh/secrets").join(name)).unwrap();
+        }
+    }
+    servers.iter_mut().for_each(Server::start);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pilot_that_starts_afresh_has_a_new_id_of_its_own_and_can_grow() {
+    let mut servers = [(); 2].map(|()| Server::bare());
+    let (pilot, second) = servers.split_at_mut(1);
+    pilot[0].invite(&format!("init {} --stand-in --no-standby", pilot[0].name), &mut []).await;
+    let mut ids = vec![ClusterId(0), pilot[0].secrets().cluster().unwrap().unwrap()];
+    let mut assert_id_is_new = |server: &Server| {
+        let id = server.secrets().cluster().unwrap().unwrap();
+        assert!(!ids.contains(&id), "{id} is not the cluster's own");
+        ids.push(id);
+    };
+
+    start_afresh(pilot, &[]).await;
+    pilot[0].run("anchors found").await;
+    assert_id_is_new(&pilot[0]);
+    pilot[0].invite(&format!("invite {}", second[0].name), second).await;
+
+    // Without the list of its members, the cluster begins as a pilot again, and the other joins it.
+    start_afresh(&mut servers, &["anchors"]).await;
+    let pilot = &servers[0];
+    until(async || pilot.http("GET /health", "", "").await.1["anchors_serving"] == 2).await;
+    pilot.run("anchors found").await;
+    assert_id_is_new(pilot);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pilot_that_has_lost_only_its_clusters_id_keeps_its_ledger() {
+    let mut pilot = Server::bare();
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    let id = pilot.read("secrets/cluster-id");
+    pilot.stop().await;
+    fs::remove_file(pilot.path("/etc/draftmesh/secrets/cluster-id")).unwrap();
+    pilot.start();
+    pilot.run("anchors found").await;
+    assert_eq!(pilot.read("secrets/cluster-id"), id);
 }
 
 #[tokio::test(flavor = "multi_thread")]

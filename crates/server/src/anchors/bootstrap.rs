@@ -3,15 +3,24 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use link::Links;
 use protocol::Address;
 use protocol::cluster::names;
 use replication::operator::{self, Recovery, Refusal};
 use secrets::Folder;
+use tokio::time::{sleep, timeout};
+
+use super::POLL_INTERVAL;
+use crate::maintenance::{NoneServes, Session};
 
 /// How long `found` waits before it prints what it is waiting for.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
+
+const COPY_THE_ID: &str =
+    "Copy cluster-id from this secrets folder to that of every other anchor and gateway.";
 
 const MAY_BE_LOST: &str = "\
 Anything that was committed after that log ends will be lost. These anchors cannot tell whether
@@ -29,19 +38,59 @@ Now undo what may have come back:
     for the retention time.
   - Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
 
-/// Founds the cluster, and records its id beside the certificates.
+/// Founds the cluster, and records its id beside the certificates. If an id is recorded there already,
+/// it only checks that the cluster serves.
 pub(super) async fn found(
     links: &Links,
     anchors: &[Address],
     secrets: &Folder,
     wait: Duration,
 ) -> Result<()> {
-    if let Some(cluster) = secrets.cluster()? {
-        bail!(
-            "--secrets: these belong to cluster {cluster}, which has been founded already; to start \
-             afresh, delete cluster-id from every secrets folder and restart every node"
-        );
+    if secrets.cluster()?.is_none() {
+        match found_anew(links, anchors, secrets, wait).await {
+            // A pilot that was just starting has recorded its id in this folder meanwhile.
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Refusal::Founded(..)))
+                    && secrets.cluster()?.is_some() => {}
+            outcome => return outcome,
+        }
     }
+    // A pilot founds its cluster by itself, but only once it has loaded its model.
+    let is_pilot = secrets.anchors().len() <= 1;
+    let quiet_wait = wait.min(QUIET_WAIT);
+    let mut is_serving = any_serves(links, anchors, quiet_wait).await;
+    if !is_serving && is_pilot && wait > quiet_wait {
+        eprintln!("Still waiting: {NoneServes}");
+        is_serving = any_serves(links, anchors, wait - quiet_wait).await;
+    }
+    let cluster = secrets.cluster()?.context("cluster-id has just been deleted; run this again")?;
+    ensure!(
+        is_serving,
+        "--secrets: these belong to cluster {cluster}, which has been founded already; to start \
+         afresh, delete cluster-id from every secrets folder and restart every node"
+    );
+    println!("The cluster is serving. It was founded already, so this has changed nothing.");
+    println!("{COPY_THE_ID}");
+    Ok(())
+}
+
+/// Whether one of the `anchors` serves within `wait`. This only asks, and gives no order.
+async fn any_serves(links: &Links, anchors: &[Address], wait: Duration) -> bool {
+    let until_serving = async |address| {
+        while !Session::open(links, address).await.is_ok_and(|it| it.found.serving) {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let mut waits = FuturesUnordered::from_iter(anchors.iter().map(until_serving));
+    matches!(timeout(wait, waits.next()).await, Ok(Some(())))
+}
+
+async fn found_anew(
+    links: &Links,
+    anchors: &[Address],
+    secrets: &Folder,
+    wait: Duration,
+) -> Result<()> {
     // The folder's list says nothing about anchors of which it has never heard.
     let mut former = secrets.anchors();
     if !anchors.iter().any(|address| former.contains(address)) {
@@ -57,7 +106,7 @@ pub(super) async fn found(
     };
     println!("Cluster {cluster} is serving.");
     secrets.set_cluster(cluster).context("the cluster is founded, but its id is not recorded")?;
-    println!("Copy cluster-id from this secrets folder to that of every other anchor and gateway.");
+    println!("{COPY_THE_ID}");
     Ok(())
 }
 
