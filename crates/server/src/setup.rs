@@ -1,5 +1,6 @@
 //! `draftmesh init`, `invite` and `join`: from bare servers to a running cluster.
 
+mod environment;
 mod installation;
 mod invitation;
 
@@ -119,6 +120,7 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     flags.make_secrets()?;
     secrets.set_anchors(&anchors)?;
     let settings = installation::first_settings(servers, &flags.host, !flags.no_patrons);
+    let passed_on = environment::settings_to_pass_on(here, &settings)?;
     if flags.no_standby {
         println!("Warning: {NO_STANDBY}.\n");
         // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
@@ -129,7 +131,7 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     here.write_settings(&settings)?;
     here.start()?;
     let others = (1..).zip(&servers[1..]).map(|(id, server)| {
-        let settings = installation::settings_for(&settings, server, AnchorId(id), &anchors);
+        let settings = installation::settings_for(&passed_on, server, AnchorId(id), &anchors);
         Invitation::new(here, server.clone(), settings)
     });
     if !flags.no_standby {
@@ -311,7 +313,7 @@ pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
     check_host(&server)?;
     check_resolves(&server)?;
     let here = inviting.installation;
-    let own = here.read_settings()?;
+    let own = environment::settings_to_pass_on(&here, &here.read_settings()?)?;
     let name = installation::own_name(&own).context("the settings do not name this server")?;
     let links = links(&here.secrets_path())?;
     let address = format!("{server}:{LINK_PORT}");

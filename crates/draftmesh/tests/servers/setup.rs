@@ -179,6 +179,26 @@ async fn init_waits_for_a_fourth_server_that_starts_after_the_founding() {
     assert_eq!(late.read("secrets/cluster-id"), voters[0].read("secrets/cluster-id"));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_privacy_level_in_the_environment_file_reaches_every_new_server() {
+    let mut servers = [(); 3].map(|()| Server::bare());
+    let init = format!("init {} {} --stand-in", servers[0].name, servers[1].name);
+    let [first, others @ ..] = &mut servers;
+    let file = first.path("/etc/draftmesh/environment");
+    fs::create_dir_all(file.parent().unwrap()).unwrap();
+    fs::write(&file, "# DRAFTMESH_ANCHOR_PRIVACY=private\nDRAFTMESH_ANCHOR_PRIVACY=trusted\n")
+        .unwrap();
+    first.invite(&init, &mut others[..1]).await;
+    let settings = others[0].read("draftmesh.toml");
+    assert!(settings.contains("privacy = \"trusted\""), "{settings}");
+
+    fs::write(&file, "DRAFTMESH_ANCHOR_PRIVACY = 'private'\nDRAFTMESH_ANCHOR_THREADS=3\n").unwrap();
+    first.invite(&format!("invite {}", others[1].name), &mut others[1..]).await;
+    let settings = others[1].read("draftmesh.toml");
+    assert!(settings.contains("privacy = \"private\""), "{settings}");
+    assert!(!settings.contains("threads"), "{settings}");
+}
+
 /// Follows the runbook for starting afresh, and also deletes the files `more` of the secrets folders.
 async fn start_afresh(servers: &mut [Server], more: &[&str]) {
     for server in &mut *servers {
