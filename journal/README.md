@@ -379,6 +379,9 @@ since changed; [a table below](#old-words) translates them.
 - [546](bug-546-hung-voter-has-requests-refused.md): during a change of model, one hung anchor had every new request refused for minutes.
 - [547](bug-547-change-of-model-undoes-a-draft-model.md): a change of model that was waiting undid a confirmed change of the draft model.
 - [548](bug-548-crash-during-a-change-of-settings.md): an anchor that crashed during a change of `chat-template` could not start again.
+- [549](bug-549-pilot-cannot-grow-after-starting-afresh.md): a pilot that had started afresh could not grow.
+- [550](bug-550-init-fails-on-a-late-learner.md): `init` failed if a fourth server was still loading its model.
+- [551](bug-551-new-server-lacks-the-privacy-level.md): a new server lacked a privacy level that was set in the environment.
 - [553](bug-553-dropped-pages-cannot-be-read.md): after a failed sync, the first fix of bug 520 kept an anchor from starting until a reboot.
 - [554](bug-554-copied-snapshot-is-not-synced.md): a snapshot that an operator had copied into place was never synced.
 - [555](bug-555-template-arguments-are-ignored.md): `chat_template_kwargs` was ignored with no error.

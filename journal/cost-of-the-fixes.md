@@ -98,6 +98,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
 - Each anchor [keeps the last agreed state and up to 128 MiB of commands](bug-236-damage-that-a-replay-repeats.md) in memory, and an anchor that needs a snapshot applies those commands and hashes its state once more.
 - Nearly every compaction [writes the state twice](bug-370-leader-with-no-history-is-copied.md), so that this history outlasts a restart. A disk with room for it holds three states for that moment, where it held two.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).
+- `anchors found` [takes 3 s to refuse](bug-549-pilot-cannot-grow-after-starting-afresh.md) a folder that has a cluster's id, or all of `--wait` on a pilot that is down. `init` [waits 30 minutes](bug-550-init-fails-on-a-late-learner.md) for any server that never starts.
 - In an outage, `invite`, `model` and `secrets rotate` [take 10 s longer to fail](bug-257-commands-give-up-at-a-stall.md). Beside a single voter, the last dead member [can be removed](bug-258-pilot-yields-to-a-removed-newcomer.md) only once its replacement has caught up.
 - A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal, or [once half of the servers have been removed](bug-261-thief-removes-the-other-anchors.md). So does that of [a lone anchor, even on a pilot's own server](bug-262-pilots-folder-trusts-its-thief.md).
 - A gateway serves about 5,400 requests at once, down from 7,168.
