@@ -231,8 +231,8 @@ async fn a_pilot_that_starts_afresh_has_a_new_id_of_its_own_and_can_grow() {
     // Without the list of its members, the cluster begins as a pilot again, and the other joins it.
     start_afresh(&mut servers, &["anchors"]).await;
     let pilot = &servers[0];
-    until(async || pilot.http("GET /health", "", "").await.1["anchors_serving"] == 2).await;
-    pilot.run("anchors found").await;
+    until(async || sum(&servers, "draftmesh_serving").await == 2.0).await;
+    pilot.run(&format!("anchors found --anchors {}", pilot.address())).await;
     assert_id_is_new(pilot);
 }
 
