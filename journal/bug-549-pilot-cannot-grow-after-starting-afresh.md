@@ -24,5 +24,5 @@ Telling operators to keep a pilot's `cluster-id` was rejected, since the old led
 The tester's cases now grow, including a pilot that efa2275 had set up.
 
 ## Cost
-`anchors found` takes 3 s to refuse a folder that has an id, or all of `--wait` if the folder lists no more than one anchor.
+`anchors found` takes 3 s to refuse a folder that has an id, or all of `--wait` if that may be a pilot's which is still loading its model.
 A lone anchor that was set up by hand still has the shared id, and `anchors found` still records that.

@@ -4,14 +4,13 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::future::join_all;
 use link::Links;
 use protocol::Address;
 use protocol::cluster::names;
 use replication::operator::{self, Recovery, Refusal};
 use secrets::Folder;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
 use crate::maintenance::{NoneServes, Session};
@@ -55,14 +54,7 @@ pub(super) async fn found(
             outcome => return outcome,
         }
     }
-    // A pilot founds its cluster by itself, but only once it has loaded its model.
-    let is_pilot = secrets.anchors().len() <= 1;
-    let quiet_wait = wait.min(QUIET_WAIT);
-    let mut is_serving = any_serves(links, anchors, quiet_wait).await;
-    if !is_serving && is_pilot && wait > quiet_wait {
-        eprintln!("Still waiting: {NoneServes}");
-        is_serving = any_serves(links, anchors, wait - quiet_wait).await;
-    }
+    let is_serving = comes_to_serve(links, anchors, secrets, wait).await;
     let cluster = secrets.cluster()?.context("cluster-id has just been deleted; run this again")?;
     ensure!(
         is_serving,
@@ -74,15 +66,38 @@ pub(super) async fn found(
     Ok(())
 }
 
-/// Whether one of the `anchors` serves within `wait`. This only asks, and gives no order.
-async fn any_serves(links: &Links, anchors: &[Address], wait: Duration) -> bool {
-    let until_serving = async |address| {
-        while !Session::open(links, address).await.is_ok_and(|it| it.found.serving) {
-            sleep(POLL_INTERVAL).await;
+/// Whether one of the `anchors` serves. This only asks, and gives no order. A pilot founds its cluster
+/// by itself, but only once it has loaded its model, so it is given all of `wait`.
+async fn comes_to_serve(
+    links: &Links,
+    anchors: &[Address],
+    secrets: &Folder,
+    wait: Duration,
+) -> bool {
+    let started = Instant::now();
+    let (mut seemed_pilot_at, mut has_told) = (started, false);
+    loop {
+        let answers = join_all(anchors.iter().map(|address| Session::open(links, address))).await;
+        let answers = Vec::from_iter(answers.into_iter().flatten().map(|session| session.found));
+        if answers.iter().any(|answer| answer.serving) {
+            return true;
         }
-    };
-    let mut waits = FuturesUnordered::from_iter(anchors.iter().map(until_serving));
-    matches!(timeout(wait, waits.next()).await, Ok(Some(())))
+        let may_be_pilot = match secrets.anchors().len() {
+            // An anchor that answers and has no ledger is waiting for a founding.
+            0 => answers.iter().all(|answer| !answer.anchors.is_empty()),
+            listed => listed == 1,
+        };
+        if may_be_pilot {
+            seemed_pilot_at = Instant::now();
+        }
+        if seemed_pilot_at.elapsed() >= QUIET_WAIT || started.elapsed() >= wait {
+            return false;
+        }
+        if started.elapsed() >= QUIET_WAIT && !std::mem::replace(&mut has_told, true) {
+            eprintln!("Still waiting: {NoneServes}");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 async fn found_anew(
