@@ -243,7 +243,7 @@ impl State {
             self.now - it.heard <= FORGET_AFTER
                 || self.undelivered.contains_key(gateway)
                 || self.holders.iter().any(|(_, holders)| holders.contains(gateway))
-                || self.unstored.iter().any(|(_, readers)| readers.expects_one_at(*gateway))
+                || self.unstored.iter().any(|(_, readers)| readers.has_one_at(*gateway))
         });
     }
 }

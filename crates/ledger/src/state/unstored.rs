@@ -4,16 +4,18 @@
 //! twice. So the ledger remembers the readers, and erases nothing while one of them is present. A gateway
 //! that says nothing may only be paused, with its client still waiting.
 //!
-//! It may also be dead. So a reader whose client was answered supersedes those that both asked and were
+//! It may also be dead. So a reader that was sent the whole reply supersedes those that both asked and were
 //! attached before it. A gateway answers only once its reader is attached, so late news of a client that has
-//! already gone supersedes no one.
+//! already gone supersedes no one. A reader that left with a part may have been a hedged request, whose first
+//! client still waits. So it only overtakes the earlier readers, which keep the stream until they leave or their
+//! gateways are seen to exit.
 //!
 //! When no reader is present, the stream is erased at once if one was sent the whole reply. Otherwise the
 //! leader erases it once no one has wanted it for the grace period.
 //!
 //! A gateway may be paused after it has asked for the stream and before it has attached its reader. So each
 //! request names its reader, and the leader also waits for news of that one, or until its gateway has had time
-//! to send some. It does not wait if a reader that asked later has been answered.
+//! to send some. It does not wait if a reader that asked later has been sent the whole reply.
 
 use std::time::Duration;
 
@@ -53,17 +55,14 @@ struct Reader {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Presence {
     /// Its gateway has asked for the stream, and has yet to attach it.
-    Expected {
-        gateway: GatewayId,
-        asked: Duration,
-    },
-    Present {
-        attached: Turn,
-    },
+    Expected { gateway: GatewayId, asked: Duration },
+    /// Its gateway is unknown if the ledger has no record of its request.
+    Present { gateway: Option<GatewayId>, attached: Turn },
+    /// It was present when a later reader left with a part of the reply. That one's client is owed its grace,
+    /// whatever this one is sent.
+    Overtaken { gateway: Option<GatewayId>, attached: Turn },
     /// It has been sent the whole reply.
-    Finished {
-        attached: Turn,
-    },
+    Finished { attached: Turn },
     /// It has left, or has been superseded.
     Gone,
 }
@@ -84,6 +83,17 @@ impl Reader {
     }
 }
 
+impl Presence {
+    /// The gateway of a reader that is not done.
+    fn gateway(self) -> Option<GatewayId> {
+        match self {
+            Self::Expected { gateway, .. } => Some(gateway),
+            Self::Present { gateway, .. } | Self::Overtaken { gateway, .. } => gateway,
+            Self::Finished { .. } | Self::Gone => None,
+        }
+    }
+}
+
 impl Readers {
     fn presence_of(&self, reader: ReaderId) -> Option<Presence> {
         self.all.iter().find(|it| it.id == reader).map(|it| it.presence)
@@ -93,15 +103,15 @@ impl Readers {
         matches!(self.presence_of(reader), None | Some(Presence::Expected { .. }))
     }
 
-    pub(super) fn expects_one_at(&self, gateway: GatewayId) -> bool {
-        self.all.iter().any(|it| it.is_expected_at(gateway))
+    pub(super) fn has_one_at(&self, gateway: GatewayId) -> bool {
+        self.all.iter().any(|it| it.presence.gateway() == Some(gateway))
     }
 
     fn next_turn(&self) -> Turn {
         let following = self.all.iter().filter_map(|it| match it.presence {
-            Presence::Present { attached } | Presence::Finished { attached } => {
-                Some(attached.0 + 1)
-            }
+            Presence::Present { attached, .. }
+            | Presence::Overtaken { attached, .. }
+            | Presence::Finished { attached } => Some(attached.0 + 1),
             Presence::Expected { .. } | Presence::Gone => None,
         });
         Turn(following.max().unwrap_or_default())
@@ -123,9 +133,9 @@ impl Readers {
     fn detach(&mut self, reader: ReaderId, sent: Sent) -> Option<()> {
         match self.presence_of(reader) {
             Some(Presence::Finished { .. } | Presence::Gone) => return None,
-            Some(Presence::Present { attached }) if sent != Sent::Nothing => {
-                self.supersede(reader, attached);
+            Some(Presence::Present { attached, .. }) if sent != Sent::Nothing => {
                 let is_whole = sent == Sent::Everything;
+                self.supersede(reader, attached, is_whole);
                 self.set(
                     reader,
                     if is_whole { Presence::Finished { attached } } else { Presence::Gone },
@@ -142,21 +152,32 @@ impl Readers {
         Some(())
     }
 
-    /// Gives up the readers that are older than this one, whose client was answered. Where the order of
-    /// asking and the order of attaching disagree, it takes the one that keeps the stream.
-    fn supersede(&mut self, reader: ReaderId, attached: Turn) {
+    /// Gives up or overtakes the readers that are older than this one, whose client was answered. Where the
+    /// order of asking and the order of attaching disagree, it takes the one that keeps the stream.
+    fn supersede(&mut self, reader: ReaderId, attached: Turn, is_whole: bool) {
         let mut has_asked_earlier = true;
         self.all.retain_mut(|other| {
             has_asked_earlier &= other.id != reader;
             let is_older = match other.presence {
                 // It is forgotten and not marked as gone, so that it counts if it is attached after all.
-                Presence::Expected { .. } => return !has_asked_earlier,
-                Presence::Present { attached: turn } => has_asked_earlier && turn < attached,
+                Presence::Expected { .. } => return !(has_asked_earlier && is_whole),
+                Presence::Present { attached: turn, .. }
+                | Presence::Overtaken { attached: turn, .. } => {
+                    has_asked_earlier && turn < attached
+                }
                 Presence::Finished { attached: turn } => has_asked_earlier || turn < attached,
                 Presence::Gone => false,
             };
             if is_older {
-                other.presence = Presence::Gone;
+                other.presence = match other.presence {
+                    Presence::Present { gateway, attached }
+                    | Presence::Overtaken { gateway, attached }
+                        if !is_whole =>
+                    {
+                        Presence::Overtaken { gateway, attached }
+                    }
+                    _ => Presence::Gone,
+                };
             }
             true
         });
@@ -171,11 +192,14 @@ impl State {
     }
 
     pub(super) fn unwanted_since(&self, readers: &Readers) -> Option<Duration> {
-        let may_come = |reader: &Reader| match reader.presence {
+        let may_wait = |reader: &Reader| match reader.presence {
             Presence::Expected { gateway, asked } => !self.has_had_its_say(gateway, asked),
+            Presence::Overtaken { gateway, .. } => {
+                gateway.and_then(|it| self.final_exit(it)).is_none()
+            }
             _ => false,
         };
-        readers.last_wanted.filter(|_| !readers.all.iter().any(may_come))
+        readers.last_wanted.filter(|_| !readers.all.iter().any(may_wait))
     }
 
     /// Whether a request repeats an unstored stream, and names a reader that has yet to be recorded.
@@ -219,7 +243,8 @@ impl State {
         let mut readers = self.unstored.get(&stream).cloned().unwrap_or_default();
         if readers.is_unattached(reader) && self.reply(stream).is_some() {
             let attached = readers.next_turn();
-            readers.set(reader, Presence::Present { attached });
+            let gateway = readers.presence_of(reader).and_then(Presence::gateway);
+            readers.set(reader, Presence::Present { gateway, attached });
             self.unstored.insert(stream, Readers { last_wanted: None, ..readers });
         }
     }
@@ -231,7 +256,8 @@ impl State {
         }
         let presences = || readers.all.iter().map(|it| it.presence);
         let is_unread = !presences().any(|it| matches!(it, Presence::Present { .. }));
-        if is_unread && presences().any(|it| matches!(it, Presence::Finished { .. })) {
+        let is_done = is_unread && !presences().any(|it| matches!(it, Presence::Overtaken { .. }));
+        if is_done && presences().any(|it| matches!(it, Presence::Finished { .. })) {
             self.erase(stream, AccountId::default());
         } else {
             let last_wanted = is_unread.then_some(self.now);

@@ -17,6 +17,11 @@ fn attach(cluster: &mut Cluster, reader: u64) {
     cluster.act(1, StreamAction::Attach(ReaderId(reader))).unwrap();
 }
 
+fn attach_elsewhere(cluster: &mut Cluster, reader: u64) {
+    ask(cluster, OTHER, reader);
+    cluster.act(1, StreamAction::Attach(ReaderId(reader))).unwrap();
+}
+
 fn detach(cluster: &mut Cluster, reader: u64, sent: Sent) {
     _ = cluster.act(1, StreamAction::Detach { reader: ReaderId(reader), sent });
 }
@@ -114,12 +119,17 @@ fn a_stream_that_has_been_sent_is_erased_as_soon_as_a_later_reader_has_given_up(
     assert_eq!(cluster.progress(1), None);
 }
 
-/// The first reader's gateway has died, and so says nothing more.
+/// The first reader's gateway has died, and so says nothing more. Unless its exit is seen, it takes the whole
+/// reply to supersede that reader.
 #[test]
 fn a_reader_that_was_answered_supersedes_a_silent_one() {
     for (sent, is_given_a_grace) in [(Sent::Part, true), (Sent::Everything, false)] {
         let mut cluster = Cluster::new();
-        (1..=2).for_each(|reader| attach(&mut cluster, reader));
+        attach(&mut cluster, 1);
+        if sent == Sent::Part {
+            report_exit(&mut cluster);
+        }
+        attach_elsewhere(&mut cluster, 2);
         detach(&mut cluster, 2, sent);
         cluster.run(GRACE, &[0, 1, 2]);
         assert_eq!(cluster.progress(1).is_some(), is_given_a_grace);
@@ -296,8 +306,8 @@ fn a_repeat_that_is_never_attached_keeps_its_stream_only_while_its_gateway_may_b
 #[test]
 fn a_dead_gateway_that_attached_no_reader_does_not_keep_a_stream_after_the_next_repeat() {
     let mut cluster = with_a_repeat_that_is_not_attached(true);
-    ask(&mut cluster, OTHER, 3);
-    cluster.act(1, StreamAction::Attach(ReaderId(3))).unwrap();
+    report_exit(&mut cluster);
+    attach_elsewhere(&mut cluster, 3);
     detach(&mut cluster, 3, Sent::Part);
     cluster.run(GRACE + TICK, &[0, 1, 2]);
     assert_eq!(cluster.progress(1), None);
@@ -343,20 +353,22 @@ fn a_vanished_client_does_not_supersede_a_repeat_that_asked_or_was_attached_afte
     }
 }
 
-/// Bug 471. The first request was held up before it was logged, and its gateway has written to a
-/// connection that it does not know to be broken. The second reader's gateway is paused.
+/// The first request was held up before it was logged, and its gateway has written to a connection that it
+/// does not know to be broken. The second reader's gateway is paused.
+fn is_erased_under_an_attached_repeat(sent: Sent) -> bool {
+    let mut cluster = Cluster::new();
+    [2, 1].into_iter().for_each(|reader| attach(&mut cluster, reader));
+    cluster.finish(1);
+    detach(&mut cluster, 1, sent);
+    cluster.run(GRACE + SECOND, &[0, 1, 2]);
+    cluster.progress(1).is_none()
+}
+
+/// Bug 471.
 #[test]
-#[should_panic(expected = "the response was erased: [true, true]")]
+#[should_panic(expected = "the response was erased")]
 fn a_late_request_whose_client_has_vanished_does_not_erase_the_stream_under_its_repeat() {
-    let erased = [Sent::Part, Sent::Everything].map(|sent| {
-        let mut cluster = Cluster::new();
-        [2, 1].into_iter().for_each(|reader| attach(&mut cluster, reader));
-        cluster.finish(1);
-        detach(&mut cluster, 1, sent);
-        cluster.run(GRACE + SECOND, &[0, 1, 2]);
-        cluster.progress(1).is_none()
-    });
-    assert!(erased == [false; 2], "the response was erased: {erased:?}");
+    assert!(!is_erased_under_an_attached_repeat(Sent::Everything), "the response was erased");
 }
 
 /// The first gateway answers its vanished client, while the repeat's is paused before attaching its reader.
@@ -374,17 +386,21 @@ fn is_erased_under_an_unattached_repeat(is_logged_late: bool, sent: Sent) -> boo
 
 /// Bug 471.
 #[test]
-fn a_vanished_client_that_is_sent_a_part_does_not_supersede_a_later_repeat_that_is_not_attached() {
-    assert!(!is_erased_under_an_unattached_repeat(false, Sent::Part));
+fn a_vanished_client_that_is_sent_a_part_does_not_supersede_its_repeat() {
+    assert!(!is_erased_under_an_attached_repeat(Sent::Part));
+    for is_logged_late in [false, true] {
+        assert!(!is_erased_under_an_unattached_repeat(is_logged_late, Sent::Part));
+    }
 }
 
 /// Bug 471.
 #[test]
-#[should_panic(expected = "the response was erased: [true, true, true]")]
+#[should_panic(expected = "the response was erased: [true, true]")]
 fn a_vanished_client_never_erases_the_stream_under_a_repeat_that_is_not_attached() {
-    let erased = [(false, Sent::Everything), (true, Sent::Part), (true, Sent::Everything)]
-        .map(|(is_logged_late, sent)| is_erased_under_an_unattached_repeat(is_logged_late, sent));
-    assert!(erased == [false; 3], "the response was erased: {erased:?}");
+    let erased = [false, true].map(|is_logged_late| {
+        is_erased_under_an_unattached_repeat(is_logged_late, Sent::Everything)
+    });
+    assert!(erased == [false; 2], "the response was erased: {erased:?}");
 }
 
 /// Bug 472. The repeat's gateway, which may also be the first one, is paused before it has attached its reader.
@@ -418,6 +434,85 @@ fn a_repeat_keeps_its_stream_although_its_gateway_is_paused_before_asking_for_it
     run_linked(&mut cluster, SECOND, &[]);
     cluster.run(GRACE, &[0, 1, 2]);
     assert!(cluster.open(&opening(1)).is_ok(), "the response was erased");
+}
+
+/// The first gateway is silent, before or after attaching its reader. A repeat at another is answered, and
+/// leaves without the whole reply.
+fn with_a_repeat_that_has_left(is_attached: bool, finishes: bool) -> Cluster {
+    let mut cluster = Cluster::with(|it| it.settings.retention = 10 * GRACE);
+    match is_attached {
+        true => attach(&mut cluster, 1),
+        false => ask(&mut cluster, OPENER, 1),
+    }
+    if finishes {
+        cluster.finish(1);
+    }
+    attach_elsewhere(&mut cluster, 2);
+    detach(&mut cluster, 2, Sent::Part);
+    cluster
+}
+
+/// Bug 526.
+#[test]
+fn a_repeat_that_leaves_does_not_erase_the_stream_under_a_client_whose_gateway_is_silent() {
+    for (is_attached, finishes) in [(true, false), (true, true), (false, false), (false, true)] {
+        for sent in [Sent::Part, Sent::Everything] {
+            let mut cluster = with_a_repeat_that_has_left(is_attached, finishes);
+            cluster.run(3 * GRACE, &[0, 1, 2]);
+            run_linked(&mut cluster, SECOND, &[]);
+            assert!(cluster.progress(1).is_some(), "the response was erased");
+            cluster.act(1, StreamAction::Attach(ReaderId(1))).unwrap();
+            run_linked(&mut cluster, 2 * GRACE, &[]);
+            assert!(cluster.progress(1).is_some(), "the response was erased");
+            detach(&mut cluster, 1, sent);
+            cluster.run(GRACE + TICK, &[0, 1, 2]);
+            assert_eq!(cluster.progress(1), None);
+        }
+    }
+}
+
+/// Bug 526. The silence is longer than the ledger remembers an idle gateway.
+#[test]
+fn a_stream_whose_repeat_has_left_is_erased_once_its_first_gateway_is_seen_to_exit() {
+    for is_attached in [false, true] {
+        let mut cluster = with_a_repeat_that_has_left(is_attached, true);
+        cluster.run(3 * GRACE, &[0, 1, 2]);
+        report_exit(&mut cluster);
+        cluster.run(GRACE, &[0, 1, 2]);
+        assert!(cluster.progress(1).is_some(), "the first client was given no grace");
+        cluster.run(SECOND, &[0, 1, 2]);
+        assert_eq!(cluster.progress(1), None);
+    }
+}
+
+/// Bug 526. The first gateway may have sent the reply to a proxy that had lost its client.
+#[test]
+fn a_reader_that_was_overtaken_does_not_end_the_grace_of_the_one_that_overtook_it() {
+    let mut cluster = with_a_repeat_that_has_left(true, true);
+    detach(&mut cluster, 1, Sent::Everything);
+    cluster.run(GRACE, &[0, 1, 2]);
+    assert!(cluster.progress(1).is_some());
+}
+
+/// Bug 526.
+#[test]
+fn a_reader_that_is_sent_everything_supersedes_one_that_was_overtaken() {
+    let mut cluster = with_a_repeat_that_has_left(true, true);
+    attach_elsewhere(&mut cluster, 3);
+    detach(&mut cluster, 3, Sent::Everything);
+    assert_eq!(cluster.progress(1), None);
+}
+
+/// Bug 389. The first gateway has died unseen, and the log is the same as if it were paused.
+#[test]
+#[should_panic(expected = "the response was not erased: [true, true]")]
+fn a_repeat_that_leaves_with_a_part_begins_the_grace_although_a_gateway_has_died_unseen() {
+    let kept = [false, true].map(|is_attached| {
+        let mut cluster = with_a_repeat_that_has_left(is_attached, true);
+        cluster.run(GRACE + TICK, &[0, 1, 2]);
+        cluster.progress(1).is_some()
+    });
+    assert!(kept == [false; 2], "the response was not erased: {kept:?}");
 }
 
 /// The request is then refused as a conflict.
