@@ -37,7 +37,7 @@ The anchor's tests, the 200 seeds of the simulation and the scripts of bugs 8 to
 None got 503, and the 960 finished responses that were asked for again had been erased.
 
 Fourteen repeats of very short replies got 410, and none did before the fix. In the run that looked, the gateway had already written the last event to the connection that the client broke, so the erasure is as documented.
-It seems to be more likely now, because more of the reply is ready when the answer begins. With replies of 200 tokens it did not happen.
+It seems to be more likely now, because more of the reply is ready when the answer begins. With replies of 200 tokens it did not happen. It was later found to be more than a race ([bug 543](bug-543-written-is-taken-for-sent.md)).
 
 The two limits that the fix left both lose a response, and are older than it. They are bugs 470 to 472. The tests that the fix changed are as strict as before.
 The simulation waited 1.5 s after a response had been sent, in which the grace of 1 s could have erased it too. It now waits 0.3 s, except in the first 1.5 s after its gateway has woken, when new links delay an erasure.

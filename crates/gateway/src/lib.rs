@@ -15,6 +15,7 @@
 //! | `admin` | the operator's API: the overview, a day of history, keys, the chat page's settings |
 //! | `pages` | the dashboard and the chat page |
 
+mod acknowledgements;
 mod admin;
 mod auth;
 mod cors;

@@ -10,17 +10,19 @@ use axum::Router;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Method, Request, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Redirect, Response};
+use futures::future::join;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use link::{Acceptor, Io, Listener};
+use link::{Acceptor, Io, Listener, Socket};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::CancellationToken;
 
+use crate::acknowledgements::Acknowledgements;
 use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::limits::response_body::ChargedBody;
 use crate::metrics::Metrics;
@@ -30,7 +32,7 @@ use crate::{ApiError, Settings};
 /// time.
 const HEADER_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// A client that takes no byte for this long is disconnected.
-const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
+pub(crate) const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Bounds a request's headers, and what is buffered for a slow reader.
 const BUFFER_BYTES: usize = 32 << 10;
 /// Accepting fails when file descriptors have run out, which a retry at once will not cure.
@@ -76,9 +78,10 @@ pub(crate) async fn serve(
                 server.limits.shed_if_crowded(*resident_bytes.borrow());
             }
             Some(ended) = connections.join_next() => ended.expect("no request causes a panic"),
-            accepted = listener.accept_from(), if has_room => match accepted {
-                Ok((io, from)) => {
-                    connections.spawn(server.clone().serve_connection(io, from, shutdown.watcher()));
+            accepted = listener.accept_socket(), if has_room => match accepted {
+                Ok((socket, from)) => {
+                    let watcher = shutdown.watcher();
+                    connections.spawn(server.clone().serve_connection(socket, from, watcher));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a client");
@@ -98,30 +101,33 @@ pub(crate) async fn serve(
 }
 
 impl Server {
-    async fn serve_connection(self: Arc<Self>, io: Box<dyn Io>, from: IpAddr, shutdown: Watcher) {
+    async fn serve_connection(
+        self: Arc<Self>,
+        socket: Box<dyn Socket>,
+        from: IpAddr,
+        shutdown: Watcher,
+    ) {
         let client = ClientConnection::new(self.limits.clone(), from);
+        let acknowledgements = Acknowledgements::new(socket);
+        let (io, confirming) = acknowledgements.watch(&self.closed);
         let serving = async {
             let handshake = timeout(HEADER_TIME_LIMIT, self.handshake(io, from));
             let Some(accepted) = self.closed.run_until_cancelled(handshake).await else {
                 return Ok(());
             };
             let (io, router) = accepted??;
-            serve_http(io, router, &client, shutdown).await
+            serve_http(io, router, &client, &acknowledgements, shutdown).await
         };
         tokio::select! {
             biased;
-            ended = client.take_turns(serving) => if let Err(error) = ended {
+            (ended, ()) = join(client.take_turns(serving), confirming) => if let Err(error) = ended {
                 tracing::debug!(%error, "a client's connection failed");
             },
             () = client.until_evicted() => tracing::debug!("evicted a client"),
         }
     }
 
-    async fn handshake(
-        &self,
-        io: Box<dyn Io>,
-        from: IpAddr,
-    ) -> Result<(Box<dyn Io>, Router), Failure> {
+    async fn handshake(&self, io: impl Io, from: IpAddr) -> Result<(Box<dyn Io>, Router), Failure> {
         let mut io = TimeoutStream::new(io);
         io.set_write_timeout(Some(STALL_TIME_LIMIT));
         let (io, is_tls) = self.tls.accept_if_offered(Box::pin(io)).await?;
@@ -154,6 +160,7 @@ async fn serve_http(
     io: impl Io,
     router: Router,
     client: &ClientConnection,
+    acknowledgements: &Acknowledgements,
     shutdown: Watcher,
 ) -> Result<(), Failure> {
     let router = TowerToHyperService::new(router);
@@ -163,7 +170,7 @@ async fn serve_http(
         async {
             let response = answer.await;
             guard.pace().await;
-            response.map(|response| ChargedBody::wrap(response, guard))
+            response.map(|response| ChargedBody::wrap(response, guard, acknowledgements))
         }
     });
     let connection = http1::Builder::new()

@@ -19,6 +19,7 @@ mod revocation;
 mod simulation;
 #[cfg(target_os = "linux")]
 mod slow_readers;
+mod sockets;
 mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
@@ -31,6 +32,7 @@ pub use rate_limiter::RateLimiter;
 pub use revocation::Generation;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
+pub use sockets::Socket;
 pub use tls::{
     ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, SERVER_NAME, ToAnchors,
     certificate_in, earliest_date,

@@ -9,6 +9,7 @@ use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::Socket;
 use crate::locks::{self, Locks};
 use crate::names::Names;
 
@@ -66,6 +67,12 @@ pub trait Listener: Send + Sync {
         Ok((self.accept().await?, Ipv4Addr::LOCALHOST.into()))
     }
 
+    /// Like `accept_from`, for a caller that needs to know what the other end has received.
+    async fn accept_socket(&mut self) -> io::Result<(Box<dyn Socket>, IpAddr)> {
+        let (io, from) = self.accept_from().await?;
+        Ok((Box::new(io), from))
+    }
+
     /// Where it listens, with the port that was chosen if it was given port 0.
     fn address(&self) -> io::Result<Address>;
 }
@@ -116,14 +123,25 @@ impl Listener for TcpListener {
     }
 
     async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
-        let (connection, from) = TcpListener::accept(self).await?;
-        connection.set_nodelay(true)?;
+        let (connection, from) = accept_without_delay(self).await?;
         #[cfg(target_os = "linux")]
         let connection = crate::slow_readers::RetriedWrites::new(connection);
-        Ok((Box::new(connection), from.ip().to_canonical()))
+        Ok((Box::new(connection), from))
+    }
+
+    #[cfg(target_os = "linux")]
+    async fn accept_socket(&mut self) -> io::Result<(Box<dyn Socket>, IpAddr)> {
+        let (connection, from) = accept_without_delay(self).await?;
+        Ok((Box::new(crate::slow_readers::RetriedWrites::new(connection)), from))
     }
 
     fn address(&self) -> io::Result<Address> {
         Ok(self.local_addr()?.to_string())
     }
+}
+
+async fn accept_without_delay(listener: &TcpListener) -> io::Result<(TcpStream, IpAddr)> {
+    let (connection, from) = listener.accept().await?;
+    connection.set_nodelay(true)?;
+    Ok((connection, from.ip().to_canonical()))
 }

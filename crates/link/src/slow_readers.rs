@@ -28,6 +28,10 @@ impl RetriedWrites {
         Self { socket, retry: None }
     }
 
+    pub(crate) fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
     fn poll_retry(&mut self, context: &mut Context, bytes: &[IoSlice]) -> Poll<io::Result<usize>> {
         let retry = self.retry.get_or_insert_with(|| Box::pin(sleep(RETRY_EVERY)));
         loop {

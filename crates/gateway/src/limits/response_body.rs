@@ -8,6 +8,7 @@ use axum::response::Response;
 use hyper::body::{Frame, SizeHint};
 
 use super::connections::RequestGuard;
+use crate::acknowledgements::Acknowledgements;
 use crate::upstream::Receipt;
 
 /// The most that hyper is given at a time.
@@ -20,23 +21,31 @@ pub(crate) struct ChargedBody {
     body: Body,
     /// What is left of the latest frame.
     unsent: Bytes,
-    /// For a response that is not to be stored. It is confirmed once hyper has taken the whole body.
-    receipt: Option<Receipt>,
+    /// For a response that is not to be stored. It is passed on once hyper has taken the whole body.
+    receipt: Option<(Receipt, Acknowledgements)>,
     is_exhausted: bool,
     _guard: RequestGuard,
 }
 
 impl ChargedBody {
-    pub(crate) fn wrap(mut response: Response, guard: RequestGuard) -> Response<Self> {
-        let (receipt, unsent) = (response.extensions_mut().remove(), Bytes::new());
+    pub(crate) fn wrap(
+        mut response: Response,
+        guard: RequestGuard,
+        acknowledgements: &Acknowledgements,
+    ) -> Response<Self> {
+        let receipt = response.extensions_mut().remove().map(|it| (it, acknowledgements.clone()));
+        let unsent = Bytes::new();
         response.map(|body| Self { body, unsent, receipt, is_exhausted: false, _guard: guard })
     }
 }
 
 impl Drop for ChargedBody {
     fn drop(&mut self) {
-        if let Some(receipt) = self.receipt.take().filter(|_| self.is_end_stream()) {
-            receipt.confirm();
+        if let Some((receipt, acknowledgements)) = self.receipt.take()
+            && self.is_end_stream()
+            && receipt.client_can_return()
+        {
+            acknowledgements.expect(receipt);
         }
     }
 }

@@ -49,7 +49,12 @@ impl Receipt {
         Ok(())
     }
 
-    /// Notes that the whole answer has been handed to the client's connection.
+    /// If it cannot, the stream is erased whether or not this is confirmed.
+    pub(crate) fn client_can_return(&self) -> bool {
+        self.reader.is_some()
+    }
+
+    /// Notes that the other end of the client's connection has acknowledged the whole answer.
     pub(crate) fn confirm(self) {
         self.sent.send_replace(Sent::Everything);
     }

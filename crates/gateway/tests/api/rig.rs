@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::client::{Event, Response, tokens};
 pub(crate) use self::ledger::Ledger;
-pub(crate) use self::network::{Health, Memory};
+pub(crate) use self::network::{Health, Memory, Path};
 
 pub(crate) const GRACE: Duration = Duration::from_secs(1);
 pub(crate) const FINISHED: Option<End> = {
