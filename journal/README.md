@@ -367,6 +367,7 @@ since changed; [a table below](#old-words) translates them.
 - [523](bug-523-compressed-streams-cannot-be-read.md): the Python transports could read no stream behind a proxy that compresses.
 - [524](bug-524-repeated-deletion-gets-404.md): a deletion that a transport repeated got 404 although it had succeeded.
 - [525](bug-525-refused-choices-lose-the-repeat.md): the repeat of a refused request with several choices got 200, and was then cancelled.
+- [526](bug-526-repeat-that-leaves-erases-a-response.md): a repeat that failed or left erased an unstored response under the client that still waited.
 - [527](bug-527-new-vocabulary-erases-an-undelivered-reply.md): a change to another vocabulary erased a finished reply that a silent gateway had yet to fetch.
 - [528](bug-528-tagged-argument-is-rounded.md): a tool's number was rounded if the model wrote it between tags.
 - [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
@@ -376,6 +377,8 @@ since changed; [a table below](#old-words) translates them.
 - [540](bug-540-choices-of-two-models.md): one completion could have choices from two models.
 - [541](bug-541-long-install-after-a-recovery.md): after a forced recovery, an anchor never rejoined if the snapshot took over 5 s to install.
 - [542](bug-542-dot-allows-a-carriage-return.md): `.` and `\s` in a pattern allowed characters that JSON Schema's do not.
+- [543](bug-543-written-is-taken-for-sent.md): an unstored response was erased although the path to its client had dropped it.
+- [544](bug-544-acknowledged-is-taken-for-read.md) (open): an unstored response is erased once a proxy has it, although its client may not.
 - [546](bug-546-hung-voter-has-requests-refused.md): during a change of model, one hung anchor had every new request refused for minutes.
 - [547](bug-547-change-of-model-undoes-a-draft-model.md): a change of model that was waiting undid a confirmed change of the draft model.
 - [548](bug-548-crash-during-a-change-of-settings.md): an anchor that crashed during a change of `chat-template` could not start again.

@@ -14,7 +14,7 @@ A request did not say which reader it was for, or that its response was unstored
 
 ## Fix
 Each such request names its reader (`OpenStream::reader`), and is logged before it is answered. The ledger expects that reader until it hears of the same one again, its gateway has been heard steadily for 2 s or has exited,
-or a reader that asked later has been answered (`state/unstored.rs`). The grace erases nothing meanwhile.
+or a reader that asked later has been sent the whole reply (`state/unstored.rs`). The grace erases nothing meanwhile.
 
 ## Why the first case cannot be fixed
 The anchors see only that a gateway is silent. They see the same if that gateway's machine is off and the client has gone for good, and then [the API](../docs/api.md) promises an erasure after `--grace`.
@@ -31,8 +31,12 @@ No fix is left to try.
 with whole anchors. All three fail without the fix. `a_request_for_an_unstored_response_names_the_reader_that_is_then_attached` checks the gateway's part.
 `a_repeat_keeps_its_stream_although_its_gateway_is_paused_before_asking_for_it` shows the first, and is expected to fail.
 
-After the fix, 300 seeds of the simulation passed, 60 of them with late readers, and so did the scripts of bugs 8 to 12. None of those aims at these cases, and the fix has had no independent check.
+After the fix, 300 seeds of the simulation passed, 60 of them with late readers, and so did the scripts of bugs 8 to 12. None of those aims at these cases.
 
 ## Cost
 A repeat in the third case waits for one more commit. If the first gateway dies unseen before attaching its reader, and the repeat is given up unanswered, the response is kept for `--retention`. The log is the same as in the second case,
 so this is a further case of [bug 389](bug-389-given-up-repeat-begins-no-grace.md). The link's `Open` and `Hold` and the ledger's state have changed.
+
+## Independent check
+A reading of the fix, and of the tests that it changed, found no new fault, and those tests are as strict as before. It followed each way in which a request reaches the ledger, and checked that a repeat with another value of `store`
+is refused before it can have anything erased. One older fault had been kept: a later reader that left with only a part made the ledger forget an expected one. That is a case of [bug 526](bug-526-repeat-that-leaves-erases-a-response.md).

@@ -83,6 +83,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
 - An unstored response with an `Idempotency-Key` [begins one commit later](bug-374-late-news-of-an-earlier-reader.md), and gets 503 if the quorum is lost within that commit.
 - An unstored response [can be kept for `--retention`](bug-470-pause-before-a-repeat-is-attached.md) if a gateway dies unseen within 2 s of asking for it again, and its client does not return.
 - It can also be kept that long in further cases of a gateway's unseen death, which the ledger cannot tell from [a slow first request](bug-471-vanished-client-erases-a-response.md) or [a paused repeat](bug-472-repeat-unknown-to-the-ledger.md). A few repeats wait for one more commit.
+  Those cases include [any repeat that is left unfinished](bug-526-repeat-that-leaves-erases-a-response.md). With an `Idempotency-Key`, the erasure also [waits for TCP's acknowledgement](bug-543-written-is-taken-for-sent.md), for up to 60 s without progress.
 - An unstored response whose gateway has died is kept for `--retention` if its client's repeat is [given up before it is answered](bug-372-departed-client-displaces-a-reader.md).
 - A change of model [waits for a silent gateway's replies](bug-151-change-of-model-cuts-a-paused-gateways-reply.md), for up to `--retention`. Anchors that are restarted with another file while replies are unfinished [stay down](bug-153-supervisor-cancels-the-old-models-replies.md) until an operator acts.
 - Three voters can be in such a dispute too, if one has [only just copied](bug-180-a-copy-outvotes-the-sound-replica.md) the leader, or did so [in the last 5 minutes](bug-238-damaged-voter-returns-to-a-copy.md) while the third had no vote. It [goes on](bug-181-sound-replica-is-overwritten.md) while a voter that differs is stopped. A follower installs a snapshot only after one more comparison, which takes a commit and a digest.
