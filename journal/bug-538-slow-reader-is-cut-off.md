@@ -16,6 +16,8 @@ A gateway sees only what TCP tells it. A client's machine asks for more in steps
 
 ## Test
 `a_write_to_a_full_socket_goes_on_when_its_reader_has_taken_a_small_part` fails without the fix.
+Its first version also failed with the fix, in 20 of 60 runs side by side. The reader's receive buffer had grown to a megabyte, and its kernel kept the window shut after the test had read 256 KiB, so nothing left the writer's socket.
+The test now fixes that buffer at 64 KiB, and reads as much and waits as long as before. It passed 200 runs side by side, and failed all 10 without the fix.
 
 ## Cost
 One system call a second for each connection whose buffer is full.

@@ -406,4 +406,5 @@ Three of their leads became bugs 554 to 556. These were not followed:
 - The SDKs' own retries get a new `Idempotency-Key` from the transports, which could start a background response twice.
 - A request that is not streamed waits on a hung gateway for as long as the SDK allows.
 - The Responses API ignores `max_tokens` and `response_format`, like any other field that is not its own.
+- If a grown pilot's list of anchors has been deleted, `anchors found` might found a cluster of the two later servers while the first is down.
 - `draftmesh model` once seemed to hang while `secrets rotate --revoke-old` ran. A removal that was refused in a race once left its anchor drained.

@@ -93,6 +93,7 @@ impl AsyncWrite for RetriedWrites {
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpSocket;
     use tokio::time::timeout;
 
     use super::*;
@@ -102,7 +103,12 @@ mod tests {
     #[tokio::test]
     async fn a_write_to_a_full_socket_goes_on_when_its_reader_has_taken_a_small_part() {
         let mut listener = Tcp.listen(&"127.0.0.1:0".to_owned()).await.unwrap();
-        let mut reader = Tcp.connect(&listener.address().unwrap()).await.unwrap();
+        // A receive buffer that had grown could keep its window shut although this test had read from
+        // it. Nothing would then leave the writer's socket.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(64 << 10).unwrap();
+        let mut reader =
+            socket.connect(listener.address().unwrap().parse().unwrap()).await.unwrap();
         let mut writer = listener.accept().await.unwrap();
         let (block, mut unread) = ([7; 4096], 0);
         // The kernel may enlarge the buffers at first, which also lets the write go on.
