@@ -393,6 +393,9 @@ since changed; [a table below](#old-words) translates them.
 - [558](bug-558-earlier-call-is-rounded-in-the-prompt.md): a number in an earlier call was rounded in the next turn's prompt.
 - [559](bug-559-busy-caller-starves-the-readers.md): an application that blocked its event loop between events still lost a stream.
 - [560](bug-560-blocked-event-loop-cannot-resume.md) (open): a stream is lost if the application leaves its event loop no time to resume it.
+- [563](bug-563-new-vocabulary-erases-a-backlog.md): a change to another vocabulary erased replies that a returning gateway was still fetching.
+- [564](bug-564-new-vocabulary-cuts-the-grace-short.md): a change to another vocabulary erased a reply before its client's grace had passed.
+- [565](bug-565-slow-client-outlasts-a-change.md) (open): a client that is far behind cannot resume after a change to another vocabulary.
 - [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
 - [568](bug-568-evicted-pages-need-a-reboot.md) (open): after a failed sync, an anchor may not start until its machine is rebooted.
 

@@ -22,9 +22,11 @@ The scenarios in `ledger/src/tests/deliveries.rs` cover both kinds of change, fo
 `a_change_waits_until_a_silent_gateway_has_fetched_its_finished_reply`. The other two guard against waiting without need.
 
 `finished_streams_outlive_a_change_only_if_their_tokens_keep_their_meaning` had a gateway that was never heard, so it relied on the bug. Its gateway is now heard before the change, and it expects what it did before.
+An independent tester judged the changed test as strict as the old one, and confirmed that the old one relied on the bug.
 
 With real processes, the client gets every token after a pause, a cut or a crash, and the change follows. A restart by hand is refused, and succeeds once the old model has delivered the reply.
+For that tester too, the original case and changes by hand held, as did 7 runs of random faults with 126 replies. The tester also found bugs [563](bug-563-new-vocabulary-erases-a-backlog.md) and [564](bug-564-new-vocabulary-cuts-the-grace-short.md).
 
 ## Cost
-A change to another vocabulary begins 4 s after the last reply has finished, where it took 2 s. It also waits for a gateway that fell silent or exited before it had been heard for 2 s after a reply's end.
+A change to another vocabulary begins 4 s after the last reply has finished, where it took 2 s. The fix of [bug 564](bug-564-new-vocabulary-cuts-the-grace-short.md#cost) has since made that longer. It also waits for a gateway that fell silent or exited before it had been heard for 2 s after a reply's end.
 That takes `--grace` from an exit that is seen, and otherwise up to `--retention`. The ledger's state has one more field, with a small entry for each gateway.

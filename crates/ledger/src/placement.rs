@@ -194,7 +194,11 @@ impl Planner {
             decisions.extend(expiry::abandonments(state, now, &self.settings));
             decisions.extend(expiry::expiries(state, retention_now, &self.settings));
             decisions.extend(self.retention_backstop.expiry(state, self.settings.retention));
-            decisions.extend(self.model_change.due(state, round.can_all_restart));
+            decisions.extend(self.model_change.due(
+                state,
+                round.can_all_restart,
+                self.settings.grace,
+            ));
         }
         state.verify_grounds(&decisions);
         Decisions {

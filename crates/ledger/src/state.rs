@@ -122,6 +122,8 @@ pub(crate) struct State {
     gateways: BTreeMap<GatewayId, Liveness>,
     /// The gateways that may have yet to fetch the end of a finished reply.
     undelivered: BTreeMap<GatewayId, LastReply>,
+    /// When a reply last finished, or a finished one was last on its way to a gateway.
+    last_delivery: Option<Duration>,
     /// The streams, running or ended, that are to be erased once their client is done with them.
     unstored: CheckedMap<StreamId, Readers>,
     /// What has been erased or has expired, by [`StreamId::completion`].
@@ -586,6 +588,7 @@ impl State {
 
     fn mark_followed(&mut self, stream: StreamId) {
         self.mark_wanted(stream);
+        self.note_fetch(stream);
         if let Some(mut stream) = self.running.get_mut(stream) {
             stream.followed = self.now;
         }

@@ -23,7 +23,12 @@ pub(super) struct ModelChangeTimer {
 impl ModelChangeTimer {
     /// A voter that restarts waits for every other voter, so no change is completed unless
     /// `can_all_restart`.
-    pub(super) fn due(&mut self, state: &State, can_all_restart: bool) -> Option<Decision> {
+    pub(super) fn due(
+        &mut self,
+        state: &State,
+        can_all_restart: bool,
+        grace: Duration,
+    ) -> Option<Decision> {
         let now = state.now();
         let change = state.target.change.filter(|_| state.unfinished_streams() == 0);
         self.idle_since = change.map(|_| self.idle_since.unwrap_or(now));
@@ -36,7 +41,8 @@ impl ModelChangeTimer {
         if is_postponed != state.target.is_postponed {
             return Some(Decision::PostponeModelChange { is_postponed });
         }
+        let change = change.filter(|it| it.same_vocabulary || !state.may_yet_be_resumed(grace))?;
         let is_delivered = idle >= DELIVERY_TIME;
-        (is_delivered && can_restart).then_some(Decision::CompleteModelChange { to: change?.to })
+        (is_delivered && can_restart).then_some(Decision::CompleteModelChange { to: change.to })
     }
 }

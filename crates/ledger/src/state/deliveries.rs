@@ -5,9 +5,13 @@
 //!
 //! A gateway has fetched its replies once it has been heard steadily since the last of them finished. If
 //! it has [exited](super::exits), its clients have the grace period to resume through another.
+//!
+//! That a gateway is heard does not show that a client has the end. The gateway may have a backlog, or the
+//! client may have lost its connection. So the change also waits for one grace period after the last delivery.
 
 use std::time::Duration;
 
+use protocol::serving::End;
 use protocol::{GatewayId, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +35,14 @@ impl State {
         for &gateway in self.holders.get(&stream).into_iter().flatten() {
             self.undelivered.insert(gateway, reply);
         }
+        self.last_delivery = Some(self.now);
+    }
+
+    /// Notes that a gateway follows this stream. If that has finished, the gateway has yet to be sent its end.
+    pub(super) fn note_fetch(&mut self, stream: StreamId) {
+        if self.ended.get(stream).is_some_and(|it| matches!(it.end, End::Finished(..))) {
+            self.last_delivery = Some(self.now);
+        }
     }
 
     /// Stops awaiting the gateways that have fetched their replies, or whose replies have expired.
@@ -42,7 +54,18 @@ impl State {
             if is_fetched || oldest_stored.is_none_or(|oldest| oldest > reply.written) {
                 self.undelivered.remove(&gateway);
             }
+            if is_fetched {
+                self.last_delivery = Some(self.now);
+            }
         }
+        if oldest_stored.is_none() {
+            self.last_delivery = None;
+        }
+    }
+
+    /// Whether the client of a finished reply may still be within its grace, which an outage restarts.
+    pub(crate) fn may_yet_be_resumed(&self, grace: Duration) -> bool {
+        self.last_delivery.is_some_and(|it| self.now - it.max(self.last_outage) <= grace)
     }
 
     /// The gateways that have exited and may have left a reply undelivered, and when each exited.

@@ -53,6 +53,7 @@ impl State {
             revivals,
             gateways,
             undelivered,
+            last_delivery,
             roster,
             terminals,
             target,
@@ -73,7 +74,7 @@ impl State {
             page: _,
             changes: _,
         } = self;
-        let times = (now, overruns, last_crash, last_outage, last_end);
+        let times = (now, overruns, last_crash, last_outage, last_end, last_delivery);
         let anchors =
             anchors.iter().fold(0, |sum, anchor| checksum(&(sum, anchor.compute_checksum())));
         let nodes = (leader, anchors, gateways, undelivered, roster, terminals, target);

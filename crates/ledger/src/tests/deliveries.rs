@@ -1,4 +1,4 @@
-//! A change to another vocabulary erases no reply that a client may still wait for (bug 527).
+//! A change to another vocabulary waits for finished replies to reach their clients (bugs 527, 563 and 564).
 
 use super::exits::{report_exit, run_linked};
 use super::operator::{NEW, OLD, loaded};
@@ -45,9 +45,77 @@ fn a_change_waits_until_a_silent_gateway_has_fetched_its_finished_reply() {
         cluster.run(silence, ALL);
         run_linked(&mut cluster, 2 * SECOND, &[]);
         assert_kept(&cluster);
+        run_linked(&mut cluster, GRACE, &[]);
+        assert_kept(&cluster);
         run_linked(&mut cluster, 3 * SECOND, &[]);
         assert_changed(&cluster);
     }
+}
+
+/// Bug 563.
+#[test]
+fn a_change_waits_for_as_long_as_a_gateway_is_fetching_a_finished_reply() {
+    let mut cluster = changing();
+    cluster.run(10 * SECOND, ALL);
+    run_linked(&mut cluster, 2 * GRACE, &[StreamId(1)]);
+    // The last tokens have left the anchor, and are still on their way.
+    run_linked(&mut cluster, GRACE - SECOND, &[]);
+    assert_kept(&cluster);
+    run_linked(&mut cluster, 2 * SECOND, &[]);
+    assert_changed(&cluster);
+}
+
+/// Bug 564. The ledger cannot tell whether the client has the end, or has lost its connection.
+#[test]
+fn a_client_has_its_grace_to_resume_although_its_gateway_is_heard() {
+    for ordered_after in [Duration::ZERO, 10 * SECOND] {
+        let mut cluster = serving();
+        cluster.finish(1);
+        run_linked(&mut cluster, ordered_after, &[]);
+        cluster.order(OLD, NEW, false);
+        run_linked(&mut cluster, GRACE - ordered_after, &[]);
+        assert_kept(&cluster);
+        run_linked(&mut cluster, 3 * SECOND, &[]);
+        assert_changed(&cluster);
+    }
+}
+
+#[test]
+fn an_outage_does_not_use_up_the_grace_before_a_change() {
+    let mut cluster = changing();
+    run_linked(&mut cluster, 5 * SECOND, &[]);
+    (0..GRACE.as_millis() / TICK.as_millis()).for_each(|_| cluster.decide(TICK));
+    assert_eq!(cluster.alive(), [0; 0]);
+    (0..3).for_each(|anchor| _ = cluster.join_with(anchor, OLD));
+    run_linked(&mut cluster, GRACE - SECOND, &[]);
+    assert_kept(&cluster);
+    run_linked(&mut cluster, 3 * SECOND, &[]);
+    assert_changed(&cluster);
+}
+
+#[test]
+fn a_change_does_not_wait_for_a_reply_that_has_had_its_grace_or_has_been_deleted() {
+    let let_it_age = |cluster: &mut Cluster| run_linked(cluster, GRACE + 3 * SECOND, &[]);
+    let delete_it = |cluster: &mut Cluster| _ = cluster.act(1, StreamAction::Erase);
+    for settle in [let_it_age, delete_it] {
+        let mut cluster = serving();
+        cluster.finish(1);
+        settle(&mut cluster);
+        cluster.order(OLD, NEW, false);
+        run_linked(&mut cluster, 3 * SECOND, &[]);
+        assert_changed(&cluster);
+    }
+}
+
+/// Bug 565. The gateway has the whole reply, and the ledger does not know that a client still reads it.
+#[test]
+#[should_panic(expected = "the reply was erased")]
+fn a_change_spares_the_reply_of_a_slow_client_whose_gateway_crashes_late() {
+    let mut cluster = changing();
+    run_linked(&mut cluster, GRACE - SECOND, &[]);
+    report_exit(&mut cluster);
+    cluster.run(6 * SECOND, ALL);
+    assert_kept(&cluster);
 }
 
 #[test]

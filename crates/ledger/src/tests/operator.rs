@@ -98,9 +98,11 @@ fn the_model_changes_only_once_every_accepted_stream_has_ended() {
 #[test]
 fn finished_streams_outlive_a_change_only_if_their_tokens_keep_their_meaning() {
     for same_vocabulary in [true, false] {
-        let mut cluster = serving();
+        let mut cluster = Cluster::new();
+        (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
+        cluster.open_with(0, OLD).unwrap();
         cluster.finish(0);
-        run_linked(&mut cluster, 3 * SECOND, &[]);
+        run_linked(&mut cluster, GRACE + 3 * SECOND, &[]);
         cluster.order(OLD, NEW, same_vocabulary);
         cluster.run(3 * SECOND, &[0, 1, 2]);
         assert_eq!(cluster.state.target.model, Some(NEW));
