@@ -1,7 +1,7 @@
 # Bug 435 (open): without shared memory, three crashes in turn pause replies for over 5 s
 
 ## How it showed
-`draftmesh bench failover --fault three-kills` ran with 400 clients, and with `--shared-memory` set to a folder that did not exist. No token was wrong or lost.
+A developer found it while running the cases that no check had reached. `draftmesh bench failover --fault three-kills` ran with 400 clients, and with `--shared-memory` set to a folder that did not exist. No token was wrong or lost.
 The limit of 5 s in promise A5 does not depend on shared memory.
 
 | shared memory | seed | longest pause with no peers, s | with 600 peers, s |

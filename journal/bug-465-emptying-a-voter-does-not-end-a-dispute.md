@@ -1,7 +1,7 @@
 # Bug 465: emptying a voter did not end a dispute that an upgrade began
 
 ## How it showed
-In simulated time, one of two voters was restarted with a release that applies a command differently, and the two stopped serving. The operator emptied the other, and the dispute began again. The fix of [bug 370](bug-370-leader-with-no-history-is-copied.md) caused it.
+An independent check of the fix of bug 370 found it. In simulated time, one of two voters was restarted with a release that applies a command differently, and the two stopped serving. The operator emptied the other, and the dispute began again. The fix of [bug 370](bug-370-leader-with-no-history-is-copied.md) caused it.
 
 ## Cause
 The emptied voter must copy the leader's state, since it would differ again if it applied the commands for itself. So a replica dropped its history if it started with a dispute on its disk.
