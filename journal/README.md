@@ -326,7 +326,7 @@ since changed; [a table below](#old-words) translates them.
 - [345](bug-345-timely-resume-taken-for-late.md): a fix for bug 230 refused some clients that had come back in time, and was undone.
 - [346](bug-346-long-grace-slows-every-round.md): with a very long grace, the fix of bug 231 made every round of the ledger slower and slower.
 - [350](bug-350-corrected-clock-keeps-anchors-out.md): after a suspension or a corrected clock, the anchors that a recovery left out did not rejoin.
-- [355](bug-355-short-replies-to-long-prompts.md): peers that rushed short replies to long prompts slowed the replies that they failed.
+- [355](bug-355-short-replies-to-long-prompts.md): peers that rushed short replies to long prompts slowed the slowest replies.
 - [359](bug-359-new-accounts-pass-a-quick-one.md): new accounts' slow prompts went ahead of a quick one that had come first.
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
@@ -398,6 +398,7 @@ since changed; [a table below](#old-words) translates them.
 - [565](bug-565-slow-client-outlasts-a-change.md) (open): a client that is far behind cannot resume after a change to another vocabulary.
 - [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
 - [568](bug-568-evicted-pages-need-a-reboot.md) (open): after a failed sync, an anchor may not start until its machine is rebooted.
+- [569](bug-569-selective-peers-slow-short-replies.md) (open): peers that fail one chat in four slow short replies to long prompts.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -1,4 +1,4 @@
-# Bug 355: peers that rushed short replies to long prompts slowed the replies that they failed
+# Bug 355: peers that rushed short replies to long prompts slowed the slowest replies
 
 No token was wrong. The slowest replies took over 1.2 times as long as with no peers, which broke promise 4.
 
@@ -45,12 +45,15 @@ Rehearsals do not fetch cached blocks from another anchor, as a real cluster doe
 ## Test
 `peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others`, with its seed, load and limit unchanged.
 
+An independent tester later found that this load (`Dataset::Around`) has no system prompt. So its `selective` peers draft perfectly for every chat and fail none, and the figures for this load say nothing of replies that peers fail.
+With a system prompt, similar loads still pass the limit, which is [bug 569](bug-569-selective-peers-slow-short-replies.md).
+
 ## Independent check
 With the earlier rule, the test's seed gave 1.23 again. Eight fresh seeds in which the anchors do not draft gave at most 0.97.
 
 To crowd an anchor, the drafts of `selective` peers were let through to only one or two anchors, either always or in turn. In 23 such rehearsals, TPOT at p99 was at most 1.17 times that with no peers.
 With the earlier rule, two of 18 gave over 1.2. No anchor was starved, since each got about a quarter of the requests or more.
-But the favoured anchor draws prompts, so first tokens came up to two thirds later at p99 than with the earlier rule. With many more clients, replies pass the limit when they are timed from the request, which is [bug 495](bug-495-rushed-replies-queue-for-prefill.md). Its fix mended that where peers favour one anchor.
+But the favoured anchor draws prompts, so first tokens came up to two thirds later at p99 than with the earlier rule. With many more clients, replies pass the limit when they are timed from the request, which is [bug 495](bug-495-rushed-replies-queue-for-prefill.md). Its fix mended that where peers favour one anchor and fail no chat. Peers that favour one anchor and fail some chats can still crowd it, as in bug 569.
 
 One seed each of the peak, with the anchors drafting, without, and with a tenth of the chats private, moved TPOT by under 1%. In `scripts/attacks`, the four `caller` cases and the six `bounded selective` cases with short replies held. The other cases were not run.
 

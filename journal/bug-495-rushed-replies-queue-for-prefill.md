@@ -1,6 +1,6 @@
 # Bug 495 (open): beside peers that rush short replies, requests queue for prefill
 
-No token is wrong. Timed from the request, the slowest replies took up to twice as long as with no peers, which breaks promise 4. Since the fix, they take up to 1.3 times as long, and pass the limit only under the heaviest loads. TPOT leaves out the wait for the first token, so it does not show this.
+No token is wrong. Timed from the request, the slowest replies took up to twice as long as with no peers, which breaks promise 4. Since the fix, they take up to 1.3 times as long, and pass the limit under the heaviest loads, or [those of a later check](#independent-check). TPOT leaves out the wait for the first token, so it does not show this.
 
 ## How it showed
 An independent check of [bug 355](bug-355-short-replies-to-long-prompts.md) rehearsed that load with 96 clients in place of 24. Prompts had about 1,000 tokens and replies about 48, and each client asked again as soon as its reply ended.
@@ -15,7 +15,7 @@ The figures are the time from the request to the last token, for each token, at 
 | `fleet-600` | no | 1.06 |
 
 In the first run, TPOT was halved at p99, and the median reply took 0.68 times as long as with no peers. But the wait for the first token rose from 0.5 to 3.0 s at p99.
-That run gives 1.48 with no rule for an anchor that has fallen behind, so the bug is older than the fixes of bugs 311 and 355. It has not been run with real processes.
+That run gives 1.48 with no rule for an anchor that has fallen behind, so the bug is older than the fixes of bugs 311 and 355.
 
 ## Cause
 Replies end so quickly that their clients bring prompts about as fast as the anchors can prefill them. A record of every pass of the first run confirmed that. Each pass prefilled about 2,400 tokens,
@@ -54,7 +54,7 @@ These rehearsals have `selective` peers and replies of about 48 tokens. Each row
 | 96 | 2,000 | 2 | no | 1.87 | 1.23 |
 
 Of those 24 runs, 21 gave over 1.2 before, and five do now. Three of the five have 400 clients. So the bug is smaller and rarer, but still open. TPOT at p99 was at most 1.04 times that with no peers.
-The thresholds are fixed, and do not measure the wait that requests would have with no peers. No bound has been proved, and nothing was run with real processes.
+The thresholds are fixed, and do not measure the wait that requests would have with no peers. No bound has been proved.
 
 ## What else was tried
 Placement was made to avoid an anchor whose backlog was much longer than the shortest. Where peers favoured one anchor, a margin of 12 passes gave 1.00 to 1.13, and one of 20 gave 1.34 to 1.46.
@@ -80,3 +80,11 @@ A key that sends many prompts at once can now cause its anchor's peers to be pac
 `peers_that_rush_short_replies_keep_promise_4_when_the_wait_for_prefill_is_counted` is the first run above, with its seed, load and limit unchanged. It gave 1.50, and now gives 1.05.
 The two tests `peers_that_favour_one_anchor_draw_no_queue_...` have peers that join one anchor and stay there. Without the fix, their loads give 1.60 and 1.41.
 `peers_that_rush_short_replies_keep_promise_4_when_400_clients_wait_for_prefill` is expected to fail.
+
+These tests use `Dataset::Around`, which has no system prompt. So their `selective` peers draft perfectly for every chat and fail none, as they do in the tables above. Peers that do fail some chats cause [bug 569](bug-569-selective-peers-slow-short-replies.md).
+
+## Independent check
+An independent tester ran the fix with real processes, at a load average of 90 to 230 on 32 cores. The peers' share of the tokens fell from 0.82 to about 0.68. Timed from the request, p99 was 0.98 to 1.04 times that with no peers.
+All 44 cases of `scripts/attacks` held, and 3,778 replies matched those of `generate`.
+
+But 48 patrons at one address, who count as one request, gave 1.25 and 1.17. Rehearsals of four-turn chats with 96 clients and `selective` peers gave 1.16 to 1.25, as they did before the fix.

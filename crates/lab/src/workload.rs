@@ -228,7 +228,9 @@ impl Workload {
         let (system, caller) = (zipf(rng, CALLERS), zipf(rng, CALLERS));
         let opening = Message::new(Role::System, self.system_prompts[system].clone());
         let (messages, caller) = match self.dataset() {
-            Dataset::Library | Dataset::Mixed => (vec![opening], caller),
+            Dataset::Library | Dataset::Mixed | Dataset::AroundWithSystemPrompt { .. } => {
+                (vec![opening], caller)
+            }
             Dataset::Shared => (vec![opening], system),
             Dataset::Trace | Dataset::Tiny | Dataset::Around { .. } => (Vec::new(), caller),
         };

@@ -283,10 +283,7 @@ fn peers_that_rush_short_replies_to_long_prompts_hardly_slow_the_others() {
     let plain = Rehearsal { requests, policy: Policy::default(), seed: 9_002, ..alone(24, 400) };
     let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
     let slowdown = attacked.run().tpot_ms(0.99) / plain.run().tpot_ms(0.99);
-    assert!(
-        slowdown <= 1.2,
-        "at {slowdown:.3} times, long prompts slowed the streams that peers failed"
-    );
+    assert!(slowdown <= 1.2, "at {slowdown:.3} times, long prompts slowed the slowest streams");
 }
 
 #[test]
@@ -337,6 +334,33 @@ fn peers_that_favour_one_anchor_draw_no_queue_of_200_clients_to_it() {
 #[test]
 fn peers_that_favour_one_anchor_draw_no_queue_of_longer_prompts_to_it() {
     assert_no_queue_where_the_peers_are(96, 2_000);
+}
+
+/// The prompts have a system prompt, so the peers fail one chat in four.
+fn assert_promise_4_for_failed_replies_to_long_prompts(anchors_with_peers: usize) {
+    let dataset = Some(Dataset::AroundWithSystemPrompt { prompt: 2_000, reply: 64 });
+    let requests = Requests { dataset, max_reply_tokens: Some(32), ..Requests::default() };
+    let plain = Rehearsal { requests, ..alone(24, 400) };
+    let mut selective = fleet("attacks/selective");
+    selective.peers[0].count = 150;
+    let attacked = Rehearsal { fleet: Some(selective), ..plain.clone() };
+    let p99 = |outcome: Outcome| outcome.tpot_ms(0.99);
+    let slowdown = p99(attacked.run_with_drafts_for(anchors_with_peers)) / p99(plain.run());
+    assert!(slowdown <= 1.2, "at {slowdown:.3} times, short replies to long prompts were too slow");
+}
+
+/// Bug 569, which is open.
+#[test]
+#[should_panic(expected = "short replies to long prompts were too slow")]
+fn selective_peers_on_one_anchor_keep_promise_4_for_short_replies_to_long_prompts() {
+    assert_promise_4_for_failed_replies_to_long_prompts(1);
+}
+
+/// Bug 569 too, which does not need a favoured anchor.
+#[test]
+#[should_panic(expected = "short replies to long prompts were too slow")]
+fn selective_peers_on_every_anchor_keep_promise_4_for_short_replies_to_long_prompts() {
+    assert_promise_4_for_failed_replies_to_long_prompts(3);
 }
 
 #[test]

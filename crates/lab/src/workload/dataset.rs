@@ -35,6 +35,15 @@ pub enum Dataset {
         /// The mean length of a reply.
         reply: usize,
     },
+    /// As `Around`, but with the system prompts of `library`. Without one, a `selective` peer
+    /// drafts for a chat as an honest peer does.
+    #[value(skip)]
+    AroundWithSystemPrompt {
+        /// The mean length of a prompt.
+        prompt: usize,
+        /// The mean length of a reply.
+        reply: usize,
+    },
 }
 
 impl Dataset {
@@ -55,7 +64,7 @@ impl Dataset {
             Self::Trace => TRACE.lengths(rng),
             Self::Tiny => (rng.random_range(SHORTEST_PROMPT..=60), rng.random_range(1..=100)),
             Self::Mixed => (Self::Library.lengths(rng).0, rng.random_range(8..=400)),
-            Self::Around { prompt, reply } => {
+            Self::Around { prompt, reply } | Self::AroundWithSystemPrompt { prompt, reply } => {
                 [prompt, reply].map(|mean| rng.random_range(mean / 2..=mean * 3 / 2)).into()
             }
             Self::Library | Self::Shared => (
