@@ -399,6 +399,8 @@ since changed; [a table below](#old-words) translates them.
 - [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
 - [568](bug-568-evicted-pages-need-a-reboot.md) (open): after a failed sync, an anchor may not start until its machine is rebooted.
 - [569](bug-569-selective-peers-slow-short-replies.md) (open): peers that fail one chat in four slow short replies to long prompts.
+- [570](bug-570-first-request-gets-410.md): a first request with several choices could get 410.
+- [571](bug-571-refused-repeat-starts-its-choices-later.md): a repeat that had been refused started its choices long afterwards.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

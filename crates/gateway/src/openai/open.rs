@@ -129,6 +129,8 @@ pub(super) async fn open(
     let reply = reply.map_err(|refusal| match refusal {
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
+        // The model has changed since the first choice. The client's next try will have a new id.
+        Refusal::Erased if !reading.repeatable => Refusal::Unavailable.into(),
         Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
         refusal => refusal.into(),
     })??;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use protocol::serving::FromGateway;
+use protocol::serving::{FromGateway, Refusal, ToGateway};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -26,10 +26,7 @@ async fn choices_take_turns_whichever_is_faster_and_their_seeds_follow_the_first
     });
     let (anchor, request_id, second) = asked.unwrap();
     assert_eq!((second.chat.seed, second.choices), (Some(crate::rig::opened().seed + 1), 2));
-    rig.say(
-        anchor,
-        protocol::serving::ToGateway::Answer { request_id, outcome: Ok(crate::rig::opened()) },
-    );
+    rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(crate::rig::opened()) });
     let mut response = response.await.unwrap();
     rig.deliver(0, second.stream, 0, &["x", "y", "z"], FINISHED);
     rig.all_heard().await;
@@ -97,5 +94,23 @@ async fn a_gateway_with_few_connections_follows_every_choice_again_after_losing_
         let heard = rig.all_heard().await.into_iter();
         let follows = heard.filter(|it| matches!(it, (0, FromGateway::Follow { .. })));
         assert_eq!(follows.count(), 16 * replies.len());
+    }
+}
+
+/// Bug 570. A change of model between two choices erases the first.
+#[tokio::test(start_paused = true)]
+async fn a_request_with_no_key_is_told_to_try_again_if_its_first_choice_is_erased_meanwhile() {
+    for (headers, status) in [(&[][..], 503), (&[KEY][..], 410)] {
+        let mut rig = Rig::start().await;
+        let response = rig.ask(headers, json!({"n": 2}));
+        rig.admit().await;
+        let second =
+            rig.all_heard().await.into_iter().find_map(|(anchor, message)| match message {
+                FromGateway::Open { request_id, .. } => Some((anchor, request_id)),
+                _ => None,
+            });
+        let (anchor, request_id) = second.unwrap();
+        rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Erased) });
+        assert_eq!(response.await.unwrap().status, status);
     }
 }

@@ -7,6 +7,7 @@
 use protocol::{AccountId, StreamId};
 
 use super::State;
+use super::holders::ANSWER_TIME;
 use crate::StreamRequest;
 
 impl State {
@@ -28,6 +29,13 @@ impl State {
         // abandoned stream outlasts its holders.
         self.abandoned(stream)
             .is_some_and(|it| self.is_partial(&it.request) || self.holders.get(&stream).is_none())
+    }
+
+    /// Whether a completion is still partial long after a repeat asked for this choice. If that repeat
+    /// is only slow, its gateway holds the choice, and will ask again.
+    pub(super) fn is_refused_again(&self, request: &StreamRequest) -> bool {
+        let asked = self.ended.written(request.stream).unwrap_or_default();
+        self.is_partial(request) && self.retention_now().saturating_sub(asked) > ANSWER_TIME
     }
 
     /// Whether a choice of this stream's completion had ended when the model was last changed.

@@ -85,9 +85,11 @@ impl State {
         }
     }
 
-    /// Stops awaiting the revival of streams that have been cancelled or erased, or have expired.
+    /// Stops awaiting the revival of streams that have been cancelled or erased, or have expired,
+    /// or whose request has been refused again.
     pub(super) fn forget_moot_revivals(&mut self) {
-        self.revivals = self.revivals().map(|(request, _)| request.stream).collect();
+        let wanted = self.revivals().filter(|(request, _)| !self.is_refused_again(request));
+        self.revivals = wanted.map(|(request, _)| request.stream).collect();
     }
 
     pub(super) fn abandoned(&self, stream: StreamId) -> Option<&Abandoned> {

@@ -159,3 +159,22 @@ fn nothing_runs_for_a_request_whose_last_choice_was_refused() {
     let is_running = cluster.state.running().contains_key(&StreamId(id(0)));
     assert!(!(is_refused && is_running), "a refused request has streams");
 }
+
+/// Bug 571.
+#[test]
+fn a_repeat_that_was_refused_does_not_start_its_choices_long_afterwards() {
+    let mut cluster = with_a_refused_choice();
+    release_both(&mut cluster);
+    (3..6).for_each(|stream| open_another(&mut cluster, stream));
+    cluster.open(&choice(0)).unwrap();
+    assert_eq!(cluster.open(&choice(2)), OVER_QUOTA);
+    cluster.run(6 * SECOND, &[0, 1, 2]);
+    (3..6).for_each(|stream| cluster.finish(stream));
+    cluster.run(2 * TICK, &[0, 1, 2]);
+    assert_eq!(cluster.state.running().len(), 0);
+
+    release_both(&mut cluster);
+    assert_eq!(cluster.state.unfinished_streams(), 0);
+    (0..3).for_each(|index| drop(cluster.open(&choice(index)).unwrap()));
+    assert_eq!(cluster.state.running().len(), 3);
+}
