@@ -401,6 +401,10 @@ since changed; [a table below](#old-words) translates them.
 - [569](bug-569-selective-peers-slow-short-replies.md) (open): peers that fail one chat in four slow short replies to long prompts.
 - [570](bug-570-first-request-gets-410.md): a first request with several choices could get 410.
 - [571](bug-571-refused-repeat-starts-its-choices-later.md): a repeat that had been refused started its choices long afterwards.
+- [575](bug-575-failed-sync-on-btrfs.md): on btrfs, a failed sync lost the ledger again.
+- [576](bug-576-copied-snapshot-after-a-failed-sync.md): a copied snapshot was lost if its first sync failed.
+- [577](bug-577-fin-is-counted-as-a-byte.md): over TLS, an unstored response was kept for the grace if its client closed the connection.
+- [578](bug-578-flags-and-escapes-are-misread.md): two rare schemas still got replies that did not fit.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -12,8 +12,8 @@ Later syncs succeeded without writing those pages, and every later commit pointe
 
 ## Fix
 Before it opens its log, an anchor compares the file with what is on the disk, writes whatever differs again in place, and syncs it. It does not start if that fails, so nothing is ever built on pages that the disk lacks.
-If it wrote any, it then has Linux drop the file from the cache, and so reads only what is really on the disk. The first version of the fix did only that, which was [bug 553](bug-553-dropped-pages-cannot-be-read.md).
-A snapshot needs nothing of the kind, because no log names one whose sync has failed.
+It then has Linux drop the file from the cache, and so reads only what is really on the disk. The first version of the fix did only that, which was [bug 553](bug-553-dropped-pages-cannot-be-read.md).
+The snapshot [gets the same treatment](bug-576-copied-snapshot-after-a-failed-sync.md), since an operator may have copied it.
 
 Copying the log to a new file would do too. But it needs room for a second log just when the disk has been full, so it was not chosen.
 
@@ -21,7 +21,7 @@ Copying the log to a new file would do too. But it needs room for a second log j
 `replicas_that_restart_after_a_failed_sync_lose_nothing_at_the_next_reboot` fails without the fix. The simulated disk has learnt this fault for it.
 
 ## Cost
-Every start reads the log from the disk once more. Where the cache cannot be passed by, it writes the whole log and reads it back instead. With a log of 150 MiB on a disk of 125 MB/s, that added 3.5 s to a restart. A log is compacted at about 128 MiB.
+Every start reads the log and the snapshot from the disk twice more. Where the cache cannot be passed by, it writes them whole and reads them back instead. With a log of 150 MiB on a disk of 125 MB/s, that added 3.5 s to a restart. A log is compacted at about 128 MiB.
 
 ## Independent check
 A tester ran the first case in seven variants, on the fix as it stood after bug 553, and every response was kept. They also made random writes fail under all three anchors, with restarts and then reboots or power cuts.

@@ -28,3 +28,6 @@ That is [bug 539](bug-539-refused-request-keeps-its-first-choices.md).
 
 ## Cost
 One more byte in each request, on the link and in the ledger. A request with more choices than its key's `--at-once` always gets 429, where repeats could get it through if its first choices were short.
+
+## Independent check
+With real processes, the first case got all its tokens. So did 403 late repeats after races for a quota, where 60 of 436 had been cancelled before the fix, and 1,151 replies under 33 kills and pauses. The check found bug 571.

@@ -21,3 +21,6 @@ The test now fixes that buffer at 64 KiB, and reads as much and waits as long as
 
 ## Cost
 One system call a second for each connection whose buffer is full.
+
+## Independent check
+With real processes, the Python SDK got whole replies at 5 and 10 tokens a second. Readers that took nothing were cut off after 63 to 67 s.

@@ -1,7 +1,7 @@
 # Bug 540: one completion could have choices from two models
 
 ## How it showed
-The author of the fix of [bug 525](bug-525-refused-choices-lose-the-repeat.md) found it by reading, and a test of the ledger confirmed it. It was not run with real processes.
+The author of the fix of [bug 525](bug-525-refused-choices-lose-the-repeat.md) found it by reading, and a test of the ledger confirmed it.
 A request's later choice was refused, and its earlier ones finished. The model was then changed to one with the same vocabulary, which keeps stored replies. The repeat got the old model's choices beside the new model's, under one name.
 
 ## Cause
@@ -15,3 +15,6 @@ The ledger records when the model was changed. It refuses a new choice if anothe
 
 ## Cost
 The ledger's state has one more field.
+
+## Independent check
+Real processes went through four changes of model under requests with four choices. Without the fix, 45 of 729 completions did not match the model that they named. With it, none of 685 was wrong. The check found bug 570.

@@ -20,3 +20,6 @@ With real processes, requests are refused for 8 s, and the change completes when
 
 ## Cost
 A postponed change refuses requests twice, each time for as long as the longest reply. The ledger has one more kind of decision, and one more flag in its state.
+
+## Independent check
+In five runs under load, with a voter paused, cut off or killed, requests were refused for about 10 s at most, and every change completed.

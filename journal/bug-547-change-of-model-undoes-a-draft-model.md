@@ -17,3 +17,6 @@ fail without the fix.
 
 ## Cost
 The operator must run `draftmesh draft-model` again after the change. The refusal comes only once the file has been sent.
+
+## Independent check
+Of about 1,300 `draft-model` commands during eight changes, none that was confirmed was lost. The check found bugs 573 and 574.

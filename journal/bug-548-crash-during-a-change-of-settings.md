@@ -22,3 +22,6 @@ In the tester's cases, with one anchor and with three, the reply now finishes an
 
 ## Cost
 Such an anchor loads its model twice before it serves. If a trial passed and no order followed, an anchor that restarts goes on with the former settings, and only its log says so.
+
+## Independent check
+The change completed after repeated kills of one, two and three anchors. The check found bugs 572 and 573.

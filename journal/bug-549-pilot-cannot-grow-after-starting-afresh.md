@@ -26,3 +26,6 @@ The tester's cases now grow, including a pilot that efa2275 had set up.
 ## Cost
 `anchors found` takes 3 s to refuse a folder that has an id, or all of `--wait` if that may be a pilot's which is still loading its model.
 A lone anchor that was set up by hand still has the shared id, and `anchors found` still records that.
+
+## Independent check
+Pilots were started afresh in five orders, including kills at the start. Each had a new id and could grow.

@@ -16,3 +16,6 @@ does not keep the id from the others. If one fails, `init` still prints the keys
 
 ## Cost
 `init` waits 30 minutes for a server that never starts. The cluster serves meanwhile.
+
+## Independent check
+Five servers were set up with some late or hung, and all got the id. With one whose secrets folder was read-only, `init` printed the keys and said what to write there.

@@ -17,3 +17,6 @@ a variable may describe only the machine that has it.
 
 ## Cost
 None. A level that is given only in a changed unit, or on a command line, is still not passed on.
+
+## Independent check
+The strictest level was passed on with seven forms of the environment file. By reading, inviting a server again drops a stricter level from its own settings. That was not followed up.

@@ -8,7 +8,7 @@ An operator [brings back a ledger](../docs/runbooks.md#draftmeshledgergivenup) w
 An anchor syncs the snapshots that it writes, and took any that it could read to be on the disk.
 
 ## Fix
-An anchor syncs its snapshot when it starts. Its log is [written again](bug-520-restart-after-a-failed-sync.md) anyway.
+An anchor syncs its snapshot when it starts, with the care that [bug 576](bug-576-copied-snapshot-after-a-failed-sync.md) added. Its log is [written again](bug-520-restart-after-a-failed-sync.md) anyway.
 
 ## Test
 `a_snapshot_that_was_copied_into_place_outlasts_a_power_cut_after_the_start` fails without the fix.

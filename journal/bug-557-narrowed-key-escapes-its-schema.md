@@ -8,7 +8,7 @@ With `^\S*$`, half were rejected both before and after. That fix also made `.` i
 The fix narrowed the patterns of keys like those of strings. A key that no longer matched became a further property, which may have any value.
 
 ## Fix
-In the pattern of a key, `\s` and `\S` get JavaScript's meaning exactly. A pattern that has `(?s` in it keeps its dots.
+In the pattern of a key, `\s` and `\S` get JavaScript's meaning exactly. A dot under the flag `s` is left alone.
 
 ## Test
 `a_key_that_matches_a_pattern_in_javascript_gets_that_patterns_schema` fails without the fix.

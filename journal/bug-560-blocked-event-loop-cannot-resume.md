@@ -16,3 +16,7 @@ That has not been tried. An application avoids the bug by doing its blocking wor
 
 ## Test
 `a_stream_is_resumed_although_its_event_loop_is_blocked_for_the_whole_grace` is expected to fail. It runs on a simulated clock.
+
+## Another case
+An independent tester of the fix of bug 559 had a Python caller block for 1 s on each event, and killed its gateway. The other gateway was 30 ms away, over TLS. That stream was resumed, but an unstreamed request beside it failed, as did a stream on a second transport.
+A caller yields only to the streams of its own transport.

@@ -407,4 +407,5 @@ Three of their leads became bugs 554 to 556. These were not followed:
 - A request that is not streamed waits on a hung gateway for as long as the SDK allows.
 - The Responses API ignores `max_tokens` and `response_format`, like any other field that is not its own.
 - If a grown pilot's list of anchors has been deleted, `anchors found` might found a cluster of the two later servers while the first is down.
+- If a grown pilot's first server loses its data, its `cluster-id` and its list of anchors together, it serves as a second cluster. A tester saw that once.
 - `draftmesh model` once seemed to hang while `secrets rotate --revoke-old` ran. A removal that was refused in a race once left its anchor drained.

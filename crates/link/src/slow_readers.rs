@@ -14,6 +14,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::Socket;
+
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// A connection that tries a waiting write again from time to time, whatever the kernel reports.
@@ -21,11 +23,13 @@ pub(crate) struct RetriedWrites {
     socket: TcpStream,
     /// Made when a write first has to wait. It stays elapsed until the socket is found full again.
     retry: Option<Pin<Box<Sleep>>>,
+    /// Whether a FIN has been queued.
+    pub(crate) is_shut_down: bool,
 }
 
 impl RetriedWrites {
     pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, retry: None }
+        Self { socket, retry: None, is_shut_down: false }
     }
 
     pub(crate) fn socket(&self) -> &TcpStream {
@@ -86,6 +90,7 @@ impl AsyncWrite for RetriedWrites {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.is_shut_down |= !self.has_ended();
         Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }

@@ -39,7 +39,8 @@ impl Socket for crate::slow_readers::RetriedWrites {
         // SAFETY: The socket is open. This request, which tcp(7) calls `SIOCOUTQ`, writes one `int`, or
         // nothing if it fails.
         unsafe { libc::ioctl(self.socket().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
-        bytes.try_into().unwrap_or_default()
+        // The kernel counts a FIN as one byte, and it is the last to be acknowledged.
+        (bytes - libc::c_int::from(self.is_shut_down)).try_into().unwrap_or_default()
     }
 
     fn has_ended(&self) -> bool {
@@ -86,6 +87,15 @@ mod tests {
         reader.read_exact(&mut vec![0; written]).await.unwrap();
         until(|| socket.unacknowledged_bytes() == 0).await;
         assert!(!socket.has_ended());
+    }
+
+    /// Bug 577.
+    #[tokio::test]
+    async fn the_end_of_a_connection_is_not_counted_as_a_byte() {
+        let (mut socket, _reader, _) = overfull().await;
+        let before = socket.unacknowledged_bytes();
+        socket.io().shutdown().await.unwrap();
+        assert!(socket.unacknowledged_bytes() <= before);
     }
 
     /// Bug 543.

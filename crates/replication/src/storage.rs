@@ -188,17 +188,17 @@ fn choose_and_read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
 }
 
 fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
-    if !disk.list()?.iter().any(|name| name == log_file::NAME) {
+    let names = disk.list()?;
+    if !names.iter().any(|name| name == log_file::NAME) {
         return Ok(None);
     }
     let (file, contents) = LogFile::open(disk)?;
     let snapshot = contents.header.snapshot.as_ref();
-    let data = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
-    if let Some(snapshot) = snapshot {
+    if let Some(name) = snapshot.map(SnapshotFile::name).filter(|name| names.contains(name)) {
         // An operator may have copied it into place a moment ago.
-        let synced = disk.open(&snapshot.name())?.sync_data();
-        synced.map_err(|error| Unread::Failed(io::Error::from(error).into()))?;
+        disk.write_back(&name).map_err(|error| Unread::Failed(error.into()))?;
     }
+    let data = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
     remove_all_but(snapshot, disk)?;
     Ok(Some((file, contents, data)))
 }
@@ -378,24 +378,31 @@ mod tests {
         }
     }
 
-    /// Bug 554.
+    /// Bugs 554 and 576.
     #[tokio::test(start_paused = true)]
     async fn a_snapshot_that_was_copied_into_place_outlasts_a_power_cut_after_the_start() {
-        let disk = MemoryDisk::new();
-        let start = || recover(Arc::new(disk.clone()), Clock::new(std::time::UNIX_EPOCH, None));
-        let Recovered { writer, snapshots, .. } = start().await.unwrap();
-        tokio::spawn(writer.run(false, Histogram::new([1.0])));
-        let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
-        let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
-        let source = Source::Leader(blake3::hash(b"state").into());
-        snapshots.store(meta, Box::new(|sink| sink.write_all(b"state")), source).await.unwrap();
-        disk.lose_power();
+        for has_failed_a_sync in [false, true] {
+            let disk = MemoryDisk::new();
+            let start = || recover(Arc::new(disk.clone()), Clock::new(std::time::UNIX_EPOCH, None));
+            let Recovered { writer, snapshots, .. } = start().await.unwrap();
+            tokio::spawn(writer.run(false, Histogram::new([1.0])));
+            let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
+            let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
+            let source = Source::Leader(blake3::hash(b"state").into());
+            snapshots.store(meta, Box::new(|sink| sink.write_all(b"state")), source).await.unwrap();
+            disk.lose_power();
 
-        disk.remove("snapshot-8").unwrap();
-        disk.open("snapshot-8").unwrap().write(0, b"state").unwrap();
-        let _running = start().await.unwrap();
-        disk.lose_power();
-        assert!(start().await.unwrap().data.is_some(), "the disk was emptied");
+            disk.remove("snapshot-8").unwrap();
+            let copy = disk.open("snapshot-8").unwrap();
+            copy.write(0, b"state").unwrap();
+            if has_failed_a_sync {
+                disk.fail_next_sync();
+                copy.sync_data().unwrap_err();
+            }
+            let _running = start().await.unwrap();
+            disk.lose_power();
+            assert!(start().await.unwrap().data.is_some(), "the disk was emptied");
+        }
     }
 
     #[tokio::test(start_paused = true)]

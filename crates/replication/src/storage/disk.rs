@@ -146,12 +146,10 @@ impl Disk for Folder {
         let file = OpenOptions::new().read(true).write(true).open(&path)?;
         // This takes any error that an earlier run left behind.
         file.sync_data().ok();
-        if !rewrite_differences(&file, open_uncached(&path).as_ref())? {
-            return Ok(());
-        }
+        rewrite_differences(&file, open_uncached(&path).as_ref())?;
         file.sync_data()?;
-        // In case the file system has still not kept those pages. Without the rewriting, ext4 may
-        // refuse to read them once they are dropped.
+        // Both steps are needed. On btrfs the comparison misses some pages, and ext4 may refuse to
+        // read pages that were dropped without being written again.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
         Ok(())
@@ -191,14 +189,14 @@ fn open_uncached(path: &Path) -> Option<File> {
 }
 
 /// Writes a file's bytes again where they are, except those that `on_disk` can be seen to have. Its
-/// holes are left too, since the disk may be nearly full. Returns whether it wrote any.
-fn rewrite_differences(file: &File, on_disk: Option<&File>) -> io::Result<bool> {
+/// holes are left too, since the disk may be nearly full.
+fn rewrite_differences(file: &File, on_disk: Option<&File>) -> io::Result<()> {
     let (mut cached, mut stored) = (vec![0; CHUNK_BYTES], vec![0; CHUNK_BYTES + PAGE_BYTES]);
     let aligned = stored.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-    let (stored, mut end, mut has_written) = (&mut stored[aligned..], 0, false);
+    let (stored, mut end) = (&mut stored[aligned..], 0);
     loop {
         let start = match seek(file, SeekFrom::Data(end)) {
-            Err(Errno::NXIO) => return Ok(has_written),
+            Err(Errno::NXIO) => return Ok(()),
             start => start?,
         };
         end = seek(file, SeekFrom::Hole(start))?.min(start + CHUNK_BYTES as u64);
@@ -208,7 +206,6 @@ fn rewrite_differences(file: &File, on_disk: Option<&File>) -> io::Result<bool> 
         let length = on_disk.and_then(|it| it.read_at(pages, start).ok()).unwrap_or(0);
         if !pages[..length].starts_with(cached) {
             file.write_all_at(cached, start)?;
-            has_written = true;
         }
     }
 }
@@ -237,6 +234,31 @@ mod tests {
         bytes
     }
 
+    /// Bug 575. The comparison cannot see every difference on every file system.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_file_leaves_the_cache_although_no_difference_was_seen() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("log");
+        let fetched = || {
+            let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            counts.lines().find(|line| line.starts_with("read_bytes")).map(str::to_owned)
+        };
+        let is_read_from_the_disk = || {
+            let before = fetched();
+            fs::read(&path).unwrap();
+            fetched() != before
+        };
+        fs::write(&path, vec![7; 8 << 20]).unwrap();
+        let file = File::open(&path).unwrap();
+        file.sync_all().unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        // A file system in memory has no cache to leave.
+        let has_a_cache = is_read_from_the_disk();
+        Folder::new(folder.path()).write_back("log").unwrap();
+        assert!(is_read_from_the_disk() || !has_a_cache);
+    }
+
     /// Bugs 553 and 567. Only a privileged test could make a real sync fail, so a second file stands
     /// for what is on the disk.
     #[test]
@@ -246,7 +268,7 @@ mod tests {
         for (on_disk, needs_writing) in disks.iter().zip([true, true, true, false]) {
             let file = sparse(1);
             let (bytes, blocks) = (bytes_of(&file), file.metadata().unwrap().blocks());
-            assert_eq!(rewrite_differences(&file, on_disk.as_ref()).unwrap(), needs_writing);
+            rewrite_differences(&file, on_disk.as_ref()).unwrap();
             let after = file.metadata().unwrap();
             assert_eq!(after.modified().unwrap() > UNIX_EPOCH, needs_writing);
             assert!(bytes_of(&file) == bytes);

@@ -208,7 +208,8 @@ impl Disk for MemoryDisk {
         if file.is_unreadable {
             return Err(io::Error::other("its pages cannot be read"));
         }
-        if file.behind_cache.take().is_some() {
+        file.behind_cache = None;
+        if !drive.ignores_syncs {
             file.sync();
         }
         Ok(())

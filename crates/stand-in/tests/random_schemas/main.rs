@@ -116,6 +116,8 @@ fn a_dot_or_a_space_allows_only_what_it_does_in_javascript() {
     allows("^a.$", &[r#""a\"""#, r#""a\r""#, r#""a\n""#, "\"a\u{2028}\"", "\"a\u{2029}\""]);
     allows(r"^(.|\r)$", &[r#""\r""#, r#""\n""#]);
     allows("^(?s:.)$", &[r#""\n""#]);
+    allows("^(?is:.).$", &[r#""\na""#, r#""\n\r""#]);
+    allows(r"^\(?s.$", &[r#""sa""#, r#""s\r""#]);
     allows(r"^\s$", &[r#""\t""#, "\"\u{85}\""]);
     allows(r"^\S$", &["\"é\"", "\"\u{feff}\""]);
     allows(r#"^[^\s"]$"#, &["\"é\"", "\"\u{feff}\"", r#""\"""#]);
@@ -318,6 +320,8 @@ fn an_excluded_whole_number_stays_excluded_in_a_short_range() {
 #[test]
 fn what_cannot_be_enforced_is_refused_by_its_keyword() {
     let large = (1_u64 << 53) + 1;
+    let nested =
+        json!({"$id": "urn:inner", "$ref": "#/$defs/a~1b", "$defs": {"a/b": {"const": 1}}});
     for (schema, keyword) in [
         (json!({"type": "object", "minProperties": 2}), "`minProperties`"),
         (json!({"type": "integer", "minimum": large, "maximum": large + 1}), "`minimum`"),
@@ -326,6 +330,7 @@ fn what_cannot_be_enforced_is_refused_by_its_keyword() {
         (json!({"enum": [[large]]}), "`enum`"),
         (json!({"multipleOf": 0.9_f64.next_down()}), "`multipleOf`"),
         (json!({"$ref": "#/$defs/a~1b", "$defs": {"a/b": {"const": 1}, "a~1b": {}}}), "`$ref`"),
+        (json!({"$defs": {"a~1b": {}}, "items": nested}), "`$ref`"),
         (json!({"$ref": "#/$defs/a%20b", "$defs": {"a b": {"const": 1}, "a%20b": {}}}), "`$ref`"),
     ] {
         let error = prepare(&schema).unwrap_err();

@@ -1,7 +1,9 @@
 //! Adjusting patterns and formats, where llguidance would allow strings that they do not.
 
 use regex_syntax::ast::parse::Parser;
-use regex_syntax::ast::{Ast, ClassSet, ClassSetBinaryOpKind, ClassSetItem, Span, Visitor, visit};
+use regex_syntax::ast::{
+    Ast, ClassSet, ClassSetBinaryOpKind, ClassSetItem, Flag, Flags, Span, Visitor, visit,
+};
 use serde_json::{Map, Value, json};
 
 /// When llguidance writes a class as JSON, and the class holds every control character, it adds `\"`
@@ -69,12 +71,10 @@ fn narrow_key(pattern: &str) -> String {
 
 /// Narrows each class that would allow too much. One with `\s` or `\S` loses `spaces`.
 fn narrow_classes(pattern: &str, spaces: &str) -> String {
-    // The flag `s` asks for a dot that matches everything.
-    let keeps_dots = pattern.contains("(?s");
     replace_classes(pattern, |syntax, class| {
         let mut left_out = String::new();
         match syntax? {
-            Ast::Dot(_) => return (!keeps_dots).then(|| DOT.into()),
+            Ast::Dot(_) => return Some(DOT.into()),
             syntax if is_widened(syntax) => left_out += &format!(r"\x{:02x}", LEFT_OUT as u8),
             _ => {}
         }
@@ -93,7 +93,13 @@ fn replace_classes(
     replace: impl Fn(Option<&Ast>, &str) -> Option<String>,
 ) -> String {
     let text = llguidance::regex_to_lark(pattern, "dw");
-    let visitor = Replacing { text: &text, replace, copy: String::new(), copied_bytes: 0 };
+    let visitor = Replacing {
+        text: &text,
+        replace,
+        copy: String::new(),
+        copied_bytes: 0,
+        keeps_dots: vec![false],
+    };
     let replaced = Parser::new().parse(&text).ok().and_then(|it| visit(&it, visitor).ok());
     replaced.unwrap_or_else(|| pattern.into())
 }
@@ -104,6 +110,9 @@ struct Replacing<'a, F> {
     replace: F,
     copy: String,
     copied_bytes: usize,
+    /// Whether the flag `s` is set, in the whole pattern and in each group that is open. It asks for
+    /// a dot that matches everything, so such a dot is left alone.
+    keeps_dots: Vec<bool>,
 }
 
 impl<F: Fn(Option<&Ast>, &str) -> Option<String>> Replacing<'_, F> {
@@ -123,9 +132,28 @@ impl<F: Fn(Option<&Ast>, &str) -> Option<String>> Visitor for Replacing<'_, F> {
     type Err = ();
 
     fn visit_pre(&mut self, syntax: &Ast) -> Result<(), ()> {
-        use Ast::{ClassBracketed, ClassPerl, ClassUnicode, Dot, Literal};
-        if let Literal(_) | Dot(_) | ClassPerl(_) | ClassUnicode(_) | ClassBracketed(_) = syntax {
-            self.offer(Some(syntax), syntax.span());
+        let keeps_dots = self.keeps_dots.last_mut().ok_or(())?;
+        let state = |flags: &Flags| flags.flag_state(Flag::DotMatchesNewLine);
+        match syntax {
+            Ast::Flags(set) => *keeps_dots = state(&set.flags).unwrap_or(*keeps_dots),
+            Ast::Group(group) => {
+                let within = group.flags().and_then(state).unwrap_or(*keeps_dots);
+                self.keeps_dots.push(within);
+            }
+            Ast::Dot(_) if *keeps_dots => {}
+            Ast::Dot(_)
+            | Ast::Literal(_)
+            | Ast::ClassPerl(_)
+            | Ast::ClassUnicode(_)
+            | Ast::ClassBracketed(_) => self.offer(Some(syntax), syntax.span()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn visit_post(&mut self, syntax: &Ast) -> Result<(), ()> {
+        if let Ast::Group(_) = syntax {
+            self.keeps_dots.pop();
         }
         Ok(())
     }

@@ -72,9 +72,10 @@ fn look_up<'a>(resource: &'a Value, reference: &str) -> Option<&'a Value> {
 
 /// llguidance does not undo the escapes in a `$ref`, so it may find another schema than the one meant.
 pub(super) fn fault(root: &Value, schema: &Map<String, Value>) -> Option<String> {
-    let reference = schema.get("$ref")?.as_str()?;
+    let reference = schema.get("$ref")?.as_str().filter(|it| it.contains(['~', '%']))?;
     let pointer = percent_decode_str(reference.strip_prefix('#')?).decode_utf8().ok()?;
-    let is_meant = std::ptr::eq(look_up(root, reference)?, root.pointer(&pointer)?);
+    let found = look_up(root, reference)?;
+    let is_meant = root.pointer(&pointer).is_some_and(|meant| std::ptr::eq(found, meant));
     (!is_meant).then(|| "a `$ref` with an escape, such as `~1` or `%20`, is not supported".into())
 }
 
