@@ -405,6 +405,7 @@ since changed; [a table below](#old-words) translates them.
 - [576](bug-576-copied-snapshot-after-a-failed-sync.md): a copied snapshot was lost if its first sync failed.
 - [577](bug-577-fin-is-counted-as-a-byte.md): over TLS, an unstored response was kept for the grace if its client closed the connection.
 - [578](bug-578-flags-and-escapes-are-misread.md): two rare schemas still got replies that did not fit.
+- [579](bug-579-idle-connection-looks-open.md): an idle connection looked open after the gateway had stopped reading it.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -26,3 +26,7 @@ Two older tests expected the erasure that was this bug, since a dead gateway and
 ## Cost
 If a gateway dies unseen, and its client then leaves a repeat unfinished and does not return, the response is kept for `--retention`. That is a further case of [bug 389](bug-389-given-up-repeat-begins-no-grace.md).
 A response that an overtaken reader has been sent is kept for `--grace`. The ledger's state has changed.
+
+## Independent check
+With real processes, every first client got its exact text in 52 cases, with up to 20 hedged requests. In two runs under 36 faults, with 2,240 responses, the only erasures under a waiting repeat were 19 of bug 472.
+The tester judged that the changed tests had demanded this bug, and are as strict now. One test that the fix of bug 472 had weakened, `a_repeat_voids_the_erasure_that_it_overtakes`, has its old case again.

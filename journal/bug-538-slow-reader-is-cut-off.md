@@ -24,3 +24,5 @@ One system call a second for each connection whose buffer is full.
 
 ## Independent check
 With real processes, the Python SDK got whole replies at 5 and 10 tokens a second. Readers that took nothing were cut off after 63 to 67 s.
+
+A second tester confirmed with real sockets that the first version of the test was wrong, and that the present one is as strict.

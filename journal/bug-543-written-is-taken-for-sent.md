@@ -25,3 +25,7 @@ After the fix, the tester's case gave the whole reply in 3 runs of 3. With real 
 ## Cost
 Such a response is erased a round trip later, and up to 0.1 s after that. If its client has vanished, it is kept for 60 s and then for `--grace`. It is also kept for `--grace` if the client reads all of it and resets the connection
 before acknowledging the end. Asking the kernel takes one call in `unsafe` code (`link/src/sockets.rs`). Only Linux is asked, so elsewhere a response counts as sent once the kernel has it.
+
+## Independent check
+With real processes, about 140 responses were kept or erased as documented, through dropped paths, resets, stops and kills. The check found bugs 577 and 579.
+It left two leads: pipelined responses on a dead path each wait their own 60 s, and a response that is unacknowledged in the last second of `--drain` may be kept for `--retention`.

@@ -1,7 +1,7 @@
 # Bug 554: a snapshot that an operator had copied into place was never synced
 
 ## How it showed
-It was a lead that an independent tester of the core had no time for. A test on a simulated disk confirmed it, and it was not run with real processes.
+It was a lead that an independent tester of the core had no time for. A test on a simulated disk confirmed it.
 An operator [brings back a ledger](../docs/runbooks.md#draftmeshledgergivenup) with `cp`, or moves a data folder, and starts the anchor. If its machine lost power before the kernel had written the copy, the anchor found its snapshot corrupt, and emptied its disk.
 
 ## Cause
@@ -15,3 +15,6 @@ An anchor syncs its snapshot when it starts, with the care that [bug 576](bug-57
 
 ## Cost
 A start takes one more sync.
+
+## Independent check
+With real processes, a copy, a start and a power cut emptied all three disks without the fix, and none in three runs with it. The check found bug 576.

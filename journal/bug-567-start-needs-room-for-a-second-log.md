@@ -12,3 +12,6 @@ The log is also read with `O_DIRECT`, which passes the cache by, and only a mega
 
 ## Test
 `a_file_is_written_again_only_if_the_disk_is_not_seen_to_have_it` fails if everything is written.
+
+## Independent check
+With real processes, the first case served within 2.6 s and took at most 1 MiB. With a log of 121 MiB on a disk of 125 MB/s, a restart took about 3.7 s longer than before the fix of bug 520. The check found [bug 575](bug-575-failed-sync-on-btrfs.md).

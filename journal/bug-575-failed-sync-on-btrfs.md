@@ -1,7 +1,7 @@
 # Bug 575: on btrfs, a failed sync lost the ledger again
 
 ## How it showed
-An independent tester of the fix of [bug 567](bug-567-start-needs-room-for-a-second-log.md) made one write fail under each of three anchors on btrfs. After a restart and then an orderly reboot, all three emptied their disks, in two runs of two.
+An independent tester of the fix of [bug 567](bug-567-start-needs-room-for-a-second-log.md) made one write fail under each of three anchors on btrfs. After a restart and then an orderly reboot, all three emptied their disks, in four runs of seven. On ext4 with `data=journal` they did so in four of four.
 That is [bug 520](bug-520-restart-after-a-failed-sync.md). A shortcut in the fix of bug 567 had brought it back, and the builds before that shortcut lost nothing.
 
 ## Cause

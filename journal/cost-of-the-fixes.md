@@ -46,7 +46,7 @@ Some costs show only under other loads:
 - Below about 5.5 Gbit/s between anchors, standbys prefill ahead. At 0.8 Gbit/s that slowed replies by about 30% in a simulation.
 - An anchor that has lost power [prefills while it waits for a quorum](bug-75-long-pause-after-forced-recovery.md), and about half of that work is wasted.
 - With `--trust-disk`, each commit is synced twice. That was not timed.
-- An anchor that starts [compares its log with what is on the disk, and reads it from there](bug-520-restart-after-a-failed-sync.md#cost).
+- An anchor that starts [compares its log with what is on the disk, and reads it from there](bug-520-restart-after-a-failed-sync.md#cost). So it does with its snapshot. With a log of 121 MiB on a disk of 125 MB/s, a restart took about 3.7 s longer.
 - A gateway's first read of an unfinished response's events [waits for a commit](bug-200-reader-is-not-a-holder.md).
   So do [later reads](bug-216-read-of-events-leaves-the-grace-running.md), unless it runs in the background, and a read that is refused still starts its grace again.
 - A chat with the operator's system prompt, and a use of the tokenizer, first wait for a round trip to the leader.

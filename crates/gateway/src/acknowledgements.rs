@@ -3,6 +3,7 @@
 //! A write only puts bytes in the kernel's buffer. If the path to the client has failed, they stay there
 //! while the client repeats its request through another gateway, so the response must not be erased yet.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -33,6 +34,7 @@ struct Outgoing {
     written_bytes: u64,
     /// The receipts of responses whose last bytes may still be in the buffers of hyper or TLS.
     unflushed: Vec<Receipt>,
+    has_had_a_receipt: bool,
 }
 
 /// The receipt of a response that lies within the first so many bytes of its connection.
@@ -49,7 +51,12 @@ struct CountedWrites {
 
 impl Acknowledgements {
     pub(crate) fn new(socket: Box<dyn Socket>) -> Self {
-        Self(Arc::new(Mutex::new(Outgoing { socket, written_bytes: 0, unflushed: Vec::new() })))
+        Self(Arc::new(Mutex::new(Outgoing {
+            socket,
+            written_bytes: 0,
+            unflushed: Vec::new(),
+            has_had_a_receipt: false,
+        })))
     }
 
     /// The connection to serve, and the work of confirming its receipts. That ends when the connection has
@@ -72,7 +79,16 @@ impl Acknowledgements {
 
     /// Takes the receipt of a response that hyper has been given to its end.
     pub(crate) fn expect(&self, receipt: Receipt) {
-        self.outgoing().unflushed.push(receipt);
+        let mut outgoing = self.outgoing();
+        outgoing.unflushed.push(receipt);
+        outgoing.has_had_a_receipt = true;
+    }
+
+    /// Tells the client that no more will be served, in case a receipt keeps the socket open.
+    pub(crate) async fn shut_down(&self) {
+        if self.outgoing().has_had_a_receipt {
+            poll_fn(|context| self.outgoing().io().poll_shutdown(context)).await.ok();
+        }
     }
 
     async fn is_acknowledged_in_time(&self, end: u64, stopping: &CancellationToken) -> bool {

@@ -116,7 +116,9 @@ impl Server {
                 return Ok(());
             };
             let (io, router) = accepted??;
-            serve_http(io, router, &client, &acknowledgements, shutdown).await
+            let ended = serve_http(io, router, &client, &acknowledgements, shutdown).await;
+            acknowledgements.shut_down().await;
+            ended
         };
         tokio::select! {
             biased;

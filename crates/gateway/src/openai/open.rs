@@ -119,6 +119,7 @@ pub(super) async fn open(
     choice: WhichChoice,
 ) -> Result<Reply, ApiError> {
     let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
+    let is_later = matches!(choice, WhichChoice::Later { .. });
     let pay = move |committed| async move {
         let unpaid = choice.unpaid(committed);
         // Only a request with an idempotency key can find earlier tokens to read again. Any other
@@ -130,7 +131,7 @@ pub(super) async fn open(
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
         // The model has changed since the first choice. The client's next try will have a new id.
-        Refusal::Erased if !reading.repeatable => Refusal::Unavailable.into(),
+        Refusal::Erased if is_later && !reading.repeatable => Refusal::Unavailable.into(),
         Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
         refusal => refusal.into(),
     })??;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use protocol::serving::{FromGateway, Sent, StreamAction};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use crate::rig::{FINISHED, Ledger, Path, Response, Rig};
@@ -91,4 +92,22 @@ async fn an_unstored_response_is_kept_for_a_client_that_has_not_read_what_was_ac
     sleep(SECOND).await;
     ledger.settle(&mut rig).await;
     assert_eq!(ledger.streams.len(), 1, "the response was erased");
+}
+
+/// Bug 579.
+#[tokio::test(start_paused = true)]
+async fn an_idle_connection_is_closed_although_its_response_has_not_been_acknowledged() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    rig.network.set_path(DROPS_THE_LAST_BYTE);
+    let (mut connection, body) = (rig.connect().await.unwrap(), body(false).to_string());
+    let headers = "host: gateway\r\nauthorization: Bearer key\r\nidempotency-key: k";
+    let length = body.len();
+    let request =
+        format!("{CREATE} HTTP/1.1\r\n{headers}\r\ncontent-length: {length}\r\n\r\n{body}");
+    connection.write_all(request.as_bytes()).await.unwrap();
+    assert_eq!(report_within(31 * SECOND, &mut ledger, &mut rig).await, None);
+    let mut response = String::new();
+    let closed = timeout(SECOND, connection.read_to_string(&mut response)).await;
+    assert!(closed.is_ok(), "the connection still looks open");
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
 }

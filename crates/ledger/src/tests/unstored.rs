@@ -70,7 +70,8 @@ fn a_repeat_voids_the_erasure_that_it_overtakes() {
     detach(&mut cluster, 1, Sent::Part);
     cluster.run(GRACE, &[0, 1, 2]);
     let (erasure, before) = (cluster.plan(TICK), cluster.state.clone());
-    let repeats: [fn(&mut Cluster); 2] = [
+    let repeats: [fn(&mut Cluster); 3] = [
+        |cluster| _ = cluster.open(&opening(1)).unwrap(),
         |cluster| ask(cluster, OPENER, 2),
         |cluster| _ = cluster.act(1, StreamAction::Hold(OPENER, Some(ReaderId(2)))),
     ];

@@ -255,6 +255,8 @@ mod tests {
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
         // A file system in memory has no cache to leave.
         let has_a_cache = is_read_from_the_disk();
+        let flags = open_uncached(&path).map(|it| rustix::fs::fcntl_getfl(it).unwrap());
+        assert!(flags.is_none_or(|it| it.contains(rustix::fs::OFlags::DIRECT)));
         Folder::new(folder.path()).write_back("log").unwrap();
         assert!(is_read_from_the_disk() || !has_a_cache);
     }
@@ -272,7 +274,7 @@ mod tests {
             let after = file.metadata().unwrap();
             assert_eq!(after.modified().unwrap() > UNIX_EPOCH, needs_writing);
             assert!(bytes_of(&file) == bytes);
-            assert!(after.blocks() < blocks + (16 << 20) / 512, "the holes were filled");
+            assert!(after.blocks() < 2 * blocks, "the holes were filled");
         }
     }
 }
