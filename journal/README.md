@@ -401,6 +401,9 @@ since changed; [a table below](#old-words) translates them.
 - [569](bug-569-selective-peers-slow-short-replies.md) (open): peers that fail one chat in four slow short replies to long prompts.
 - [570](bug-570-first-request-gets-410.md): a first request with several choices could get 410.
 - [571](bug-571-refused-repeat-starts-its-choices-later.md): a repeat that had been refused started its choices long afterwards.
+- [572](bug-572-edited-setting-keeps-the-old-model-out.md): if a setting had been edited too, a new model that would not start was never changed back.
+- [573](bug-573-absent-anchor-keeps-the-old-folder.md): an anchor that was down during a change of settings kept the former draft model.
+- [574](bug-574-repeated-order-drops-its-draft-model.md): repeating a change of model dropped the draft model that came with it.
 - [575](bug-575-failed-sync-on-btrfs.md): on btrfs, a failed sync lost the ledger again.
 - [576](bug-576-copied-snapshot-after-a-failed-sync.md): a copied snapshot was lost if its first sync failed.
 - [577](bug-577-fin-is-counted-as-a-byte.md): over TLS, an unstored response was kept for the grace if its client closed the connection.

@@ -10,8 +10,9 @@ A model's fingerprint depends on its files and on two settings, `chat-template` 
 After a crash it loaded the edited ones, and the ledger refused it, since the old model had a reply to finish.
 
 ## Fix
-When another model has passed its trial, the anchor writes the settings that it runs with, including the template's text, to `old-settings` in its models' folder. If it is later refused, and
-the cluster serves the model that those settings belong to, it restarts itself with them and logs a warning. The restart that completes the change uses the edited settings, and the file is deleted
+When another model has passed its trial, the anchor writes the settings that it runs with, including the template's text, to `old-settings` in its models' folder. If it restarts, it
+loads the old files with those settings and logs a warning. (At first it did so only after a refusal, which left bugs [572](bug-572-edited-setting-keeps-the-old-model-out.md) and [573](bug-573-absent-anchor-keeps-the-old-folder.md).)
+The restart that completes the change uses the edited settings, and the file is deleted
 with the old model. The ledger still checks the fingerprint at each start.
 
 An anchor that restarts after the edit but before the trial is refused as before, and says to restore the setting. No change has been ordered then.
@@ -21,7 +22,7 @@ An anchor that restarts after the edit but before the trial is refused as before
 In the tester's cases, with one anchor and with three, the reply now finishes and the change follows.
 
 ## Cost
-Such an anchor loads its model twice before it serves. If a trial passed and no order followed, an anchor that restarts goes on with the former settings, and only its log says so.
+If a trial passed and no order followed, an anchor that restarts goes on with the former settings, and only its log says so.
 
 ## Independent check
 The change completed after repeated kills of one, two and three anchors. The check found bugs 572 and 573.

@@ -68,7 +68,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
 - A change to another vocabulary [takes 2 s longer](bug-527-new-vocabulary-erases-an-undelivered-reply.md#cost), and also waits for a gateway that fell silent or exited around the end of a reply.
   It then [refuses requests for `--grace` more](bug-564-new-vocabulary-cuts-the-grace-short.md#cost), counted from when the last gateway has caught up. That is 32 s after the last reply by default.
 - A change of model that has waited for an absent anchor [refuses requests twice](bug-546-hung-voter-has-requests-refused.md#cost), since the old model serves in between.
-- [`draftmesh draft-model` is refused](bug-547-change-of-model-undoes-a-draft-model.md#cost) during a change of model. An anchor that crashes during a change of settings [loads its model twice](bug-548-crash-during-a-change-of-settings.md#cost).
+- [`draftmesh draft-model` is refused](bug-547-change-of-model-undoes-a-draft-model.md#cost) during a change of model. An anchor that misses a change of settings [loads a model twice](bug-573-absent-anchor-keeps-the-old-folder.md#cost). After a change that failed, anchors [keep the former settings](bug-572-edited-setting-keeps-the-old-model-out.md#cost).
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.
 - A gateway that cannot reach a quorum gives 503 for the lists of models and keys, the page's settings, and keys that it has never heard of.
 - The record that a chat is private is never dropped early. So a few accounts, or one patron behind a proxy, can have new private chats refused for up to a day.

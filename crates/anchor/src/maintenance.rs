@@ -238,8 +238,15 @@ impl Maintenance {
             );
         }
         let (model, vocabulary) = protocol::decode(&tried.stdout)?;
-        let [old_draft, draft] = [&folder.current(), staged.path()].map(|it| it.join(DRAFT_MODEL));
-        if vocabulary == self.vocabulary && old_draft.exists() && !draft.exists() {
+        // The repeat of an order that is waiting keeps the draft model which that order brought.
+        let inherits_from = if model != self.model && self.ledger.intended_model() == Some(model) {
+            Some(folder.tried(model))
+        } else {
+            (vocabulary == self.vocabulary).then(|| folder.current())
+        };
+        let draft = staged.path().join(DRAFT_MODEL);
+        let old_draft = inherits_from.map(|it| it.join(DRAFT_MODEL));
+        if let Some(old_draft) = old_draft.filter(|it| it.exists() && !draft.exists()) {
             fs::hard_link(old_draft, draft)?;
         }
         if model != self.model {

@@ -6,7 +6,7 @@
 //! 5f0c.../draft.gguf        the draft model
 //! 91ab.../                  a model that has been tried, named by its fingerprint
 //! changing                  a note that is kept, with the old model, until most anchors have the new one
-//! old-settings              the old model's settings, from the trial of a new one until the same time
+//! old-settings              the old model's settings, from the trial of a new one until that has replaced it
 //! ```
 
 use std::fs::{self, File};
@@ -112,11 +112,15 @@ impl ModelFolder {
         self.write(OLD_SETTINGS, &protocol::encode(&(model, settings)))
     }
 
-    /// The settings of `model`, if they were kept for a change that has not finished.
-    pub fn old_settings(&self, model: Fingerprint) -> Option<ModelSettings> {
+    /// The settings to load the current files with, if those are the old model's. Edited settings
+    /// belong to the files that were tried with them.
+    pub fn old_settings(&self) -> Option<ModelSettings> {
         let bytes = fs::read(self.0.join(OLD_SETTINGS)).ok()?;
         let (kept_for, settings): (Fingerprint, _) = protocol::decode(&bytes).ok()?;
-        (kept_for == model).then_some(settings)
+        let Some(change) = self.change() else { return Some(settings) };
+        // They may also be the new model's, if a third one has been tried since.
+        let folder = if kept_for == change.old_model { change.old } else { change.new };
+        (self.current().read_link().ok()? == folder).then_some(settings)
     }
 
     /// Makes `folder` the current one, and deletes all other models and unfinished uploads.
@@ -167,7 +171,10 @@ impl ModelFolder {
     pub fn finish_change(&self) -> io::Result<()> {
         let Some(Change { old, new, .. }) = self.change() else { return Ok(()) };
         let unused = if self.current().read_link()? == old { new } else { old };
-        fs::remove_file(self.0.join(OLD_SETTINGS)).ok();
+        // A model that has come back still needs its settings, since the operator has edited them.
+        if self.old_settings().is_none() {
+            fs::remove_file(self.0.join(OLD_SETTINGS)).ok();
+        }
         fs::remove_file(self.0.join(CHANGING))?;
         File::open(&self.0)?.sync_all()?;
         let unused = self.0.join(unused);

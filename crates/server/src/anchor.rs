@@ -31,10 +31,6 @@ use cli::{scraping, shared_memory, stop};
 
 use crate::self_draft;
 
-/// The environment variable with which an anchor that restarts itself names the model whose
-/// [old settings](ModelFolder::old_settings) it is to use.
-const OLD_SETTINGS_OF: &str = "DRAFTMESH_OLD_SETTINGS_OF";
-
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
 pub(crate) struct Flags {
@@ -167,8 +163,7 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     }
     flags.count_start()?;
     flags.find_models()?;
-    let reverted_to = std::env::var(OLD_SETTINGS_OF).ok().and_then(|model| model.parse().ok());
-    flags.resolve_model_settings(reverted_to)?;
+    flags.resolve_model_settings()?;
     if let Err(error) = flags.name_new_pilot() {
         tracing::warn!("cannot give this pilot's cluster an id of its own: {error:#}");
     }
@@ -179,30 +174,20 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     let ended = runtime.block_on(run(flags));
     // A thread may be stuck in a write to a disk that hangs.
     runtime.shutdown_timeout(Duration::from_secs(1));
-    let mut revert_to = None;
     match (ended.as_ref().err().and_then(|error| error.downcast_ref()), folder) {
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }
         (Some(&anchor::Error::OtherModel { own, served }), Some(folder)) => {
-            if folder.begin_change(own, served).context("cannot change to the new model")? {
-                tracing::info!("restarting, with the cluster's new model");
-            } else if reverted_to != Some(served) && folder.old_settings(served).is_some() {
-                tracing::warn!(
-                    "restarting, with the model's former settings, since the cluster still serves \
-                     those; the edited ones take effect when `draftmesh model` has finished"
-                );
-                revert_to = Some((OLD_SETTINGS_OF, served.to_string()));
-            } else {
+            if !folder.begin_change(own, served).context("cannot change to the new model")? {
                 return ended;
             }
+            tracing::info!("restarting, with the cluster's new model");
         }
         _ => return ended,
     }
     cli::log::flush();
-    let mut restart = Command::new(program?);
-    restart.args(std::env::args_os().skip(1)).env_remove(OLD_SETTINGS_OF).envs(revert_to);
-    let error = restart.exec();
+    let error = Command::new(program?).args(std::env::args_os().skip(1)).exec();
     Err(error).context("cannot restart; start this anchor again")
 }
 
@@ -260,10 +245,17 @@ impl Flags {
     }
 
     /// Reads the chat template once, so that the anchor knows what it has loaded however the file is
-    /// edited later. If `reverted_to` names a model, its old settings replace those that were given.
-    fn resolve_model_settings(&mut self, reverted_to: Option<Fingerprint>) -> Result<()> {
-        let (folder, choice) = (self.model_folder.as_ref(), &mut self.choice);
-        if let Some(old) = reverted_to.and_then(|model| folder?.old_settings(model)) {
+    /// edited later. Any [old settings](ModelFolder::old_settings) replace those that were given.
+    fn resolve_model_settings(&mut self) -> Result<()> {
+        let choice = &mut self.choice;
+        if let Some(old) = self.model_folder.as_ref().and_then(ModelFolder::old_settings) {
+            let template = choice.read_template().unwrap_or_default();
+            if (choice.context_tokens, &template) != (old.context_tokens, &old.chat_template) {
+                tracing::warn!(
+                    "loading the model with its former settings; the edited ones take effect when \
+                     `draftmesh model` has finished"
+                );
+            }
             choice.context_tokens = old.context_tokens;
             (choice.chat_template, choice.template_text) = (None, old.chat_template);
         } else if choice.model.is_some() {

@@ -173,11 +173,16 @@ async fn a_change_of_model_lets_the_replies_that_are_running_reach_their_end() {
 /// Orders a change to the small model, which waits for a reply. Returns the command and the reply.
 async fn waiting_change(pilot: &Server, key: &str) -> (Child, HeldReply) {
     let reply = HeldReply::at(pilot, key).await;
-    let mut change = pilot.command(&format!("model {}", small_model()));
+    (waiting_order(pilot, &small_model()).await, reply)
+}
+
+/// Starts `draftmesh model ARGUMENTS`, and returns it once it waits for a reply.
+async fn waiting_order(server: &Server, arguments: &str) -> Child {
+    let mut change = server.command(&format!("model {arguments}"));
     let mut change = change.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(change.stdout.as_mut().unwrap()).lines();
     while !lines.next_line().await.unwrap().unwrap().contains("has yet to finish") {}
-    (change, reply)
+    change
 }
 
 #[tokio::test]
@@ -366,4 +371,78 @@ async fn a_change_of_settings_carries_on_although_the_anchor_crashes_while_it_wa
     }
     let models = pilot.path("/var/lib/draftmesh-models");
     until(async || models.read_dir().unwrap().count() == 2).await;
+}
+
+/// Bug 572.
+#[tokio::test]
+async fn the_old_model_comes_back_with_its_settings_if_the_new_one_will_not_start() {
+    let (mut pilot, key) = pilot_with(&format!("--model {}", small_model())).await;
+    let (other, mut bytes) = (pilot.path("/other.gguf"), fs::read(small_model()).unwrap());
+    bytes[90_000_000] ^= 1;
+    fs::write(&other, bytes).unwrap();
+    add_setting(&pilot, "context-tokens = 4096");
+    let reply = HeldReply::at(&pilot, &key).await;
+    let mut change = waiting_order(&pilot, other.to_str().unwrap()).await;
+    let folders = pilot.path("/var/lib/draftmesh-models").read_dir().unwrap();
+    let mut files = folders.map(|it| it.unwrap().path().join("other.gguf"));
+    let tried = files.find(|it| it.exists()).unwrap();
+    fs::write(&tried, "damaged").unwrap();
+    reply.cancel(&pilot, &key).await;
+
+    let mut failures = 0;
+    until(async || {
+        if pilot.anchor.as_mut().unwrap().try_wait().unwrap().is_some() {
+            failures += 1;
+            assert!(failures < 6, "it never goes back");
+            pilot.anchor = pilot.command("anchor").spawn().ok();
+        }
+        change.try_wait().unwrap().is_some()
+    })
+    .await;
+    let refusal = String::from_utf8(change.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(refusal.contains("called off"), "{refusal}");
+    until(async || !tried.exists()).await;
+
+    // The setting is still edited, and that must not keep the anchor out after a crash.
+    pilot.anchor.take().unwrap().kill().await.unwrap();
+    let mut anchor = pilot.command("anchor").spawn().unwrap();
+    tokio::select! {
+        () = until(async || pilot.metric("draftmesh_serving").await == 1.0) => {}
+        status = anchor.wait() => panic!("the anchor has exited: {status:?}"),
+    }
+}
+
+const CURRENT_DRAFT_MODEL: &str = "/var/lib/draftmesh-models/current/draft.gguf";
+
+/// Bug 573.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_anchor_that_was_down_during_a_change_of_settings_takes_the_files_that_came_with_it() {
+    let model = small_model();
+    let mut servers = cluster(&format!("--model {model}")).await;
+    let key = servers[0].run("secrets add DIR api-key catalogue").await;
+    until(async || servers[0].answers(&key).await == 200).await;
+    servers.iter().for_each(|server| add_setting(server, "context-tokens = 4096"));
+    let reply = HeldReply::at(&servers[0], &key).await;
+    let mut change = waiting_order(&servers[0], &format!("{model} --draft-model {model}")).await;
+    servers[2].anchor.take().unwrap().kill().await.unwrap();
+    reply.cancel(&servers[0], &key).await;
+    until(async || servers[0].path(CURRENT_DRAFT_MODEL).exists()).await;
+
+    servers[2].anchor = servers[2].command("anchor").spawn().ok();
+    assert!(timeout(TIMEOUT, change.wait()).await.unwrap().unwrap().success());
+    assert!(servers[2].path(CURRENT_DRAFT_MODEL).exists(), "it has kept the old files");
+}
+
+/// Bug 574.
+#[tokio::test]
+async fn repeating_an_order_keeps_the_draft_model_that_came_with_it() {
+    let ((pilot, key), model) = (pilot().await, small_model());
+    let reply = HeldReply::at(&pilot, &key).await;
+    let first = waiting_order(&pilot, &format!("{model} --draft-model {model}")).await;
+    let second = waiting_order(&pilot, &model).await;
+    reply.cancel(&pilot, &key).await;
+    for mut change in [first, second] {
+        assert!(timeout(TIMEOUT, change.wait()).await.unwrap().unwrap().success());
+    }
+    assert!(pilot.path(CURRENT_DRAFT_MODEL).exists(), "the draft model is lost");
 }
