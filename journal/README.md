@@ -409,6 +409,9 @@ since changed; [a table below](#old-words) translates them.
 - [577](bug-577-fin-is-counted-as-a-byte.md): over TLS, an unstored response was kept for the grace if its client closed the connection.
 - [578](bug-578-flags-and-escapes-are-misread.md): two rare schemas still got replies that did not fit.
 - [579](bug-579-idle-connection-looks-open.md): an idle connection looked open after the gateway had stopped reading it.
+- [580](bug-580-gateway-falls-silent-while-fetching.md): a new vocabulary erased the replies of a gateway that fell silent while it was behind.
+- [581](bug-581-reads-hold-a-change-up.md): any caller could hold a change of vocabulary up, while all requests were refused.
+- [582](bug-582-health-hides-resumes.md) (open): a load balancer that asks `/health` keeps clients from resuming.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -12,7 +12,7 @@ Each broke D12 in [the list](../docs/verdicts.md).
 The change waited for gateways and not for clients. A reply counted as delivered once its gateway had been heard for 2 s, even if no one was reading it.
 
 ## Fix
-The leader completes a change to another vocabulary only when `--grace` has passed since the [last delivery](bug-563-new-vocabulary-erases-a-backlog.md#fix) of a finished reply. An outage restarts that time.
+The leader completes a change to another vocabulary only when `--grace` has passed since the [last delivery](bug-563-new-vocabulary-erases-a-backlog.md#fix) of a finished reply. An outage does not use that time up.
 It does not wait if no reply is stored. Waiting only for replies that no one followed at their end would have been cheaper, but a gateway may not know that its client's connection has broken.
 
 A background response that is not read within that time is still erased, as the guide says. So is the reply of a client that is still reading by then, which is [bug 565](bug-565-slow-client-outlasts-a-change.md).
@@ -27,3 +27,7 @@ In `finished_streams_outlive_a_change_only_if_their_tokens_keep_their_meaning`, 
 ## Cost
 With the default `--grace`, a change to another vocabulary begins 32 s after the last reply has finished, where it took 4 s. New requests get 429 meanwhile, since each would start the wait again.
 It costs nothing more if the last reply is older than that, or if the two models have one vocabulary. The ledger's state holds one more time.
+
+## Independent check
+With real processes, the first cases held. So did the wait when the leader or all anchors were killed, stopped or paused, and all 108 replies came whole in six runs of random faults. The check found bugs 580 to 582.
+The tester judged that both changed tests had required this bug, and accepted the changes.

@@ -16,3 +16,6 @@ Gateways could report the finished replies that they are still writing. One slow
 
 ## Test
 `a_change_spares_the_reply_of_a_slow_client_whose_gateway_crashes_late` is expected to fail.
+
+## Other cases
+A gateway that is [still behind after a minute](bug-580-gateway-falls-silent-while-fetching.md) and then falls silent loses its replies too. By reading, so does a silent gateway through which a client has resumed a finished reply, since the ledger does not await that one.

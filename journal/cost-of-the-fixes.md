@@ -66,7 +66,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
 - An anchor whose process is gone for over a second loses its vote, so [another's death just after its return](bug-146-death-while-a-vote-is-returned.md) stops the service.
 - While commits are slow, a running anchor that answers nothing for 1.4 s [is now evicted](bug-390-slow-commits-stretch-a-lease.md#cost), and must join again.
 - A change to another vocabulary [takes 2 s longer](bug-527-new-vocabulary-erases-an-undelivered-reply.md#cost), and also waits for a gateway that fell silent or exited around the end of a reply.
-  It then [refuses requests for `--grace` more](bug-564-new-vocabulary-cuts-the-grace-short.md#cost), counted from when the last gateway has caught up. That is 32 s after the last reply by default.
+  It then [refuses requests for `--grace` more](bug-564-new-vocabulary-cuts-the-grace-short.md#cost), counted from when the last gateway has caught up. That is 32 s after the last reply by default, and [up to two and a half minutes](bug-581-reads-hold-a-change-up.md#cost) while finished replies are being read.
 - A change of model that has waited for an absent anchor [refuses requests twice](bug-546-hung-voter-has-requests-refused.md#cost), since the old model serves in between.
 - [`draftmesh draft-model` is refused](bug-547-change-of-model-undoes-a-draft-model.md#cost) during a change of model. An anchor that misses a change of settings [loads a model twice](bug-573-absent-anchor-keeps-the-old-folder.md#cost). After a change that failed, anchors [keep the former settings](bug-572-edited-setting-keeps-the-old-model-out.md#cost).
 - A hung voter keeps its vote for up to 5 minutes, and with `--trust-disk` a dead one keeps it. Bugs 89 and 90 are the price.

@@ -122,8 +122,10 @@ pub(crate) struct State {
     gateways: BTreeMap<GatewayId, Liveness>,
     /// The gateways that may have yet to fetch the end of a finished reply.
     undelivered: BTreeMap<GatewayId, LastReply>,
-    /// When a reply last finished, or a finished one was last on its way to a gateway.
+    /// When a reply last finished, or a gateway was last found to have fetched its replies.
     last_delivery: Option<Duration>,
+    /// When a finished reply was last on its way to a gateway, or was last asked for.
+    last_fetch: Duration,
     /// The streams, running or ended, that are to be erased once their client is done with them.
     unstored: CheckedMap<StreamId, Readers>,
     /// What has been erased or has expired, by [`StreamId::completion`].

@@ -145,3 +145,15 @@ async fn health_fails_while_no_anchor_has_room_for_a_new_request() {
         assert_eq!(rig.get("/health").await.status, health);
     }
 }
+
+/// Bug 582. The anchors are full, or are waiting to change their model.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a load balancer would drop this gateway")]
+async fn a_gateway_that_can_still_resume_streams_passes_a_load_balancers_check() {
+    let rig = Rig::start().await;
+    for anchor in 0..3 {
+        rig.say(anchor, ToGateway::Status(Status { full: true, ..status(anchor, true) }));
+    }
+    settle().await;
+    assert_eq!(rig.get("/health").await.status, 200, "a load balancer would drop this gateway");
+}

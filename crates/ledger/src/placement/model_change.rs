@@ -37,12 +37,14 @@ impl ModelChangeTimer {
             && (state.anchors().iter())
                 .all(|anchor| anchor.member.alive || now - anchor.heard >= DEMOTION_TIME);
         let is_held_up = state.target.change.is_some() && !can_restart;
-        let is_postponed = is_held_up && (state.target.is_postponed || idle >= LONGEST_IDLE);
+        // A request that was admitted during the wait for the grace would begin that wait again.
+        let change = change.filter(|it| it.same_vocabulary || !state.may_yet_be_resumed(grace));
+        let is_overdue = change.is_some() && idle >= LONGEST_IDLE;
+        let is_postponed = is_held_up && (state.target.is_postponed || is_overdue);
         if is_postponed != state.target.is_postponed {
             return Some(Decision::PostponeModelChange { is_postponed });
         }
-        let change = change.filter(|it| it.same_vocabulary || !state.may_yet_be_resumed(grace))?;
         let is_delivered = idle >= DELIVERY_TIME;
-        (is_delivered && can_restart).then_some(Decision::CompleteModelChange { to: change.to })
+        (is_delivered && can_restart).then_some(Decision::CompleteModelChange { to: change?.to })
     }
 }

@@ -19,10 +19,16 @@ use super::State;
 use super::exits::SILENCE;
 use super::holders::ANSWER_TIME;
 
+/// Any caller can have a finished reply fetched, and new requests are refused meanwhile. So fetches keep a
+/// gateway awaited only for this long after its last reply has finished.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
+/// For the same reason, they hold a change up for only this many grace periods after the last delivery.
+const MOST_GRACES: u32 = 3;
+
 /// When the latest reply that a gateway held was finished.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct LastReply {
-    /// By the ledger's clock.
+    /// By the ledger's clock. It moves on while finished replies are being fetched.
     finished: Duration,
     /// By the retention clock.
     written: Duration,
@@ -41,7 +47,11 @@ impl State {
     /// Notes that a gateway follows this stream. If that has finished, the gateway has yet to be sent its end.
     pub(super) fn note_fetch(&mut self, stream: StreamId) {
         if self.ended.get(stream).is_some_and(|it| matches!(it.end, End::Finished(..))) {
-            self.last_delivery = Some(self.now);
+            self.last_fetch = self.now;
+            // The ledger is not told which gateway that is.
+            let recent = self.retention_now().saturating_sub(LONGEST_BACKLOG);
+            let awaited = self.undelivered.values_mut().filter(|it| it.written >= recent);
+            awaited.for_each(|it| it.finished = self.now);
         }
     }
 
@@ -65,7 +75,11 @@ impl State {
 
     /// Whether the client of a finished reply may still be within its grace, which an outage restarts.
     pub(crate) fn may_yet_be_resumed(&self, grace: Duration) -> bool {
-        self.last_delivery.is_some_and(|it| self.now - it.max(self.last_outage) <= grace)
+        self.last_delivery.is_some_and(|delivered| {
+            let age = self.now - delivered.max(self.last_outage);
+            let is_fetching = self.now - self.last_fetch <= grace;
+            age <= grace.saturating_mul(if is_fetching { MOST_GRACES } else { 1 })
+        })
     }
 
     /// The gateways that have exited and may have left a reply undelivered, and when each exited.

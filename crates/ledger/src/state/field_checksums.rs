@@ -54,6 +54,7 @@ impl State {
             gateways,
             undelivered,
             last_delivery,
+            last_fetch,
             roster,
             terminals,
             target,
@@ -74,7 +75,7 @@ impl State {
             page: _,
             changes: _,
         } = self;
-        let times = (now, overruns, last_crash, last_outage, last_end, last_delivery);
+        let times = (now, overruns, last_crash, last_outage, last_end, last_delivery, last_fetch);
         let anchors =
             anchors.iter().fold(0, |sum, anchor| checksum(&(sum, anchor.compute_checksum())));
         let nodes = (leader, anchors, gateways, undelivered, roster, terminals, target);

@@ -9,7 +9,11 @@ const ALL: &[u32] = &[0, 1, 2];
 
 /// Stream 1 is running, and its gateway has followed it until now.
 fn serving() -> Cluster {
-    let mut cluster = Cluster::with(|cluster| cluster.settings.retention = 3 * RETENTION);
+    serving_with(3 * RETENTION)
+}
+
+fn serving_with(retention: Duration) -> Cluster {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.retention = retention);
     (0..3).for_each(|anchor| _ = cluster.join_with(anchor, OLD));
     cluster.open_with(1, OLD).unwrap();
     run_linked(&mut cluster, 3 * SECOND, &[StreamId(1)]);
@@ -235,4 +239,38 @@ fn a_silent_gateway_does_not_hold_up_a_change_that_keeps_its_reply() {
         assert_changed(&cluster);
         assert_kept(&cluster);
     }
+}
+
+/// Bug 580.
+#[test]
+fn a_change_waits_for_a_gateway_that_falls_silent_while_it_is_fetching() {
+    let mut cluster = changing();
+    run_linked(&mut cluster, 5 * SECOND, &[StreamId(1)]);
+    cluster.run(GRACE + 15 * SECOND, ALL);
+    assert_kept(&cluster);
+    run_linked(&mut cluster, GRACE + 5 * SECOND, &[]);
+    assert_changed(&cluster);
+}
+
+/// Bug 581.
+#[test]
+fn a_client_that_keeps_reading_a_finished_reply_holds_a_change_up_only_for_a_time() {
+    let mut cluster = serving_with(30 * RETENTION);
+    cluster.order(OLD, NEW, false);
+    cluster.finish(1);
+    run_linked(&mut cluster, 65 * SECOND + 3 * GRACE, &[StreamId(1)]);
+    assert_changed(&cluster);
+}
+
+/// Bug 581.
+#[test]
+fn a_voters_short_absence_does_not_begin_the_wait_for_the_grace_again() {
+    let mut cluster = changing();
+    run_linked(&mut cluster, 15 * SECOND, &[]);
+    cluster.is_voter_away = true;
+    run_linked(&mut cluster, 3 * SECOND, &[]);
+    assert!(cluster.open_with(2, OLD).is_err(), "a new reply would need a grace of its own");
+    cluster.is_voter_away = false;
+    run_linked(&mut cluster, GRACE - 12 * SECOND, &[]);
+    assert_changed(&cluster);
 }
