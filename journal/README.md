@@ -412,6 +412,7 @@ since changed; [a table below](#old-words) translates them.
 - [580](bug-580-gateway-falls-silent-while-fetching.md): a new vocabulary erased the replies of a gateway that fell silent while it was behind.
 - [581](bug-581-reads-hold-a-change-up.md): any caller could hold a change of vocabulary up, while all requests were refused.
 - [582](bug-582-health-hides-resumes.md) (open): a load balancer that asks `/health` keeps clients from resuming.
+- [583](bug-583-change-to-the-current-folders-name.md): a change back to an earlier fingerprint stopped every anchor for good.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -18,3 +18,6 @@ In the tester's cases, with one anchor and with three, the old model serves agai
 
 ## Cost
 After a change that went back or was never ordered, the anchor keeps the former settings until another change completes, even if its ledger is emptied. Only its log says so.
+
+## Independent check
+With real processes, the first cases of bugs 572 to 574 held, and so did 33 changes of model, template and draft model under random kills. The check found bugs 583 to 586.

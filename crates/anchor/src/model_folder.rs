@@ -96,10 +96,23 @@ impl ModelFolder {
     /// Keeps `staged` as the files of `model`, in place of any that an earlier attempt has left.
     pub(crate) fn keep(&self, staged: TempDir, model: Fingerprint) -> io::Result<()> {
         File::open(staged.path())?.sync_all()?;
+        if self.current().read_link().is_ok_and(|it| self.0.join(it) == self.tried(model)) {
+            self.rename_current()?;
+        }
         let discarded = self.stage()?;
         fs::rename(self.tried(model), discarded.path()).ok();
         fs::rename(staged.path(), self.tried(model))?;
         File::open(&self.0)?.sync_all()
+    }
+
+    /// Gives the current files a folder that is named after no model. Their own can have the name of
+    /// one that they were under other settings.
+    fn rename_current(&self) -> io::Result<()> {
+        let renamed = self.stage()?.keep();
+        for file in Self::files(&self.current())? {
+            fs::hard_link(&file, renamed.join(file.file_name().unwrap_or_default()))?;
+        }
+        self.make_current(Path::new(renamed.file_name().unwrap_or_default()))
     }
 
     /// Keeps the settings with which the current files are `model`. The operator edits them before a
@@ -224,4 +237,35 @@ fn is_ours(folder: &Path) -> bool {
 /// The inverse of [`ModelFolder::tried`].
 fn named_model(folder: &Path) -> Option<Fingerprint> {
     folder.file_name()?.to_str().filter(|name| name.len() == 32)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 583. The current files once had the new fingerprint, under other settings.
+    #[test]
+    fn a_change_is_made_although_the_current_folder_is_named_after_the_new_model() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = ModelFolder(root.path().into());
+        let (old, new) = (Fingerprint([1; 16]), Fingerprint([2; 16]));
+        let keep = |text: &str| {
+            let staged = folder.stage().unwrap();
+            fs::write(staged.path().join("model.gguf"), text).unwrap();
+            folder.keep(staged, new).unwrap();
+        };
+        let loaded = || fs::read_to_string(folder.current().join("model.gguf")).unwrap();
+        keep("running");
+        folder.switch_to(&folder.tried(new)).unwrap();
+
+        let settings = ModelSettings { context_tokens: None, chat_template: None };
+        folder.keep_settings(old, &settings).unwrap();
+        keep("tried");
+        assert_eq!(loaded(), "running");
+        assert!(folder.begin_change(old, new).unwrap());
+        assert_eq!(loaded(), "tried");
+        assert!(folder.old_settings().is_none());
+        folder.finish_change().unwrap();
+        assert_eq!(ModelFolder::files(root.path()).unwrap(), [folder.tried(new), folder.current()]);
+    }
 }
