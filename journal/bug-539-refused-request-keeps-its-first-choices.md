@@ -6,6 +6,8 @@ It is what the fix of [bug 525](bug-525-refused-choices-lose-the-repeat.md) leav
 A request with `n` above 1 gets 429, because the cluster filled up or another request took its key's last place after its first choice had been admitted. The choices that were admitted run for `--grace`, hold
 places in the key's quota meanwhile, and are stored. That breaks promises R6 and L5. A repeat gets the whole reply, or 410 once those choices have expired or the model has been changed.
 
+A repeat that is refused again can have those choices run [one after another](bug-571-refused-repeat-starts-its-choices-later.md#fix), each for `--grace`.
+
 ## Cause
 A gateway opens the choices one by one.
 

@@ -12,3 +12,6 @@ A request with no `Idempotency-Key` gets 503 instead, since its next try has a n
 
 ## Test
 `a_request_with_no_key_is_told_to_try_again_if_its_first_choice_is_erased_meanwhile` fails without the fix.
+
+## Independent check
+In six changes of model with real processes, no request got 410, and 11 got 503.

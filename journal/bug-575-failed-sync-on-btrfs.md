@@ -15,3 +15,6 @@ The log is always dropped from the cache.
 
 ## Cost
 A start reads the log from the disk once more.
+
+## Independent check
+With real processes, everything was kept in ten runs on btrfs and six on ext4 with `data=journal`, and in 12 rounds of write errors and reboots on btrfs with compression.

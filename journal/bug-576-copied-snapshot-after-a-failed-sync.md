@@ -7,10 +7,12 @@ An independent tester of the fix of [bug 554](bug-554-copied-snapshot-is-not-syn
 As in [bug 520](bug-520-restart-after-a-failed-sync.md), the failed sync left its pages in the cache, and the next one wrote nothing.
 
 ## Fix
-A start treats the snapshot as it does the log.
+A start reads the snapshot, treats it as it does the log, and reads it again. If that fails, it writes the file anew from what it read first.
+The first version lacked the last step. A second tester found that it still emptied disks on btrfs and on ext4 with `data=journal`, where pages that had not been written were only dropped.
+By reading, a log that has just been copied may have the same gap on those file systems. That was not followed up.
 
 ## Test
 `a_snapshot_that_was_copied_into_place_outlasts_a_power_cut_after_the_start` has this case, and fails without the fix.
 
 ## Cost
-A start reads the snapshot from the disk twice.
+A start reads the snapshot from the disk up to three times, and holds it in memory twice for a moment.

@@ -11,3 +11,6 @@ A socket that has been shut down leaves its FIN out of the count.
 
 ## Test
 `the_end_of_a_connection_is_not_counted_as_a_byte` fails without the fix.
+
+## Independent check
+With real processes, 5 or 6 of 432 responses were kept, where 103 had been. In those the client reset the connection before it had acknowledged the end.

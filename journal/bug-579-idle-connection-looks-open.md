@@ -11,3 +11,6 @@ It shuts such a socket down for writing as soon as it stops serving it.
 
 ## Test
 `an_idle_connection_is_closed_although_its_response_has_not_been_acknowledged` fails without the fix.
+
+## Independent check
+With real processes, the client saw the connection close first, six times of six.

@@ -188,17 +188,12 @@ fn choose_and_read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
 }
 
 fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
-    let names = disk.list()?;
-    if !names.iter().any(|name| name == log_file::NAME) {
+    if !disk.list()?.iter().any(|name| name == log_file::NAME) {
         return Ok(None);
     }
     let (file, contents) = LogFile::open(disk)?;
     let snapshot = contents.header.snapshot.as_ref();
-    if let Some(name) = snapshot.map(SnapshotFile::name).filter(|name| names.contains(name)) {
-        // An operator may have copied it into place a moment ago.
-        disk.write_back(&name).map_err(|error| Unread::Failed(error.into()))?;
-    }
-    let data = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
+    let data = snapshot.map(|snapshot| snapshot.read_and_secure(disk)).transpose()?;
     remove_all_but(snapshot, disk)?;
     Ok(Some((file, contents, data)))
 }

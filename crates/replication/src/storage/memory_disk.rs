@@ -208,9 +208,12 @@ impl Disk for MemoryDisk {
         if file.is_unreadable {
             return Err(io::Error::other("its pages cannot be read"));
         }
-        file.behind_cache = None;
         if !drive.ignores_syncs {
             file.sync();
+        }
+        // The worst that a real disk does: the pages of a failed sync are dropped, and not written.
+        if let Some(durable) = file.behind_cache.take() {
+            file.bytes = durable;
         }
         Ok(())
     }

@@ -55,6 +55,23 @@ impl SnapshotFile {
         }
         Ok(data)
     }
+
+    /// Reads the file, and sees to it that the disk really has those bytes. An operator may have
+    /// copied it into place a moment ago, so that only the cache has them.
+    pub(super) fn read_and_secure(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {
+        let data = self.read(disk)?;
+        let secure = || {
+            if disk.write_back(&self.name()).is_err() || self.read(disk).is_err() {
+                let file = disk.open(&self.name())?;
+                file.set_len(self.length)?;
+                file.write(0, &data)?;
+                file.sync_data()?;
+            }
+            io::Result::Ok(())
+        };
+        secure().map_err(|error| Unread::Failed(error.into()))?;
+        Ok(data)
+    }
 }
 
 fn name(meta: &SnapshotMeta) -> String {
