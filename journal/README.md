@@ -413,6 +413,9 @@ since changed; [a table below](#old-words) translates them.
 - [581](bug-581-reads-hold-a-change-up.md): any caller could hold a change of vocabulary up, while all requests were refused.
 - [582](bug-582-health-hides-resumes.md) (open): a load balancer that asks `/health` keeps clients from resuming.
 - [583](bug-583-change-to-the-current-folders-name.md): a change back to an earlier fingerprint stopped every anchor for good.
+- [584](bug-584-refused-repeat-leaves-its-draft-model.md): a refused repeat of a change of model left its draft model behind.
+- [585](bug-585-simultaneous-repeats-drop-the-draft-model.md): simultaneous repeats of a change of model dropped its draft model.
+- [586](bug-586-invitation-lacks-the-former-settings.md): a server that was invited after a failed change of settings never started.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

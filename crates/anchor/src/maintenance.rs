@@ -20,7 +20,7 @@ use tokio::task::spawn_blocking;
 
 use crate::model_folder::STAGED;
 use crate::peers::DraftModelFile;
-use crate::{DRAFT_MODEL, ModelFolder, ModelSettings};
+use crate::{ModelFolder, ModelSettings};
 
 /// What an upload must leave free, unless that is over a quarter of the disk.
 const KEPT_FREE_BYTES: u64 = 1 << 30;
@@ -244,14 +244,9 @@ impl Maintenance {
         } else {
             (vocabulary == self.vocabulary).then(|| folder.current())
         };
-        let draft = staged.path().join(DRAFT_MODEL);
-        let old_draft = inherits_from.map(|it| it.join(DRAFT_MODEL));
-        if let Some(old_draft) = old_draft.filter(|it| it.exists() && !draft.exists()) {
-            fs::hard_link(old_draft, draft)?;
-        }
         if model != self.model {
             folder.keep_settings(self.model, settings)?;
-            folder.keep(staged, model)?;
+            folder.keep_with_draft(staged, model, inherits_from)?;
         }
         Ok((model, vocabulary))
     }

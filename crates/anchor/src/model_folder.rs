@@ -13,6 +13,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use model::Fingerprint;
 use serde::{Deserialize, Serialize};
@@ -86,6 +87,24 @@ impl ModelFolder {
         Ok(Self::files(&self.0)?.iter().filter_map(|folder| named_model(folder)).collect())
     }
 
+    /// Does [`Self::keep`]. If `staged` has no draft model, it first gets any in `inherits_from`.
+    pub(crate) fn keep_with_draft(
+        &self,
+        staged: TempDir,
+        model: Fingerprint,
+        inherits_from: Option<PathBuf>,
+    ) -> io::Result<()> {
+        // The folder of `model` is missing for a moment while another trial replaces it.
+        static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+        let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
+        let draft = staged.path().join(DRAFT_MODEL);
+        let old_draft = inherits_from.map(|it| it.join(DRAFT_MODEL));
+        if let Some(old_draft) = old_draft.filter(|it| it.exists() && !draft.exists()) {
+            fs::hard_link(old_draft, draft)?;
+        }
+        self.keep(staged, model)
+    }
+
     /// Whether `model` has been tried here, and is not the current one already.
     fn can_switch_to(&self, model: Fingerprint) -> bool {
         self.tried(model)
@@ -134,6 +153,16 @@ impl ModelFolder {
         // They may also be the new model's, if a third one has been tried since.
         let folder = if kept_for == change.old_model { change.old } else { change.new };
         (self.current().read_link().ok()? == folder).then_some(settings)
+    }
+
+    /// Any [old settings](Self::old_settings), for a server that is sent the current files.
+    pub fn export_old_settings(&self) -> Option<Vec<u8>> {
+        self.old_settings().and_then(|_| fs::read(self.0.join(OLD_SETTINGS)).ok())
+    }
+
+    /// Keeps what [`Self::export_old_settings`] gave on the server that sent the current files.
+    pub fn import_old_settings(&self, exported: &[u8]) -> io::Result<()> {
+        self.write(OLD_SETTINGS, exported)
     }
 
     /// Makes `folder` the current one, and deletes all other models and unfinished uploads.
@@ -241,6 +270,8 @@ fn named_model(folder: &Path) -> Option<Fingerprint> {
 
 #[cfg(test)]
 mod tests {
+    use std::thread;
+
     use super::*;
 
     /// Bug 583. The current files once had the new fingerprint, under other settings.
@@ -267,5 +298,28 @@ mod tests {
         assert!(folder.old_settings().is_none());
         folder.finish_change().unwrap();
         assert_eq!(ModelFolder::files(root.path()).unwrap(), [folder.tried(new), folder.current()]);
+    }
+
+    /// Bug 585.
+    #[test]
+    fn simultaneous_trials_of_one_model_keep_its_draft_model() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, model) = (ModelFolder(root.path().into()), Fingerprint([7; 16]));
+        let first = folder.stage().unwrap();
+        fs::write(first.path().join(DRAFT_MODEL), "draft").unwrap();
+        folder.keep_with_draft(first, model, None).unwrap();
+
+        let repeat_often = || {
+            for _ in 0..25 {
+                let staged = folder.stage().unwrap();
+                folder.keep_with_draft(staged, model, Some(folder.tried(model))).unwrap();
+            }
+        };
+        thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(repeat_often);
+            }
+        });
+        assert!(folder.tried(model).join(DRAFT_MODEL).exists(), "the draft model is lost");
     }
 }

@@ -201,7 +201,15 @@ fn try_model(flags: &Flags) -> Result<()> {
         anyhow::Ok(flags.models(target, cost, &settings).fingerprints())
     });
     runtime.shutdown_background();
-    Ok(std::io::stdout().write_all(&protocol::encode(&fingerprints?))?)
+    let (model, vocabulary) = fingerprints?;
+    // Files that pass replace those of an order that is waiting, so the draft model is checked here.
+    if let Some(draft) = flags.draft_model.as_deref().filter(|file| file.exists()) {
+        ensure!(
+            crate::models::draft_vocabulary(draft)? == vocabulary,
+            "--draft-model has another vocabulary; choose one of the same family"
+        );
+    }
+    Ok(std::io::stdout().write_all(&protocol::encode(&(model, vocabulary)))?)
 }
 
 /// Serves until SIGTERM or SIGINT, and then hands its streams to the other anchors.

@@ -126,7 +126,8 @@ pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
 impl TargetFlags {
     /// Sends the files to every anchor, and has each try them.
     async fn prepare(&self, sessions: &mut [Session]) -> Result<ModelChange> {
-        let draft_vocabulary = self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
+        // Each trial compares the vocabularies. An unusable file is refused before it is sent.
+        self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
         let files = files(Some(&self.file), self.draft_model.as_deref())?;
         check_room(sessions, files.iter().map(|(file, _)| file.as_path())).await?;
         for (file, name) in files {
@@ -140,10 +141,6 @@ impl TargetFlags {
         ensure!(
             tried.iter().all(|other| other.model == new.model),
             "the anchors compute different tokens with it; give them one release and the same settings"
-        );
-        ensure!(
-            draft_vocabulary.is_none_or(|vocabulary| vocabulary == new.vocabulary),
-            "--draft-model has another vocabulary; choose one of the same family"
         );
         let same_vocabulary = old.vocabulary == new.vocabulary;
         Ok(ModelChange { from: old.model, to: new.model, same_vocabulary })

@@ -218,13 +218,9 @@ async fn no_draft_model_is_installed_while_a_change_of_model_would_undo_it() {
     pilot.run(&install).await;
 }
 
-/// Bug 547.
-#[tokio::test(flavor = "multi_thread")]
-async fn no_draft_model_is_installed_between_the_trial_of_a_model_and_its_order() {
-    let model = small_model();
-    let (pilot, _) = pilot_with(&format!("--model {model} --draft-model {model}")).await;
-    add_setting(&pilot, "context-tokens = 4096");
-    let bytes = fs::read(&model).unwrap();
+/// Has the anchor try the small model, and returns the link on which an order could follow.
+async fn trial_without_order(pilot: &Server) -> impl Sized + use<> {
+    let bytes = fs::read(small_model()).unwrap();
     let stage = Request::StageFile("new.gguf".into(), blake3::hash(&bytes).into());
     let links = Links::new(Arc::new(Tcp), pilot.secrets().identity(Role::Anchor).unwrap());
     let link = links.dial(&pilot.address(), Purpose::Maintenance).await.unwrap();
@@ -234,12 +230,22 @@ async fn no_draft_model_is_installed_between_the_trial_of_a_model_and_its_order(
         requests.send(&request).await.unwrap();
         replies.recv().await.unwrap().unwrap();
     }
+    (requests, replies)
+}
+
+/// Bug 547.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_draft_model_is_installed_between_the_trial_of_a_model_and_its_order() {
+    let model = small_model();
+    let (pilot, _) = pilot_with(&format!("--model {model} --draft-model {model}")).await;
+    add_setting(&pilot, "context-tokens = 4096");
+    let link = trial_without_order(&pilot).await;
     let install = format!("draft-model {model}");
     let refusal = pilot.refusal(&install).await;
     assert!(refusal.contains("the model is being changed"), "{refusal}");
 
     // No order follows, as when `draftmesh model` is interrupted.
-    drop((requests, replies));
+    drop(link);
     until(async || pilot.try_run(&install).await.status.success()).await;
 }
 
@@ -445,4 +451,47 @@ async fn repeating_an_order_keeps_the_draft_model_that_came_with_it() {
         assert!(timeout(TIMEOUT, change.wait()).await.unwrap().unwrap().success());
     }
     assert!(pilot.path(CURRENT_DRAFT_MODEL).exists(), "the draft model is lost");
+}
+
+/// Bug 584.
+#[tokio::test]
+async fn a_repeat_that_is_refused_for_its_draft_model_leaves_the_waiting_order_alone() {
+    let ((pilot, key), model) = (pilot().await, small_model());
+    let (foreign, mut bytes) = (pilot.path("/foreign.gguf"), fs::read(&model).unwrap());
+    // Two tokens change places, which makes it another vocabulary. Each is preceded by its length.
+    let [hello, world] = [b"Hello", b"World"].map(|token| {
+        let entry = [&5_u64.to_le_bytes()[..], token].concat();
+        bytes.windows(entry.len()).position(|it| it == entry).unwrap() + 8
+    });
+    (0..5).for_each(|offset| bytes.swap(hello + offset, world + offset));
+    fs::write(&foreign, bytes).unwrap();
+
+    let (mut change, reply) = waiting_change(&pilot, &key).await;
+    let repeat = format!("model {model} --draft-model {}", foreign.display());
+    let refusal = pilot.refusal(&repeat).await;
+    assert!(refusal.contains("has another vocabulary"), "{refusal}");
+    reply.cancel(&pilot, &key).await;
+    assert!(timeout(TIMEOUT, change.wait()).await.unwrap().unwrap().success());
+    assert!(!pilot.path(CURRENT_DRAFT_MODEL).exists(), "the refused draft model is installed");
+}
+
+/// Bug 586.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_is_invited_after_an_unfinished_change_gets_the_former_settings() {
+    let (pilot, _) = pilot_with(&format!("--model {}", small_model())).await;
+    add_setting(&pilot, "context-tokens = 4096");
+    let edited =
+        pilot.read("draftmesh.toml").replace("[anchor]\n", "[anchor]\ncontext-tokens = 4096\n");
+    fs::write(pilot.path("/etc/draftmesh/draftmesh.toml"), edited).unwrap();
+    drop(trial_without_order(&pilot).await);
+
+    let mut late = Server::bare();
+    let (mut inviting, join) = pilot.begin(&format!("invite {}", late.name)).await;
+    late.run(&format!("{join} --root {}", late.root.path().display())).await;
+    assert!(late.read("draftmesh.toml").contains("context-tokens = 4096"));
+    late.start();
+    tokio::select! {
+        status = timeout(TIMEOUT, inviting.wait()) => assert!(status.unwrap().unwrap().success()),
+        status = late.anchor.as_mut().unwrap().wait() => panic!("the anchor has exited: {status:?}"),
+    }
 }

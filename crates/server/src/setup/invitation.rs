@@ -58,6 +58,8 @@ struct Bundle {
     operator_key: Option<String>,
     /// The name and length of each.
     models: Vec<(String, u64)>,
+    /// See [`ModelFolder::export_old_settings`].
+    old_settings: Option<Vec<u8>>,
     server_key: ServerKey,
 }
 
@@ -142,6 +144,7 @@ async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>)
         secrets: here.secrets().files()?,
         operator_key: std::fs::read_to_string(here.file(OPERATOR_KEY)).ok(),
         models,
+        old_settings: here.models().export_old_settings(),
         server_key: invitation.key.clone(),
     });
     io.write_u32(bundle.len().try_into()?).await?;
@@ -187,6 +190,9 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
         })?;
     }
     here.models().switch_to(&staged.keep())?;
+    if let Some(old_settings) = &bundle.old_settings {
+        here.models().import_old_settings(old_settings)?;
+    }
     here.prepare_secrets()?;
     here.secrets().fill(&bundle.secrets)?;
     if let Some(key) = &bundle.operator_key {
@@ -247,7 +253,9 @@ mod tests {
         let is_accepted = |secret: &str, model: &str| {
             let (secrets, models) = (vec![(secret.into(), String::new())], vec![(model.into(), 0)]);
             let (settings, server_key) = (String::new(), ServerKey::generate().unwrap().0);
-            let bundle = Bundle { settings, secrets, operator_key: None, models, server_key };
+            let (operator_key, old_settings) = (None, None);
+            let bundle =
+                Bundle { settings, secrets, operator_key, models, old_settings, server_key };
             bundle.check_names().is_ok()
         };
         assert!(is_accepted("anchor.pem", "small.gguf"));
