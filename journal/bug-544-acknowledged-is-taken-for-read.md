@@ -20,3 +20,8 @@ A client that cannot afford the loss can use `store: true`, and delete the respo
 
 ## Test
 `an_unstored_response_is_kept_for_a_client_that_has_not_read_what_was_acknowledged` is expected to fail.
+
+## With real processes
+An independent check of the promises later showed it with no proxy, three times of three. A client took the first bytes of a reply of 60 tokens, closed its connection with the rest unread, and got 410 when it repeated its request.
+If that client was a hedged repeat, the response was also erased under the first client, whose gateway had been paused for 4.5 s. That is the case of bug 526, for a reply that fits in the repeat's receive buffer.
+A client that closes with unread bytes sends a reset. But the gateway could see that only by waiting for the close, which a connection that is kept open never gives.
