@@ -409,3 +409,20 @@ Three of their leads became bugs 554 to 556. These were not followed:
 - If a grown pilot's list of anchors has been deleted, `anchors found` might found a cluster of the two later servers while the first is down.
 - If a grown pilot's first server loses its data, its `cluster-id` and its list of anchors together, it serves as a second cluster. A tester saw that once.
 - `draftmesh model` once seemed to hang while `secrets rotate --revoke-old` ran. A removal that was refused in a race once left its anchor drained.
+
+## A tenth check
+Another independent tester ran that round on a release build of 188a400c, after most of those bugs had been fixed. They added hedged requests, several choices under a tight quota, dropped paths to clients and failed syncs.
+Apart from the control, which failed as it must, there were 34 runs with seeds from 130002 to 130035. They had 74,198 streams, 15.5 million tokens and 869 faults, at loads of 47 to 231. No token was wrong, and in 28 runs nothing broke.
+
+| seeds | promises | what happened | judgement |
+|---|---|---|---|
+| 130008, 130029 | A1, B8, O1, R1, R7 | A client closed its connection with an unstored response unread, and the response was erased. The second run aimed at this. | [Bug 544](bug-544-acknowledged-is-taken-for-read.md), which is open. |
+| 130007, 130027 | A12 | Two running anchors served nothing. | Bugs 78 and 79, which are open. |
+| 130023, 130024 | as in the ninth check | These runs aimed at open bugs. | The same ten showed. |
+
+The machine's disk was full for about 15 s, which spoilt the first tries of four runs and of six bugs' cases. Each was run once more, with the same seed, and the second try is the one counted.
+At the brief's size, two kills moved 108 and 136 streams, with pauses of 0.6 s at most. Fourteen unstored responses were still kept just after they had been sent, each beside a fault, and were not examined.
+
+The cases of 69 of the first 79 bugs were run, and all held but that of bug 79. The other ten concern speed, memory or stalls. The check did not reach T9, D10, L4, L11, L15, L17, P4, P5, P11, P12, S5, S7, S9, S11, S13 or S14.
+
+Each fix from bug 520 on was also given to a new tester, who ran it with real processes. The bugs' pages say what was tried. Those testers found bugs 553, 557 to 559, 563, 564 and 567 to 586, and about half of these had been caused by a fix.

@@ -102,6 +102,7 @@ Expiring all of them at once took 6 to 9 s, where it took 5.
 - `secrets rotate --revoke-old` [needs `--recipients` once](bug-158-thief-at-the-first-meeting.md) in a cluster that was set up by hand or started afresh, or [after a founder's `join` has failed](bug-210-invitation-gives-too-much.md).
 - `anchors found` [takes 3 s to refuse](bug-549-pilot-cannot-grow-after-starting-afresh.md) a folder that has a cluster's id, or all of `--wait` on a pilot that is down. `init` [waits 30 minutes](bug-550-init-fails-on-a-late-learner.md) for any server that never starts.
 - In an outage, `invite`, `model` and `secrets rotate` [take 10 s longer to fail](bug-257-commands-give-up-at-a-stall.md). Beside a single voter, the last dead member [can be removed](bug-258-pilot-yields-to-a-removed-newcomer.md) only once its replacement has caught up.
+- An invitation has one more field since bug 586, so `invite` and `join` must be of one release.
 - A revocation of certificates [needs `--recipients`](bug-260-revocation-reaches-only-a-thief.md) if it is run from a copy of the folder that is older than a removal, or [once half of the servers have been removed](bug-261-thief-removes-the-other-anchors.md). So does that of [a lone anchor, even on a pilot's own server](bug-262-pilots-folder-trusts-its-thief.md).
 - A gateway serves about 5,400 requests at once, down from 7,168.
 - A prompt that [takes over 20 ms to render](bug-176-first-slow-prompts-delay-others.md) is begun twice, and an account renders one such at a time. The queue for the first tries of long prompts takes four threads, and 16 MiB of requests. While an account's replies with several schemas have overrun, those of each [rebuild one at a time](bug-185-new-costly-replies-delay-a-rebuild.md), and not two. When a second schema begins to rebuild, the account's ordinary replies have one thread in place of two until a call of the first ends.
