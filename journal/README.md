@@ -416,6 +416,8 @@ since changed; [a table below](#old-words) translates them.
 - [584](bug-584-refused-repeat-leaves-its-draft-model.md): a refused repeat of a change of model left its draft model behind.
 - [585](bug-585-simultaneous-repeats-drop-the-draft-model.md): simultaneous repeats of a change of model dropped its draft model.
 - [586](bug-586-invitation-lacks-the-former-settings.md): a server that was invited after a failed change of settings never started.
+- [587](bug-587-long-hang-uses-up-the-wait.md): after a gateway's long hang, a new vocabulary erased replies that were being resumed.
+- [588](bug-588-fetches-keep-other-gateways-awaited.md) (open): a change of vocabulary can wait for a gateway that is owed nothing.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

@@ -12,3 +12,7 @@ A gateway that falls silent later than that is left to [bug 565](bug-565-slow-cl
 
 ## Test
 `a_change_waits_for_a_gateway_that_falls_silent_while_it_is_fetching` fails without the fix.
+
+## Independent check
+With real processes, every reply came whole in five runs of the first case, and in three runs of random faults. In bug 581's cases the change completed after 34 to 164 s. The check found bugs 587 and 588.
+It also saw that a gateway on a link of 256 kbit/s, with six replies that carry log probabilities, keeps losing its links and hardly advances. That was not followed up.

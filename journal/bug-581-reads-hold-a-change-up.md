@@ -15,4 +15,5 @@ Reads prolong the wait to three grace periods at most. A change is not postponed
 
 ## Cost
 With the default `--grace`, requests can be refused for about two and a half minutes after the last reply. A gateway that needs longer to catch up loses the rest, as in [bug 565](bug-565-slow-client-outlasts-a-change.md).
+A hung voter now has requests refused for 35 s during a change to another vocabulary, where it was 9 s. An absence that falls just on the end of the grace still begins the wait again.
 Slow disks stretch these times. With syncs of 300 ms, the tester saw a change take 165 s that had taken 24 s before the fix of bug 564. That was not mended.

@@ -66,8 +66,11 @@ impl State {
             }
             Decision::EndGrace { gateway } => {
                 self.end_grace(gateway);
-                self.final_exit(gateway)?;
-                self.undelivered.remove(&gateway);
+                let seen = self.final_exit(gateway)?;
+                if self.undelivered.remove(&gateway).is_some() {
+                    // Its clients could not begin to fetch their replies any earlier.
+                    self.last_delivery = self.last_delivery.max(Some(seen));
+                }
             }
             Decision::Revive { stream, to } => self.revive(stream, self.check_destination(to)?)?,
             Decision::Erase { stream, last_wanted } => {

@@ -274,3 +274,37 @@ fn a_voters_short_absence_does_not_begin_the_wait_for_the_grace_again() {
     run_linked(&mut cluster, GRACE - 12 * SECOND, &[]);
     assert_changed(&cluster);
 }
+
+/// Bug 587.
+#[test]
+fn the_clients_of_a_gateway_that_hung_for_long_can_fetch_their_replies_after_its_exit() {
+    let mut cluster = serving_with(30 * RETENTION);
+    cluster.order(OLD, NEW, false);
+    cluster.finish(1);
+    cluster.run(3 * GRACE, ALL);
+    report_exit(&mut cluster);
+    cluster.run(GRACE - 5 * SECOND, ALL);
+    cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(1)]);
+    cluster.run(GRACE - SECOND, ALL);
+    assert_kept(&cluster);
+    cluster.run(4 * SECOND, ALL);
+    assert_changed(&cluster);
+}
+
+/// Bug 588. The first gateway has its reply at once, and stops while another is fetching its own.
+#[test]
+#[should_panic(expected = "the change waits for a gateway that is owed nothing")]
+fn one_gateways_fetches_do_not_keep_another_awaited() {
+    let mut cluster = serving();
+    let gateway = holders::OTHER;
+    cluster.submit(StreamRequest { model: Some(OLD), gateway, ..request(&opening(2)) }).unwrap();
+    (1..=2).for_each(|stream| cluster.finish(stream));
+    run_linked(&mut cluster, 5 * SECOND, &[StreamId(2)]);
+    cluster.order(OLD, NEW, false);
+    for _ in 0..2 * GRACE.as_millis() / TICK.as_millis() {
+        cluster.run(TICK, ALL);
+        cluster.send(2, |heartbeat| heartbeat.linked = vec![gateway]);
+    }
+    let model = cluster.state.target.model;
+    assert!(model == Some(NEW), "the change waits for a gateway that is owed nothing");
+}
