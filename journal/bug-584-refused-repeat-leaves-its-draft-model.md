@@ -16,3 +16,6 @@ It is the tester's case on one server. That with three was not run again.
 
 ## Cost
 A trial also loads the draft model, if one was sent.
+
+## Independent check
+With three real servers, the repeat was refused and every anchor got the first order's draft model. The check found bug 589.

@@ -16,3 +16,6 @@ It leaves `old-settings` behind with a trial that no order follows. The tester's
 
 ## Cost
 What `invite` sends to `join` has one more field, so both must be of this release.
+
+## Independent check
+With real processes, clusters grew from one server to three and from three to five after a change had gone back. An older `join` does not refuse the new invitation, so upgrade a new server first.

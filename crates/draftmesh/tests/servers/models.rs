@@ -475,6 +475,22 @@ async fn a_repeat_that_is_refused_for_its_draft_model_leaves_the_waiting_order_a
     assert!(!pilot.path(CURRENT_DRAFT_MODEL).exists(), "the refused draft model is installed");
 }
 
+/// Bug 589. The first command's order would now install what the second command's trial has left.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the first command's draft model is gone")]
+async fn a_trial_keeps_the_draft_model_of_a_command_that_has_yet_to_give_its_order() {
+    let (pilot, _) = pilot_with(&format!("--model {}", small_model())).await;
+    add_setting(&pilot, "context-tokens = 4096");
+    let _first = trial_without_order(&pilot).await;
+    let folders = pilot.path("/var/lib/draftmesh-models").read_dir().unwrap();
+    let tried = folders.map(|it| it.unwrap().path()).find(|it| it.join("new.gguf").exists());
+    // As if the first command had sent one.
+    let draft = tried.unwrap().join("draft.gguf");
+    fs::write(&draft, "draft").unwrap();
+    let _second = trial_without_order(&pilot).await;
+    assert!(draft.exists(), "the first command's draft model is gone");
+}
+
 /// Bug 586.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_is_invited_after_an_unfinished_change_gets_the_former_settings() {
