@@ -419,6 +419,7 @@ since changed; [a table below](#old-words) translates them.
 - [587](bug-587-long-hang-uses-up-the-wait.md): after a gateway's long hang, a new vocabulary erased replies that were being resumed.
 - [588](bug-588-fetches-keep-other-gateways-awaited.md) (open): a change of vocabulary can wait for a gateway that is owed nothing.
 - [589](bug-589-two-commands-mix-their-draft-models.md) (open): two `draftmesh model` commands for one model can mix up their draft models.
+- [590](bug-590-copied-log-after-a-failed-sync.md) (open): a log that has just been copied can be lost if its first sync fails.
 
 ## Old words
 Entries written for 0.1 keep its vocabulary. The code and the other documents use the words on the right.

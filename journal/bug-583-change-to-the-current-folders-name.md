@@ -12,3 +12,6 @@ Before a tried model would take the current folder's name, the current files are
 
 ## Test
 `a_change_is_made_although_the_current_folder_is_named_after_the_new_model` fails without the fix.
+
+## Independent check
+With real processes, the first cases passed, as did a kill of all anchors after the renaming. An anchor that was down while a change went back can still keep that change's draft model.

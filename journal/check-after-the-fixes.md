@@ -425,4 +425,4 @@ At the brief's size, two kills moved 108 and 136 streams, with pauses of 0.6 s a
 
 The cases of 69 of the first 79 bugs were run, and all held but that of bug 79. The other ten concern speed, memory or stalls. The check did not reach T9, D10, L4, L11, L15, L17, P4, P5, P11, P12, S5, S7, S9, S11, S13 or S14.
 
-Each fix from bug 520 on was also given to a new tester, who ran it with real processes. The bugs' pages say what was tried. Those testers found bugs 553, 557 to 559, 563, 564 and 567 to 589, and about half of these had been caused by a fix.
+Each fix from bug 520 on was also given to a new tester, who ran it with real processes. The bugs' pages say what was tried. Those testers found bugs 553, 557 to 559, 563, 564 and 567 to 590, and about half of these had been caused by a fix.

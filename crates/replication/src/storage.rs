@@ -373,31 +373,59 @@ mod tests {
         }
     }
 
+    async fn start(disk: &MemoryDisk) -> Recovered {
+        recover(Arc::new(disk.clone()), Clock::new(std::time::UNIX_EPOCH, None)).await.unwrap()
+    }
+
+    /// A disk with a log and a snapshot, of which `name` has just been copied into place.
+    async fn with_a_copy_of(name: &str, has_failed_a_sync: bool) -> MemoryDisk {
+        let disk = MemoryDisk::new();
+        let Recovered { writer, snapshots, .. } = start(&disk).await;
+        tokio::spawn(writer.run(false, Histogram::new([1.0])));
+        let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
+        let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
+        let source = Source::Leader(blake3::hash(b"state").into());
+        snapshots.store(meta, Box::new(|sink| sink.write_all(b"state")), source).await.unwrap();
+        disk.lose_power();
+
+        let original = disk.open(name).unwrap();
+        let mut bytes = vec![0; original.len().unwrap() as usize];
+        original.read(0, &mut bytes).unwrap();
+        disk.remove(name).unwrap();
+        let copy = disk.open(name).unwrap();
+        copy.write(0, &bytes).unwrap();
+        if has_failed_a_sync {
+            disk.fail_next_sync();
+            copy.sync_data().unwrap_err();
+        }
+        disk
+    }
+
+    async fn assert_outlasts_a_power_cut_after_the_start(disk: MemoryDisk) {
+        let _running = start(&disk).await;
+        disk.lose_power();
+        assert!(start(&disk).await.data.is_some(), "the disk was emptied");
+    }
+
     /// Bugs 554 and 576.
     #[tokio::test(start_paused = true)]
     async fn a_snapshot_that_was_copied_into_place_outlasts_a_power_cut_after_the_start() {
         for has_failed_a_sync in [false, true] {
-            let disk = MemoryDisk::new();
-            let start = || recover(Arc::new(disk.clone()), Clock::new(std::time::UNIX_EPOCH, None));
-            let Recovered { writer, snapshots, .. } = start().await.unwrap();
-            tokio::spawn(writer.run(false, Histogram::new([1.0])));
-            let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
-            let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
-            let source = Source::Leader(blake3::hash(b"state").into());
-            snapshots.store(meta, Box::new(|sink| sink.write_all(b"state")), source).await.unwrap();
-            disk.lose_power();
-
-            disk.remove("snapshot-8").unwrap();
-            let copy = disk.open("snapshot-8").unwrap();
-            copy.write(0, b"state").unwrap();
-            if has_failed_a_sync {
-                disk.fail_next_sync();
-                copy.sync_data().unwrap_err();
-            }
-            let _running = start().await.unwrap();
-            disk.lose_power();
-            assert!(start().await.unwrap().data.is_some(), "the disk was emptied");
+            let disk = with_a_copy_of("snapshot-8", has_failed_a_sync).await;
+            assert_outlasts_a_power_cut_after_the_start(disk).await;
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_does_a_log_that_was_copied_into_place() {
+        assert_outlasts_a_power_cut_after_the_start(with_a_copy_of("log", false).await).await;
+    }
+
+    /// Bug 590.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the disk was emptied")]
+    async fn a_log_that_was_copied_into_place_is_kept_although_its_first_sync_failed() {
+        assert_outlasts_a_power_cut_after_the_start(with_a_copy_of("log", true).await).await;
     }
 
     #[tokio::test(start_paused = true)]
