@@ -426,3 +426,12 @@ At the brief's size, two kills moved 108 and 136 streams, with pauses of 0.6 s a
 The cases of 69 of the first 79 bugs were run, and all held but that of bug 79. The other ten concern speed, memory or stalls. The check did not reach T9, D10, L4, L11, L15, L17, P4, P5, P11, P12, S5, S7, S9, S11, S13 or S14.
 
 Each fix from bug 520 on was also given to a new tester, who ran it with real processes. The bugs' pages say what was tried. Those testers found bugs 553, 557 to 559, 563, 564 and 567 to 590, and about half of these had been caused by a fix.
+
+## An eleventh check
+A further independent tester ran a shorter round on a release build of ad186e0d. The only later change to the service is the fix of bug 587, which had its own check.
+Apart from the control, which failed as it must, there were 18 runs with seeds from 140002 to 140019. They had 39,738 streams, 9.5 million tokens and 421 faults, at loads of 14 to 147. No token was wrong, and in 12 runs nothing broke.
+
+Five runs aimed at open bugs, and showed 78, 79, 89, 145, 146, 150, 183, 227, 228, 388, 443 and 544. The sixth, seed 140016, broke B9: at p99 a token took 52.4 ms with peers and 52.3 ms with none, while at p50 it took 41.7 against 46.3.
+The load fell from 133 to 18 between those phases, which is the likely cause. Thirteen unstored responses were still kept after they had been sent, each beside a fault, and were not traced.
+
+Of 59 cases of the first 79 bugs, all held but that of bug 79. This check did not run a real model, five anchors or `--trust-disk`, and reached no promise that the tenth had not.
