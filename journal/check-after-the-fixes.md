@@ -432,6 +432,6 @@ A further independent tester ran a shorter round on a release build of ad186e0d.
 Apart from the control, which failed as it must, there were 18 runs with seeds from 140002 to 140019. They had 39,738 streams, 9.5 million tokens and 421 faults, at loads of 14 to 147. No token was wrong, and in 12 runs nothing broke.
 
 Five runs aimed at open bugs, and showed 78, 79, 89, 145, 146, 150, 183, 227, 228, 388, 443 and 544. The sixth, seed 140016, broke B9: at p99 a token took 52.4 ms with peers and 52.3 ms with none, while at p50 it took 41.7 against 46.3.
-The load fell from 133 to 18 between those phases, which is the likely cause. Thirteen unstored responses were still kept after they had been sent, each beside a fault, and were not traced.
+The load fell from 133 to 18 between those phases, which is the likely cause: on the idle machine, the benchmark's peak then gave 37.2 ms against 47.9 at p99. Thirteen unstored responses were still kept after they had been sent, each beside a fault, and were not traced.
 
 Of 59 cases of the first 79 bugs, all held but that of bug 79. This check did not run a real model, five anchors or `--trust-disk`, and reached no promise that the tenth had not.

@@ -17,7 +17,10 @@ The figures are for peers alone, against the same program with no drafts.
 
 So the peak is about 5% slower at p50 and 4% at p99, and takes about 10% more CPU time. The same comparison at 76ff604, before the later fixes to the scheduler, gave 1.39 at p50 and 1.31 at p99.
 Rehearsals put the slowdown down to [the smaller loan of slack](bug-71-short-replies.md). The CPU time was not traced; every running token is now
-[sent to its gateway twice](bug-77-lost-link-pauses-replies.md). The fixes after 2095771 were not timed. Those of bugs 121 and 220 change how an anchor drafts for itself, and moved rehearsals by under 1%.
+[sent to its gateway twice](bug-77-lost-link-pauses-replies.md). The fixes of bugs 121 and 220 change how an anchor drafts for itself, and moved rehearsals by under 1%.
+
+After the last fix, at e8514cfb, the same benchmark ran once for each on an idle machine. The speed-up was 1.365 at p50 and 1.285 at p99, against 1.422 and 1.303 for efa2275.
+TPOT was 33.8 ms at p50 and 37.2 at p99, against 32.2 and 36.4. Both runs kept the rules. One pair is too few to show a change of 1%.
 
 `bench quiet --cost fast` ran in the same way for efa2275 and 5648bb8. With the anchors' own drafts and no peers, TPOT at p99 was 3.6 ms each time before, and is 3.6 to 3.7 ms now. With peers as well, it is 3.8 to 4.0 ms on both.
 
