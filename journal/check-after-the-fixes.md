@@ -1,7 +1,7 @@
 # The independent check after the fixes
 
 An independent check of efa2275 found 79 bugs. Once most of them had been fixed, a second check, by someone who wrote none of the code, tested the same
-122 promises. [docs/verdicts.md](../docs/verdicts.md) lists them, with the verdict and the evidence for each.
+122 promises. [docs/verdicts.md](bugs/verdicts.md) lists them, with the verdict and the evidence for each.
 
 ## How it was run
 Three anchors, three gateways and a fleet of peers ran as separate processes of a release build, each in its own network namespace, and each server on its own disk.
@@ -52,11 +52,11 @@ In the control, the anchors' `fsync` did nothing, so it had to fail. It reported
 
 | runs | breaches | promise | what happened | judgement |
 |---|---|---|---|---|
-| `second_failure` | 1 | A12 | An anchor restarted 3 s after another's death, and the two served nothing. | [Bug 79](bug-79-restart-after-a-death.md), which has since been fixed for this case. |
-| `second_failure` | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | The open part of [bug 78](bug-78-two-voters-then-a-crash.md). |
+| `second_failure` | 1 | A12 | An anchor restarted 3 s after another's death, and the two served nothing. | [Bug 79](bugs/bug-79-restart-after-a-death.md), which has since been fixed for this case. |
+| `second_failure` | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | The open part of [bug 78](bugs/bug-78-two-voters-then-a-crash.md). |
 | both of `two_return` | 4 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | Bug 79. |
-| both of `two_return` | 41 | A14 | After that recovery, replies paused for up to 8.74 s in one run and 9.03 s in the other, against 8.5 s. | [Bug 75](bug-75-long-pause-after-forced-recovery.md), which is open. The load was 200 in the first run and 29 in the second, so it is not the explanation. |
-| `bad_peers`, on the last two commits | 2 | B9 | At p99, replies were slower with the 600 peers than with none. | [Bug 113](bug-113-short-replies-slower-with-peers.md), which is new. It is not the machine: efa2275 kept the promise at the same time, with the same seed, and c6df0f6 kept it later. |
+| both of `two_return` | 41 | A14 | After that recovery, replies paused for up to 8.74 s in one run and 9.03 s in the other, against 8.5 s. | [Bug 75](bugs/bug-75-long-pause-after-forced-recovery.md), which is open. The load was 200 in the first run and 29 in the second, so it is not the explanation. |
+| `bad_peers`, on the last two commits | 2 | B9 | At p99, replies were slower with the 600 peers than with none. | [Bug 113](bugs/bug-113-short-replies-slower-with-peers.md), which is new. It is not the machine: efa2275 kept the promise at the same time, with the same seed, and c6df0f6 kept it later. |
 
 In the pair of runs of 484d05b and efa2275, whole replies also took 5 to 6% longer at p50 than at efa2275, with peers and without. That is a single pair, on a shared machine.
 
@@ -67,9 +67,9 @@ tickets, whose good tickets had been presented too late to count.
 
 Further trials, on 699a011 and 91773a6, followed remarks in the pages of bugs 19, 70 and 82. Each found a broken promise:
 
-- [Bug 110](bug-110-cancelled-response-goes-on.md): a response that has been read as cancelled can go on, and its events then change (R9 and O4). It is new since efa2275.
-- [Bug 111](bug-111-slack-beside-private-chats.md): beside private chats, drafts can cost 1.16 times, against 1.14 (L11, the twentieth promise). It was worse at efa2275.
-- [Bug 112](bug-112-bound-read-one-double-off.md): a number can pass a schema's bound of 17 digits (T6 and T7). It has since been fixed.
+- [Bug 110](bugs/bug-110-cancelled-response-goes-on.md): a response that has been read as cancelled can go on, and its events then change (R9 and O4). It is new since efa2275.
+- [Bug 111](bugs/bug-111-slack-beside-private-chats.md): beside private chats, drafts can cost 1.16 times, against 1.14 (L11, the twentieth promise). It was worse at efa2275.
+- [Bug 112](bugs/bug-112-bound-read-one-double-off.md): a number can pass a schema's bound of 17 digits (T6 and T7). It has since been fixed.
 
 The data folders of efa2275 were refused with a message that names both formats, and efa2275 could still serve a stored response from them afterwards.
 
@@ -120,17 +120,17 @@ The build of 511b566 also had a first version of the fix for bug 194, and the tw
 
 | seeds | breaches | promise | what happened | judgement |
 |---|---|---|---|---|
-| 94004 | 2 | R7, P7 | A stream ran on for over 35 s after its client had left, and copies of KV blocks did not fall back after an erasure. | [Bug 194](bug-194-slow-disks-stretch-the-grace.md), which is new and has been fixed. The copies were probably that stream's, since the count is of all streams. |
-| 94022 | 2 | R7, B8, O1 | Clients that had waited on a paused gateway got `stream_cancelled` just after it was killed. | [Bug 195](bug-195-hung-gateway-is-killed.md), which is new and open. |
-| 94011 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md). |
-| 94012 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bug-79-restart-after-a-death.md). After the recovery, replies went on within 1.6 s. |
-| 94035, 94043 | 2 | B9 | At p99, replies took 1.08 and 1.02 times as long with the 600 peers as with none. | Not settled. This is how [bug 113](bug-113-short-replies-slower-with-peers.md) first showed, but the load varied between 53 and 132 from one phase to another. |
+| 94004 | 2 | R7, P7 | A stream ran on for over 35 s after its client had left, and copies of KV blocks did not fall back after an erasure. | [Bug 194](bugs/bug-194-slow-disks-stretch-the-grace.md), which is new and has been fixed. The copies were probably that stream's, since the count is of all streams. |
+| 94022 | 2 | R7, B8, O1 | Clients that had waited on a paused gateway got `stream_cancelled` just after it was killed. | [Bug 195](bugs/bug-195-hung-gateway-is-killed.md), which is new and open. |
+| 94011 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bugs/bug-78-two-voters-then-a-crash.md). |
+| 94012 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bugs/bug-79-restart-after-a-death.md). After the recovery, replies went on within 1.6 s. |
+| 94035, 94043 | 2 | B9 | At p99, replies took 1.08 and 1.02 times as long with the 600 peers as with none. | Not settled. This is how [bug 113](bugs/bug-113-short-replies-slower-with-peers.md) first showed, but the load varied between 53 and 132 from one phase to another. |
 | 94043 | 1 | B7 | At p99, replies took 1.22 times as long with liars as with no peers. | Not settled. The load was 96, and the other run gave 0.82. Both promises need a run on an idle machine. |
 | 94024 | 2 | R7 | Two streams stopped late. | The machine, at a load of up to 580. Another cluster then took 3 to 10 s to serve one token. |
 | 94013 | 3 | A3, A11 | Replies paused for 2.4 and 1.7 s when one anchor was lost, and requests were refused the first time. | The machine. Two other clusters slowed from 0.1 to over 5 s a request during the first fault, and one to 1 s during the second. |
-| 94008 | 3 | A13 | The peers exited twice when anchors with another vocabulary refused them. The one anchor with the right model exited when the other two had the wrong one. | They were taken to be by design at the time, and are now bugs [251](bug-251-right-anchor-exits.md) and [252](bug-252-peers-exit-for-the-anchors-mistake.md). |
+| 94008 | 3 | A13 | The peers exited twice when anchors with another vocabulary refused them. The one anchor with the right model exited when the other two had the wrong one. | They were taken to be by design at the time, and are now bugs [251](bugs/bug-251-right-anchor-exits.md) and [252](bugs/bug-252-peers-exit-for-the-anchors-mistake.md). |
 | 94002 | 10 | A15 | Streams on killed gateways were never seen to finish. | A mistake in the new client, which polled them in a way that the checker did not count. It was corrected for the later runs. |
-| 94022, 94041 | 16 | A15 | Unstreamed replies took 95 to 148 s. | The new workload. They had over 5,400 tokens each. This is now [bug 253](bug-253-long-unstreamed-replies.md). |
+| 94022, 94041 | 16 | A15 | Unstreamed replies took 95 to 148 s. | The new workload. They had over 5,400 tokens each. This is now [bug 253](bugs/bug-253-long-unstreamed-replies.md). |
 
 In the runs of `long_gateways` and `other_model`, 54 clients kept a stream open on a gateway that was paused or cut off and then returned. All got their whole responses, and no response changed once it had been read as ended.
 Four short trials with no load timed the grace for bug 194. The cases that first showed bugs 8, 17, 22, 27, 31, 32, 62 and 63 were run again on 511b566, and all held.
@@ -167,13 +167,13 @@ Apart from the control, which failed as it must, there were 20 runs, with 66,490
 
 | seeds | breaches | promise | what happened | judgement |
 |---|---|---|---|---|
-| 97003 | 2 | R7, B8, O1 | Two clients waited on a gateway that was paused for 43 s and then killed. Their repeats got `stream_cancelled`. | [Bug 195](bug-195-hung-gateway-is-killed.md), which is open. |
-| 97018 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md), which is open. |
-| 97010 | 3 | A13 | The peers exited twice, and the one anchor with the right model once, when two or three anchors had been given the wrong one. | The same refusals as in the third check. A13 makes no exception for them, so they are bugs [251](bug-251-right-anchor-exits.md) and [252](bug-252-peers-exit-for-the-anchors-mistake.md), which have since been fixed. |
+| 97003 | 2 | R7, B8, O1 | Two clients waited on a gateway that was paused for 43 s and then killed. Their repeats got `stream_cancelled`. | [Bug 195](bugs/bug-195-hung-gateway-is-killed.md), which is open. |
+| 97018 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bugs/bug-78-two-voters-then-a-crash.md), which is open. |
+| 97010 | 3 | A13 | The peers exited twice, and the one anchor with the right model once, when two or three anchors had been given the wrong one. | The same refusals as in the third check. A13 makes no exception for them, so they are bugs [251](bugs/bug-251-right-anchor-exits.md) and [252](bugs/bug-252-peers-exit-for-the-anchors-mistake.md), which have since been fixed. |
 | 97002, 97010 | 4 | A15 | Unstreamed replies took 91 to 122 s. | Their own gateways were cut off for 36 s or paused for 65 s, and each reply came within 0.5 s of that fault's end. |
 | 97003 | 9 | A15 | Unstreamed replies took 91 to 133 s. | The workload, as in the third check. They asked for 5,399 to 6,991 tokens each. |
 
-All 13 of those replies finished. The 90 s were chosen for replies of up to 800 tokens, but A15 makes no exception for a longer one, or for a fault of the client's gateway. So they are [bug 253](bug-253-long-unstreamed-replies.md), which is open.
+All 13 of those replies finished. The 90 s were chosen for replies of up to 800 tokens, but A15 makes no exception for a longer one, or for a fault of the client's gateway. So they are [bug 253](bugs/bug-253-long-unstreamed-replies.md), which is open.
 
 The runs of `bad_peers` had the machine nearly to themselves, to settle what the third check could not. These are whole replies' times at p99, divided by those with no peers.
 
@@ -182,7 +182,7 @@ The runs of `bad_peers` had the machine nearly to themselves, to settle what the
 | 97020 | 0.93 | 0.99 | 1.19 |
 | 97021 | 0.90 | 0.98 | 0.87 |
 
-So B9 held for this load, and its two breaches in the third check were probably the machine's. The machine does not explain that check's 1.22 with liars, however. The same slowing of one anchor is in its record and in that of seed 97020, and it is the new [bug 220](bug-220-liars-slow-one-anchor.md).
+So B9 held for this load, and its two breaches in the third check were probably the machine's. The machine does not explain that check's 1.22 with liars, however. The same slowing of one anchor is in its record and in that of seed 97020, and it is the new [bug 220](bugs/bug-220-liars-slow-one-anchor.md).
 
 In `brief`, two kills moved 136 and 139 streams, with pauses of at most 0.57 s. In `grace`, a stream stopped 31.0 s after its client had left.
 This check did not run `two_return`, `--trust-disk` or a real model, and did not count the snapshots that were sent.
@@ -234,9 +234,9 @@ Logs are compacted at least every third of the retention time, which is 60 s in 
 
 | seeds | breaches | promise | what happened | judgement |
 |---|---|---|---|---|
-| 98015 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md), which is open. |
-| 98017 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bug-79-restart-after-a-death.md), which is open. After the recovery, replies went on within 3.3 s. |
-| 98007 | 5 | A15 | Unstreamed replies took 112 to 115 s. Their gateway was paused for 65 s of that. | [Bug 253](bug-253-long-unstreamed-replies.md), which is open. |
+| 98015 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bugs/bug-78-two-voters-then-a-crash.md), which is open. |
+| 98017 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bugs/bug-79-restart-after-a-death.md), which is open. After the recovery, replies went on within 3.3 s. |
+| 98007 | 5 | A15 | Unstreamed replies took 112 to 115 s. Their gateway was paused for 65 s of that. | [Bug 253](bugs/bug-253-long-unstreamed-replies.md), which is open. |
 | 98013 | 5 | A15 | Unstreamed replies took 91 to 133 s. They asked for 5,833 to 6,811 tokens each. | Bug 253. |
 
 Bugs 195, 251 and 252, which the fourth check had shown, did not recur. In `grace`, a stream stopped 30.9 s after its client had left.
@@ -250,7 +250,7 @@ This check did not run `brief`, `bad_peers`, `overload`, `partial_failures` or `
 It does not cover the fixes that came after 22aeb13, among them those of bugs 234, 235, 237, 240 to 242, 247 to 250 and 273.
 
 ## A sixth check
-Someone who had written none of the code ran the same checker on release builds of 7912d4a and 7f62e5f, with up to five clusters at a time. Every seed was fresh but 97020, which had shown [bug 220](bug-220-liars-slow-one-anchor.md).
+Someone who had written none of the code ran the same checker on release builds of 7912d4a and 7f62e5f, with up to five clusters at a time. Every seed was fresh but 97020, which had shown [bug 220](bugs/bug-220-liars-slow-one-anchor.md).
 Apart from the control, which failed as it must, there were 15 runs, with 60,437 streams, 14.4 million tokens and 393 faults. In 14 of them nothing broke.
 No run had a token that was wrong, lost or repeated, and no node's log had a panic. In `pilot`, the first anchor's command was changed to `--join` once the cluster had grown.
 
@@ -273,7 +273,7 @@ No run had a token that was wrong, lost or repeated, and no node's log had a pan
 | 7f62e5f | `overlap` | 99014 | 2,487 | 244,781 | 19 | 7 to 70 | 0 |
 | 7f62e5f | `bad_peers` | 99015 | 11,379 | 2,314,128 | 0 | 21 to 85 | 0 |
 
-The six breaches of seed 99001 were of A15. Unstreamed replies of 5,373 to 6,653 tokens took 95 to 123 s, and all came whole. That is [bug 253](bug-253-long-unstreamed-replies.md), which is open.
+The six breaches of seed 99001 were of A15. Unstreamed replies of 5,373 to 6,653 tokens took 95 to 123 s, and all came whole. That is [bug 253](bugs/bug-253-long-unstreamed-replies.md), which is open.
 In `brief`, two kills moved 134 and 112 streams, with pauses of at most 0.56 s. In `jumbo_frames` and `partial_failures`, the longest pause was 2.9 s, against 5 s.
 
 The two runs of `bad_peers` on 7912d4a had no other cluster of this check beside them. These are whole replies' times at p99, divided by those with no peers.
@@ -285,7 +285,7 @@ The two runs of `bad_peers` on 7912d4a had no other cluster of this check beside
 
 Seed 97020 had given 1.19 with liars before the fix of bug 220. The scheduler changed again between the two commits, so seed 99015 ran on the later one, on a busier machine. It gave 0.87, 0.99 and 0.72.
 
-No gateway took a new id or set an anchor aside. The pages of bugs [229](bug-229-copy-speaks-for-a-silent-gateway.md) and [284](bug-284-new-anchor-stays-ignored.md) say how little that shows.
+No gateway took a new id or set an anchor aside. The pages of bugs [229](bugs/bug-229-copy-speaks-for-a-silent-gateway.md) and [284](bugs/bug-284-new-anchor-stays-ignored.md) say how little that shows.
 This check did not run `requests`, `second_failure`, `two_return`, `other_model`, a forced recovery, `--trust-disk` or a real model.
 
 ## A seventh check
@@ -324,9 +324,9 @@ In `choices`, the faults are those of `around_grace`. In `gateway_storm`, up to 
 
 | seeds | breaches | promise | what happened | judgement |
 |---|---|---|---|---|
-| 101008 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bug-78-two-voters-then-a-crash.md), which is open. |
-| 101009 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bug-79-restart-after-a-death.md), which is open. |
-| 101004 | 3 | A15 | Unstreamed replies took 114 to 117 s. Their gateway was paused for 65 s of that. | [Bug 253](bug-253-long-unstreamed-replies.md), which is open. |
+| 101008 | 1 | A12 | An anchor was cut off for 13 s, a second died, and the two that ran served nothing. | [Bug 78](bugs/bug-78-two-voters-then-a-crash.md), which is open. |
+| 101009 | 2 | A12 | Two anchors returned from a power cut, and served nothing until a recovery was forced. | [Bug 79](bugs/bug-79-restart-after-a-death.md), which is open. |
+| 101004 | 3 | A15 | Unstreamed replies took 114 to 117 s. Their gateway was paused for 65 s of that. | [Bug 253](bugs/bug-253-long-unstreamed-replies.md), which is open. |
 
 The separate test of clients that never leave their connections flagged 33 broken streams in seeds 101006 and 101016. Each broke as its own gateway lost power or was killed to be given an old disk, which that test does not count as a kill. No promise was broken.
 
@@ -355,7 +355,7 @@ No run had a token that was wrong, lost or repeated. No node's log had a panic, 
 
 | seeds | breaches | promise | what happened | judgement |
 |---|---|---|---|---|
-| 104004, 104012 | 2 | A8 | The leader got no large frames while commits were slow, and its replies paused for 6.8 and 11.2 s. In seed 104011, the same fault cost 1.2 s at most. | [Bug 390](bug-390-slow-commits-stretch-a-lease.md), which is new. |
+| 104004, 104012 | 2 | A8 | The leader got no large frames while commits were slow, and its replies paused for 6.8 and 11.2 s. In seed 104011, the same fault cost 1.2 s at most. | [Bug 390](bugs/bug-390-slow-commits-stretch-a-lease.md), which is new. |
 | 104002 | 1 | A3 | A kill of the leader at peak paused a reply for 1.04 s, against 1 s. | Probably the machine. The anchor was evicted in 0.23 s, and the load was 257. |
 | 104006 | 1 | A15 | One unstreamed reply of 794 tokens took 90.2 s, and came whole. | Probably the machine. Even the recorders stalled for up to 3.1 s. |
 | 104009 | 1 | B9 | With the usual 600 peers, replies took 59.3 ms a token at p99, against 59.0 with none. At p50 they took 44.8 against 47.8. | Probably the machine. Those peers ran first, and the load fell from 291 to 92 during the run. |
@@ -364,15 +364,15 @@ Those three seeds were run once more on 924c784, side by side on an otherwise id
 
 The separate test of clients that never leave their connections flagged four broken streams in seed 104007. Each broke as its own gateway lost power, so no promise was broken.
 
-Three anchors also served with the longest possible grace, as the page of [bug 379](bug-379-endless-grace-stops-every-anchor.md) says.
+Three anchors also served with the longest possible grace, as the page of [bug 379](bugs/bug-379-endless-grace-stops-every-anchor.md) says.
 This check did not run `requests`, `solo`, `pilot`, `second_failure`, `two_return`, `other_model`, `--trust-disk` or a real model, and does not cover the changes that came after c3a0c6b3.
-The only later change of code was the last part of the fix of [bug 236](bug-236-damage-that-a-replay-repeats.md), whose page has the runs that checked it.
+The only later change of code was the last part of the fix of [bug 236](bugs/bug-236-damage-that-a-replay-repeats.md), whose page has the runs that checked it.
 
 The cases that first showed bugs 1 to 79 were run on c3a0c6b3. Ten could not set themselves up on the crowded machine, and were run on 924c784. Of all 79, 76 held. These three did not:
 
-- That of [bug 79](bug-79-restart-after-a-death.md), which is open.
+- That of [bug 79](bugs/bug-79-restart-after-a-death.md), which is open.
 - That of peers that echo forced tokens, at a load of 287. Replies took 1.24 times the passes that they took with no peers, which themselves ranged from 30 to 81. At loads of 65 and 35, the ratio was 1.00.
-- That of [bug 75](bug-75-long-pause-after-forced-recovery.md#a-later-breach), by 0.13 s, at a load of 54.
+- That of [bug 75](bugs/bug-75-long-pause-after-forced-recovery.md#a-later-breach), by 0.13 s, at a load of 54.
 
 ## A ninth check
 An independent tester ran the checker, with additions of their own, on a release build of 7b4723f5. The additions were corrupt, full and slow disks, stepped clocks, the official SDK, and a search of all that peers were sent.
@@ -382,7 +382,7 @@ No delivered token was wrong or repeated, and no node's log had a panic. In 26 r
 | seeds | promises | what happened | judgement |
 |---|---|---|---|
 | 120021, 120025 | R1, R7, R16 | A response with `store: false` was erased before its client had it. In the second run, packets to the client were dropped on purpose. | Bug 543, which was new. That the first run had the same cause is inferred. |
-| 120007, 120028 | A12 | Two running anchors served nothing. | Bugs [78](bug-78-two-voters-then-a-crash.md) and [79](bug-79-restart-after-a-death.md), which are open. |
+| 120007, 120028 | A12 | Two running anchors served nothing. | Bugs [78](bugs/bug-78-two-voters-then-a-crash.md) and [79](bugs/bug-79-restart-after-a-death.md), which are open. |
 | 120015, 120016 | A12, A15, B8, D4, O1, O2, O3, R7, R12, T13 | These runs aimed at open bugs. | Bugs 79, 89, 145, 146, 150, 183, 227, 228, 388 and 443 all showed on real processes. |
 | 120032 | B9 | With the usual 600 peers, replies took 69.3 ms a token at p99, against 56.1 with none. | Probably the machine, since the recorders stalled 281 times. Seed 120036, at a load of about 30, gave 45.9 against 52.1. |
 | 120018 | A13 | The peer did not start. | The check's own fault: its folder lacked the peer's program. |
@@ -391,7 +391,7 @@ At the brief's size, two kills moved 130 and 106 streams, with pauses of 0.58 s 
 Five unstored responses could still be read 3 to 7 s after they had been sent, each while its gateway was stuttering or cut off. Those were counted and not judged.
 
 Of the cases that first showed bugs 1 to 79, 72 held at once, and that of bug 79 broke. Six could not set themselves up, and were tried up to twice more. Four of those held, that of bug 72 never gave a result,
-and that of [bug 75](bug-75-long-pause-after-forced-recovery.md) broke, with 8.58 s against 8.5.
+and that of [bug 75](bugs/bug-75-long-pause-after-forced-recovery.md) broke, with 8.58 s against 8.5.
 
 The check did not reach T9, D10, L10, L17, P4, P5, P11, P12, S5, S7, S9, S11, S13 or S14, and reached 13 more promises only through those cases.
 
@@ -401,7 +401,7 @@ They found bugs 520 to 529, 538, 541, 542 and 546 to 550. Several of those lost 
 
 Three of their leads became bugs 554 to 556. These were not followed:
 
-- A disk that the ledger's own files have filled has no room for the snapshot that would free it. The test for [free room](bug-464-history-fills-the-disk.md) does not see a user's quota.
+- A disk that the ledger's own files have filled has no room for the snapshot that would free it. The test for [free room](bugs/bug-464-history-fills-the-disk.md) does not see a user's quota.
 - With a very short `--retention` and a slow link, a follower might need one snapshot after another.
 - The SDKs' own retries get a new `Idempotency-Key` from the transports, which could start a background response twice.
 - A request that is not streamed waits on a hung gateway for as long as the SDK allows.
@@ -416,7 +416,7 @@ Apart from the control, which failed as it must, there were 34 runs with seeds f
 
 | seeds | promises | what happened | judgement |
 |---|---|---|---|
-| 130008, 130029 | A1, B8, O1, R1, R7 | A client closed its connection with an unstored response unread, and the response was erased. The second run aimed at this. | [Bug 544](bug-544-acknowledged-is-taken-for-read.md), which is open. |
+| 130008, 130029 | A1, B8, O1, R1, R7 | A client closed its connection with an unstored response unread, and the response was erased. The second run aimed at this. | [Bug 544](bugs/bug-544-acknowledged-is-taken-for-read.md), which is open. |
 | 130007, 130027 | A12 | Two running anchors served nothing. | Bugs 78 and 79, which are open. |
 | 130023, 130024 | as in the ninth check | These runs aimed at open bugs. | The same ten showed. |
 

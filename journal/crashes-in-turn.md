@@ -44,6 +44,6 @@ They had been [5.4 to 5.8 s](mirroring.md#the-figures) with 300.
 | after (`067fc37`) | 32.30, 31.82, 31.85 | 36.48, 35.60, 35.88 |
 
 ## What is left
-- If `/dev/shm` is too small or does not survive a restart, as is the default in many containers, three crashes in turn take as long as before. That is [bug 435](bug-435-three-crashes-without-shared-memory.md).
+- If `/dev/shm` is too small or does not survive a restart, as is the default in many containers, three crashes in turn take as long as before. That is [bug 435](bugs/bug-435-three-crashes-without-shared-memory.md).
 - The extra copy of each block was timed only with the stand-in, whose blocks are 400 bytes. An 8B model's are 2 MB.
 - The benchmark kills its anchors at the end, which at first left their files behind. A local cluster now deletes them.

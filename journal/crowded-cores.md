@@ -5,7 +5,7 @@ Two of them were also run while their anchors were paused at random, for up to 1
 
 | what failed | cause | what was done |
 |---|---|---|
-| a revocation, with "no anchor is serving", and `init` and `invite` | The command gave up at the first election or stall. | [Bug 257](bug-257-commands-give-up-at-a-stall.md) was fixed. |
+| a revocation, with "no anchor is serving", and `init` and `invite` | The command gave up at the first election or stall. | [Bug 257](bugs/bug-257-commands-give-up-at-a-stall.md) was fixed. |
 | the two `failover` tests, with a 503 | The leader could not keep its lease. | Nothing. See below. |
 | `erased_founders_found_nothing_by_themselves_and_a_gateway_never_changes_cluster` | It expected anchor 0 to answer as soon as any anchor had started. | It now waits for anchor 0's refusal, and requires every attempt until then to be refused too. An independent check found this as strict as before. |
 | `a_change_of_model_that_is_killed_at_each_step_can_be_run_again` | Its long reply, which is there to hold the change up, lasts only for a time, and ended before the repeated command was ready. The anchors then restarted under the command. | The reply is now [held open](#a-reply-that-is-held-open), here and in the tests that call `waiting_change`. |

@@ -12,7 +12,7 @@ or five it happened too, unless a spare anchor had taken over the dead one's vot
 | believe a disk that looks whole, as etcd does | **unsafe** with an old copy, in 11 events. Offered as `--trust-disk` to sites that have none |
 | **demote it after 10 s, and promote it when it has caught up** | chosen |
 
-Since the fix for [bug 79](bug-79-restart-after-a-death.md), a voter whose process has ended is demoted after about a second.
+Since the fix for [bug 79](bugs/bug-79-restart-after-a-death.md), a voter whose process has ended is demoted after about a second.
 
 With three anchors that leaves two voters, who are both needed, as they were anyway. The price is paid in one case: the third was only
 cut off, and one of the two fails before it has its vote back, where 0.1 would have gone on. The way back takes two entries, and the

@@ -62,15 +62,15 @@ Both fault tests already sent schemas, and compared the replies with the oracle'
 No test changed a key while a node was failing. These were added, and no earlier seed or workload has changed.
 
 - `costly_schemas/failover.rs` sends three costly schemas again and again to real processes with peers, and kills five owners. Each reply must have the tokens and the end
-  that it has with no drafts and no faults. It failed when the anchors had [bug 15](bug-15-drafts-end-a-reply.md) or [bug 154](bug-154-a-replay-runs-out-of-fuel.md) put back.
+  that it has with no drafts and no faults. It failed when the anchors had [bug 15](bugs/bug-15-drafts-end-a-reply.md) or [bug 154](bugs/bug-154-a-replay-runs-out-of-fuel.md) put back.
 - `lab/src/key_changes.rs` adds and revokes keys through either gateway, and uses each at both. The simulation runs it in the seeds from 2,000,000, while one gateway is away and
   during bursts of faults. `draftmesh/tests/key_changes.rs` runs it while each real process is paused and killed in turn.
 
 | bug that was put back | seeds that failed, of 24 | runs on real processes that failed, of 3 |
 |---|---|---|
-| [22](bug-22-answers-from-old-keys.md): a new key gets 401 | 19 | 2 |
-| [31](bug-31-revoked-key-at-a-returning-gateway.md): a revoked key is served | 16 | 3 |
-| [32](bug-32-revocation-that-revoked-nothing.md): a revocation revokes nothing | 9 | 0 |
+| [22](bugs/bug-22-answers-from-old-keys.md): a new key gets 401 | 19 | 2 |
+| [31](bugs/bug-31-revoked-key-at-a-returning-gateway.md): a revoked key is served | 16 | 3 |
+| [32](bugs/bug-32-revocation-that-revoked-nothing.md): a revocation revokes nothing | 9 | 0 |
 
 With the fixes in place, 1,000 of those seeds passed. The holders ask only for short replies, so a reader whose key is revoked in the middle of one is left to the gateway's own tests.
 
@@ -89,7 +89,7 @@ servers, and then runs them again or undoes them. Clients chat meanwhile, wherev
 
 They found no bug themselves. With all five at once on a single core of a busy machine, the test of `model` sometimes failed, because a request got 503. In the one such run that was traced, leaders in several
 of the clusters kept losing their leases, and the request had waited the full 4 s for a quorum, so that was the right answer. That test adds three trials of a model to the crowd, and it passed all of 18 runs alone on a core.
-So it no longer runs beside the other four, and asserts what it did before. The search for the cause also found [bug 189](bug-189-short-stall-refuses-requests.md).
+So it no longer runs beside the other four, and asserts what it did before. The search for the cause also found [bug 189](bugs/bug-189-short-stall-refuses-requests.md).
 
 An independent check agreed that the test is as strict as it was. Its lock acts only under `cargo test`, since nextest gives each test a process, and four cores, of its own.
 With the fix of bug 189, the test passed all of 26 runs alone on three cores of a busy machine, and all of 12 with the other four beside it. `the_model_changes_under_load_although_an_anchor_crashes_in_the_middle`, which had once

@@ -23,7 +23,7 @@ never got it, founds a second cluster, and a gateway that lacks it too and then 
 `anchors recover` has the survivor with the newest log write a membership of the survivors, under the same cluster id and a later
 *generation*. Replicas exchange entries only within one generation. That fences the missing, whose logs and snapshots may hold
 commits that the survivors have now given up; openraft would otherwise stop on a conflict below its commit index. At first a replica that met
-a later generation emptied its disk if it was ahead of the fork. That lost data, and [bug 3](bug-03-returning-anchor.md) has the rule that replaced it.
+a later generation emptied its disk if it was ahead of the fork. That lost data, and [bug 3](bugs/bug-03-returning-anchor.md) has the rule that replaced it.
 
 The log is never changed under a running Raft. The anchor replaces its own process instead, with `exec`, and the command repeats
 its order. A replica whose digest differs is repaired in the same way, so no cursor, cache or lease made from the old state outlives it.

@@ -31,7 +31,7 @@ paused machine makes no schema invalid.
 keeps the total under 740 MiB (at first 1 GiB) by ending the largest worker of the account that holds the most. That loses only a cache: the reply compiles its grammar again and replays its text. If it had made fewer than
 32 tokens with that worker, it first waits until twice its size is a fair share, since otherwise large grammars would evict one another for ever.
 
-**How to share the processors.** The kernel shares them between processes, so an account may make only four calls at once, and [one whose time has been extended](bug-185-new-costly-replies-delay-a-rebuild.md), however many replies it has. Workers run at nice 5,
+**How to share the processors.** The kernel shares them between processes, so an account may make only four calls at once, and [one whose time has been extended](bugs/bug-185-new-costly-replies-delay-a-rebuild.md), however many replies it has. Workers run at nice 5,
 and at nice 15 once they have been costly. Costly trials run only on idle processors, except for four at a time, so that a busy machine still refuses a lone costly schema within 2 s.
 That number was two at first. One account could then take both places, and on an overloaded machine another's valid schema got 429 in one test run of six.
 
@@ -40,8 +40,8 @@ its first mask has yet to arrive, since it nearly always arrives while the model
 
 **How a reply fails.** It used to be cut at the same token on every anchor, by llguidance's own counts of work. Those counts depend on which
 masks were computed earlier, and now that includes masks for peers' drafts. So they are switched off, and a reply that passes a limit ends with an error and no
-further token. Only a fresh worker with no drafts decides that, since otherwise a peer or a failover could end a stream ([bug 15](bug-15-drafts-end-a-reply.md)).
-It decides by its counts of memory and allocations, and never by time ([bug 141](bug-141-cpu-time-decides-a-costly-reply.md)).
+further token. Only a fresh worker with no drafts decides that, since otherwise a peer or a failover could end a stream ([bug 15](bugs/bug-15-drafts-end-a-reply.md)).
+It decides by its counts of memory and allocations, and never by time ([bug 141](bugs/bug-141-cpu-time-decides-a-costly-reply.md)).
 
 ## What schemas cost
 With the stand-in's 4,346 tokens, in a build with debug assertions. A mask for one of these takes 6 to 35 microseconds. A reply may hold 16 MiB.

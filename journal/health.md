@@ -59,7 +59,7 @@ With two voters there is no majority. At first the leader's state stood, right o
 good copy, and the third anchor was outvoted when it returned. Asking the learners to break the tie would not help, since the third is dead when this
 happens, and may come back with the leader's snapshot. But each voter has a second witness, which is its own disk: the last snapshot is minutes old, and
 the check runs every 2 s. So in a tie both restart and replay their logs, once. If they still differ, they log that and the operator chooses.
-Since [bug 163](bug-163-two-voters-that-differ-both-serve.md), neither serves meanwhile.
+Since [bug 163](bugs/bug-163-two-voters-that-differ-both-serve.md), neither serves meanwhile.
 
 ## An anchor that stores entries is not dead
 Healthy anchors were evicted three times with a real model on three VMs, and once among 30 anchors. Each wrong eviction moves the anchor's streams,

@@ -112,7 +112,7 @@ pub(crate) struct Flags {
     download_rate: NonZeroU32,
     // One server is enough with this. It is off because no token then has a second copy. Turn it on
     // for a pilot. Its effect on speed was not measured. See journal/cluster-settings.md and
-    // journal/bug-06-restored-pilot.md.
+    // journal/bugs/bug-06-restored-pilot.md.
     /// Start as the only anchor. Until others join, if its disk is lost, so are tokens that clients have seen
     #[arg(long)]
     no_standby: bool,
@@ -120,14 +120,14 @@ pub(crate) struct Flags {
     // wait for the third. It is off because a disk that is restored from a copy can then lose
     // committed tokens. Each commit is also synced twice, which was not timed. Turn it on where no
     // data folder is ever restored or rolled back. See journal/dead-voters.md and
-    // journal/bug-07-flipped-bit.md.
+    // journal/bugs/bug-07-flipped-bit.md.
     /// Promise that --data is never restored from a copy. After a restart any majority of the voters
     /// then resumes service, without waiting for the rest or for `anchors recover`
     #[arg(long)]
     trust_disk: bool,
     // This lets an anchor start with a new model while replies of the old one are unfinished. It is
     // off because those replies are lost. Give it only if the old model cannot be run again. There
-    // is no gain to measure. See journal/bug-139-restart-with-another-file-cuts-replies.md.
+    // is no gain to measure. See journal/bugs/bug-139-restart-with-another-file-cuts-replies.md.
     /// Cancel the unfinished replies of the model that --model replaces. The error that counts them
     /// gives its fingerprint
     #[arg(long, value_name = "FINGERPRINT")]

@@ -61,7 +61,7 @@ pub(crate) struct Flags {
     // An existing proxy can then provide TLS. It is off because keys and chats reach the gateway
     // unencrypted, and all patrons count as one address. Turn it on if only the proxy can reach
     // this gateway, and limits each patron. The gain was not measured. See
-    // journal/bug-130-one-patron-behind-a-proxy.md.
+    // journal/bugs/bug-130-one-patron-behind-a-proxy.md.
     /// Take plain HTTP from other machines too, because a proxy in front provides TLS
     #[arg(long)]
     behind_proxy: bool,

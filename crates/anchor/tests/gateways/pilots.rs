@@ -172,7 +172,7 @@ fn a_revocation_on_a_restored_pilot_stands_although_the_others_have_retired_its_
     assert!(grants.find("bob").is_none(), "a revoked key works again");
 }
 
-/// See `journal/bug-232-revoked-operator-revokes-honest-keys.md`.
+/// See `journal/bugs/bug-232-revoked-operator-revokes-honest-keys.md`.
 #[test]
 #[should_panic(expected = "an honest key is lost")]
 fn a_revoked_operator_cannot_use_a_restored_pilot_to_withdraw_the_honest_keys() {

@@ -354,7 +354,7 @@ fn a_recovery_completes_although_the_voters_that_must_copy_the_ledger_have_slow_
     }
 }
 
-/// See `journal/bug-365-two-slow-voters-take-one-turn.md`.
+/// See `journal/bugs/bug-365-two-slow-voters-take-one-turn.md`.
 #[test]
 fn a_recovery_completes_although_a_voter_takes_longer_than_a_turn_to_set_its_log_aside() {
     let (mut cluster, source) = ordered_beside_voters_that_must_copy(3, 12);

@@ -1,5 +1,5 @@
 //! Clocks that are right again by the time of a recovery, and must keep no anchor from rejoining.
-//! See `journal/bug-350-corrected-clock-keeps-anchors-out.md`.
+//! See `journal/bugs/bug-350-corrected-clock-keeps-anchors-out.md`.
 
 use std::time::Duration;
 

@@ -297,14 +297,14 @@ fn with_trusted_disks_any_two_of_three_serve() {
     two_return_from_a_power_cut(with_trust(true));
 }
 
-/// `journal/bug-78-two-voters-then-a-crash.md` shows why this cannot be done safely.
+/// `journal/bugs/bug-78-two-voters-then-a-crash.md` shows why this cannot be done safely.
 #[test]
 #[should_panic(expected = "two of three serve nothing")]
 fn an_anchor_that_was_cut_off_for_long_serves_with_a_second_when_the_third_has_died() {
     death_after_a_long_partition(with_trust(false));
 }
 
-/// `journal/bug-89-crash-beside-a-hung-voter.md` shows why this and bug 78 cannot both be cured.
+/// `journal/bugs/bug-89-crash-beside-a-hung-voter.md` shows why this and bug 78 cannot both be cured.
 #[test]
 #[should_panic(expected = "two of three serve nothing")]
 fn two_of_three_serve_if_one_crashes_and_restarts_while_the_third_is_hung() {
@@ -316,7 +316,7 @@ fn two_of_three_serve_if_one_crashes_and_restarts_while_the_third_is_hung() {
     two_serve(cluster, hung);
 }
 
-/// See `journal/bug-90-trusted-disk-lost-beside-a-dead-voter.md`.
+/// See `journal/bugs/bug-90-trusted-disk-lost-beside-a-dead-voter.md`.
 #[test]
 #[should_panic(expected = "two of three serve nothing")]
 fn with_trusted_disks_two_of_three_serve_if_one_is_emptied_long_after_the_third_has_died() {
@@ -328,7 +328,7 @@ fn with_trusted_disks_two_of_three_serve_if_one_is_emptied_long_after_the_third_
     two_serve(cluster, dead);
 }
 
-/// `journal/bug-79-restart-after-a-death.md` shows why this and the next cannot be done safely.
+/// `journal/bugs/bug-79-restart-after-a-death.md` shows why this and the next cannot be done safely.
 #[test]
 #[should_panic(expected = "two of three serve nothing")]
 fn two_of_three_serve_if_one_restarts_just_after_the_third_has_lost_power() {
@@ -348,7 +348,7 @@ fn two_of_three_serve_if_the_third_does_not_return_from_a_power_cut() {
     two_return_from_a_power_cut(with_trust(false));
 }
 
-/// See `journal/bug-146-death-while-a-vote-is-returned.md`.
+/// See `journal/bugs/bug-146-death-while-a-vote-is-returned.md`.
 #[test]
 #[should_panic(expected = "two of three serve nothing")]
 fn two_of_three_serve_if_one_dies_just_after_another_has_restarted() {

@@ -232,7 +232,7 @@ fn a_disk_that_has_missed_nothing_serves_beside_an_empty_one_and_one_that_was_cu
     with_an_old_disk_and_an_empty_one(|_| {}).recovers();
 }
 
-/// See `journal/bug-443-old-copy-hides-a-second-lost-disk.md`.
+/// See `journal/bugs/bug-443-old-copy-hides-a-second-lost-disk.md`.
 #[test]
 #[should_panic(expected = "they serve without a commit")]
 fn an_old_disk_and_an_empty_one_do_not_serve_without_what_only_they_had_committed() {

@@ -168,7 +168,7 @@ fn a_power_cut_just_after_the_founder_has_logged_its_first_command_needs_no_oper
     }
 }
 
-/// `journal/bug-145-two-lost-disks-need-an-operator.md` says what this cannot be told from.
+/// `journal/bugs/bug-145-two-lost-disks-need-an-operator.md` says what this cannot be told from.
 #[test]
 #[should_panic(expected = "they wait for an operator")]
 fn one_disk_that_is_lost_before_the_third_founder_has_had_an_entry_needs_no_operator() {

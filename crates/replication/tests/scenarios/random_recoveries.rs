@@ -248,7 +248,7 @@ fn after_a_wrong_clock_and_any_faults_the_operator_can_bring_every_anchor_back()
     for_seeds("16..32", |seed| after_a_wrong_clock(seed).resume());
 }
 
-/// See `journal/bug-274-restarts-while-a-recovery-waits.md`.
+/// See `journal/bugs/bug-274-restarts-while-a-recovery-waits.md`.
 #[test]
 fn voters_do_not_keep_restarting_while_a_failed_recovery_waits_for_the_operator() {
     [71_018, 71_047, 71_243].into_iter().for_each(with_a_wrong_clock);

@@ -203,7 +203,7 @@ fn voters_that_died_together_follow_the_learner_that_was_recovered_when_they_ret
     }
 }
 
-/// `journal/bug-145-two-lost-disks-need-an-operator.md` shows why this cannot be done safely.
+/// `journal/bugs/bug-145-two-lost-disks-need-an-operator.md` shows why this cannot be done safely.
 #[test]
 #[should_panic(expected = "they wait for an operator")]
 fn two_members_that_lose_their_disks_still_take_the_log_of_a_third_that_is_up_to_date() {
@@ -454,7 +454,7 @@ fn erased_retired_anchors_do_not_serve_from_a_copy_that_was_made_while_two_voted
     assert_no_second_cluster(retire_with_a_copy_of_two_voters());
 }
 
-/// `journal/bug-138-retired-anchors-with-no-record.md` says what this and the next cannot be
+/// `journal/bugs/bug-138-retired-anchors-with-no-record.md` says what this and the next cannot be
 /// told from.
 #[test]
 #[should_panic(expected = "retired anchors formed a second cluster")]

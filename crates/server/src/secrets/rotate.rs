@@ -32,7 +32,7 @@ pub(crate) struct Flags {
     // A stolen certificate then stops working. It is off because it cannot be undone, and shuts out
     // any server that has not got a new one. Turn it on after a theft or a leak. In one trial it
     // took 5 s, and no reply paused for over 0.18 s. See journal/operating.md and
-    // journal/bug-35-revocation-from-an-old-folder.md.
+    // journal/bugs/bug-35-revocation-from-an-old-folder.md.
     /// Also revoke every earlier certificate. Remove a stolen server's anchor first
     #[arg(long)]
     revoke_old: bool,

@@ -161,7 +161,7 @@ fn a_long_chain_of_keys_from_an_old_copy_does_not_stall_the_ledger() {
     assert_eq!(names(&real), ["ann", "cy"]);
 }
 
-/// See `journal/bug-234-honest-key-falls-with-its-author.md`.
+/// See `journal/bugs/bug-234-honest-key-falls-with-its-author.md`.
 #[test]
 #[should_panic(expected = "an honest key is lost")]
 fn a_key_from_a_pilot_outlasts_its_authors_retirement_by_a_cluster_that_never_had_it() {
@@ -218,7 +218,7 @@ fn a_key_that_the_real_cluster_confirmed_outlasts_its_authors_retirement_on_a_re
     }
 }
 
-/// See `journal/bug-235-revoked-operator-on-a-regrown-pilot.md`.
+/// See `journal/bugs/bug-235-revoked-operator-on-a-regrown-pilot.md`.
 #[test]
 #[should_panic(expected = "the revoked operator has a key again")]
 fn a_revoked_operators_key_is_revoked_although_the_regrown_copys_clock_runs_on_from_its_image() {
@@ -229,7 +229,7 @@ fn a_revoked_operators_key_is_revoked_although_the_regrown_copys_clock_runs_on_f
     assert!(met.find("back door").is_none(), "the revoked operator has a key again");
 }
 
-/// See `journal/bug-234-honest-key-falls-with-its-author.md`.
+/// See `journal/bugs/bug-234-honest-key-falls-with-its-author.md`.
 #[test]
 #[should_panic(expected = "an honest key is lost")]
 fn a_key_that_a_recovery_lost_returns_although_a_slow_clock_dated_its_authors_retirement() {

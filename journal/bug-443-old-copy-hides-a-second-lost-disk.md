@@ -1,29 +1,0 @@
-# Bug 443 (open): an old copy of one disk hides the loss of a second
-
-An independent check found this as a remark under [bug 145](bug-145-two-lost-disks-need-an-operator.md), which is an outage. This case loses confirmed data, so it is listed by itself.
-
-## How it shows
-In simulated time, one anchor of three is cut off while the other two commit a text. One of those two is then started from a copy of its disk that is older than the text, and the other on an empty disk.
-All three serve without the text, and no one is told. That breaks O2 and O3 in [the list](../docs/verdicts.md). The same holds if both are started from old copies.
-
-It takes two disks that are lost together, which [the runbook](../docs/runbooks.md#two-disks-are-lost-together) says is more than the promises cover. Two empty disks are noticed, and wait for an operator.
-
-## Why no fix is possible
-The text was only on the two disks that are gone, so nothing can bring it back. The anchors could at most refuse to serve, but they cannot know when to.
-
-Take a second history, in which the two commit nothing after the copy is made. The first then restarts on its own disk, and the second on an empty one. Only one disk has been lost, so the three must serve again by themselves (D4).
-Every disk holds the same in both histories, and the third anchor has heard the same. So any rule serves in both or in neither. A gateway may have seen the later commit, but gateways keep no record of it and may have restarted too.
-
-Waiting for all three disks before each commit would not help, since a cluster must go on while one anchor is cut off (A12).
-
-## Test
-`an_old_disk_and_an_empty_one_do_not_serve_without_what_only_they_had_committed` is expected to fail.
-`a_disk_that_has_missed_nothing_serves_beside_an_empty_one_and_one_that_was_cut_off` has the same steps without the text, and passes.
-
-## Independent check
-The argument holds. With 12 seeds, all three served without the text, both from an old disk and an empty one and from two old disks.
-
-The check added two steps. Real anchors commit heartbeats all the time, so in the second history the two must lose power as the copy is made, and stay down until the same moment. No clock then tells the histories apart, and nor does a file's inode or age, since a copy of the whole device keeps those.
-
-The anchors could also give up D4 and wait for an operator beside an empty disk, as they do for two in bug 145. That would turn one lost disk into an outage, and still leave this bug.
-Two old copies look exactly like a power cut of those two anchors, with no disk lost at all. To refuse that, the anchors would have to wait for an operator whenever a majority had restarted, and that operator would know no more than whoever put the copies back.

@@ -1,0 +1,329 @@
+# One file for each bug
+[cost-of-the-fixes.md](../cost-of-the-fixes.md) adds up what these fixes cost. Bugs 1 to 79 were found at efa2275, and the rest while their fixes were checked. Not every number is used.
+
+- [1](bug-01-test-waits-for-lies.md): the test with a real model waited for lies that never came.
+- [2](bug-02-snapshot-test-hangs.md): the test of a stalled snapshot failed and never exited.
+- [3](bug-03-returning-anchor.md): an anchor that had missed a forced recovery returned, and the two that served erased their disks.
+- [4](bug-04-failed-recovery.md): after a recovery that failed, its source made a voter restart without end.
+- [5](bug-05-interrupted-recovery.md): when a recovery's source died early, a good disk was erased in favour of a stale one.
+- [6](bug-06-restored-pilot.md): a grown pilot's first server, restored from an old image, took over and expelled the other two.
+- [7](bug-07-flipped-bit.md): with `--trust-disk`, one flipped bit lost committed entries.
+- [8](bug-08-paused-gateway-loses-replies.md): a gateway that was paused or cut off for over `--grace` lost the replies of clients who had never left.
+- [9](bug-09-pauses-end-an-innocent-stream.md): six pauses of anchors, with no crash, ended an innocent stream.
+- [10](bug-10-unstored-response-erased-early.md): with `store: false` and an `Idempotency-Key`, a broken connection erased the running response.
+- [11](bug-11-repeat-validated-before-lookup.md): a resume or a repeat was validated before its stream was looked for.
+- [12](bug-12-choices-expire-apart.md): a running reply with several choices got 410 once its shortest choice had expired.
+- [13](bug-13-late-decision-drops-a-fresh-reply.md): a late decision to make room dropped a reply that had only just ended.
+- [14](bug-14-settings-lost-in-a-power-cut.md): a power cut soon after `init` left the settings empty.
+- [15](bug-15-drafts-end-a-reply.md): drafts, a failover or a dead grammar worker ended a reply with `schema_too_costly`.
+- [16](bug-16-short-of-descriptors.md): an anchor that was short of file descriptors ended replies with `schema_too_costly`.
+- [17](bug-17-another-model-spells-old-tokens.md): after a restart with another model, old replies were spelt or continued by it.
+- [18](bug-18-transports-end-early.md): the resuming transports returned a cut reply as whole.
+- [19](bug-19-replies-break-their-schema.md): replies and tool arguments finished normally and broke their schema.
+- [20](bug-20-previous-response-drops-a-message.md): `previous_response_id` dropped an assistant's message.
+- [21](bug-21-chat-page-joins-answers.md): the chat page joined two different answers.
+- [22](bug-22-answers-from-old-keys.md): a gateway that had not caught up gave definite wrong answers.
+- [23](bug-23-retired-anchors-form-a-second-cluster.md): retired anchors, most of them erased, formed a second cluster.
+- [24](bug-24-removed-anchor-joins-again.md): an anchor that was removed before it had the log joined again.
+- [25](bug-25-resumed-anchor-is-removed-later.md): an anchor that had been resumed was removed later.
+- [26](bug-26-false-409-for-the-page.md): a change of the page got 409 though it named no revision.
+- [27](bug-27-new-model-answers-for-the-old.md): during a change of model, the new model answered requests for the old one.
+- [28](bug-28-transports-give-up.md): the resuming transports gave up at a second failure.
+- [29](bug-29-small-api-differences.md): three answers differed from the API document.
+- [30](bug-30-privacy-lost-by-previous-response-id.md): a private chat was shown to peers when it was continued by its id.
+- [31](bug-31-revoked-key-at-a-returning-gateway.md): a revoked API key was served by a gateway that had been away.
+- [32](bug-32-revocation-that-revoked-nothing.md): a revocation got 204, and the key stayed in force.
+- [33](bug-33-revoke-in-an-unused-folder.md): `secrets revoke` succeeded in a folder that no node used.
+- [34](bug-34-join-trusted-a-revoked-certificate.md): `join` trusted a revoked certificate.
+- [35](bug-35-revocation-from-an-old-folder.md): `rotate --revoke-old` from an old folder spared the stolen certificate.
+- [36](bug-36-stolen-server-got-the-new-certificates.md): the runbook for a stolen server sent it the new certificates.
+- [37](bug-37-private-chat-pushed-out.md): one patron could push out the record that another's chat was private.
+- [38](bug-38-mistyped-host.md): a mistyped `--host` spoilt the authority for good.
+- [39](bug-39-schema-cache.md): any caller could tell by timing which schemas other accounts had sent.
+- [40](bug-40-smaller-holes.md): five smaller security holes.
+- [41](bug-41-unwritable-log.md): a log that could not be written aborted its node.
+- [42](bug-42-failing-leader-takes-a-vote.md): a failing leader took a healthy anchor's vote.
+- [43](bug-43-slow-name-lookup.md): no link could be made while the first name server was down.
+- [44](bug-44-lookups-starve-the-ledger.md): name lookups starved the ledger's writes.
+- [45](bug-45-dead-anchor-keeps-its-vote.md): after a short stall, a dead anchor kept its vote beyond 15 s.
+- [46](bug-46-json-passes-the-memory-limit.md): one patron's JSON took a gateway past 2 GiB.
+- [47](bug-47-json-hidden-in-a-string.md): JSON hidden in a string escaped the memory budget.
+- [48](bug-48-stalled-https-connections.md): stalled HTTPS connections with no key took a gateway past 1.5 GiB.
+- [49](bug-49-refused-schemas.md): schemas that were refused took an anchor to 1.7 GiB.
+- [50](bug-50-readers-stall-a-gateway.md): readers of one running stream stalled a gateway.
+- [51](bug-51-flood-delays-health-checks.md): a caller with no key made `/health` take 20 s for everyone behind a proxy.
+- [52](bug-52-detokenize-fills-a-link.md): `/detokenize` filled a gateway's link to an anchor.
+- [53](bug-53-cancelled-prompts-are-not-refunded.md): cancelled prompts were never refunded.
+- [54](bug-54-a-pause-is-learnt-as-a-cost.md): one pause made an anchor starve later prompts.
+- [55](bug-55-short-streams-starve-other-keys.md): one key's short streams got another key refused, or kept it waiting.
+- [56](bug-56-flapping-anchor-starves-a-stream.md): one anchor that crashed again and again starved a stream while two healthy ones were idle.
+- [57](bug-57-hung-model-pauses-replies.md): a hung model paused replies for a minute, and was given new requests.
+- [58](bug-58-small-gateway-closes-its-links.md): a gateway with a small `--max-connections` closed its own links over and over.
+- [59](bug-59-failed-invitation-wedges-a-pilot.md): one failed invitation wedged a pilot.
+- [60](bug-60-removed-founder-could-not-be-invited.md): the founder with the highest number, once removed, could never be invited again.
+- [61](bug-61-gateways-dropped-a-replacement.md): when a replaced server booted, gateways dropped its replacement.
+- [62](bug-62-invite-during-a-change-of-model.md): a server that was invited during a change of model brought a pilot down.
+- [63](bug-63-model-passes-its-trial-and-cannot-start.md): a model passed its trial and then aborted every anchor, with no way back.
+- [64](bug-64-model-upload-fills-the-disk.md): a model that was too large for the disk stopped serving anchors.
+- [65](bug-65-starting-afresh-after-a-replacement.md): starting afresh failed once a founder had been replaced.
+- [66](bug-66-removed-anchor-keeps-terminals.md): a removed anchor kept its places for a join token's terminals for ever.
+- [67](bug-67-stream-crashes-anchors-after-a-token.md): a stream that crashed its anchor after each token was never ended.
+- [68](bug-68-liars-stop-own-drafts.md): liars that reconnected switched off an anchor's own drafts.
+- [69](bug-69-echoed-forced-tokens.md): a peer that echoed forced tokens made a reply with a schema 4 times slower.
+- [70](bug-70-private-chats-and-selective-peers.md): one private chat switched off the defence against selective peers.
+- [71](bug-71-short-replies.md) (open): short replies took more than 1.2 times as long with bad peers.
+- [72](bug-72-pongs-of-zeros.md): pongs of zeros escaped the limit on messages that were not asked for.
+- [73](bug-73-slow-anchors-admit-too-much.md): under overload, slow anchors admitted too much.
+- [74](bug-74-slow-disks-stretch-retention.md): on slow disks, text was kept four times as long as `--retention`.
+- [75](bug-75-long-pause-after-forced-recovery.md) (open): a forced recovery paused replies for over 8.5 s.
+- [76](bug-76-long-failover-on-gigabit-ethernet.md): on Gigabit Ethernet, one anchor's loss paused replies for about 2 s.
+- [77](bug-77-lost-link-pauses-replies.md): the loss of one gateway's link to one anchor paused replies.
+- [78](bug-78-two-voters-then-a-crash.md) (open): after one anchor's long absence, another's crash stopped the service.
+- [79](bug-79-restart-after-a-death.md) (open): two of three serve nothing if one restarts just after another's death.
+- [80](bug-80-decision-applied-to-another-request.md): the leader's decision on one request could be applied to another.
+- [81](bug-81-pause-before-the-answer.md): a reply was lost if its gateway was paused while the stream was being opened.
+- [82](bug-82-repeat-after-a-revival.md): a repeat got 422 once the response that it continued had been revived.
+- [83](bug-83-revival-in-progress.md): a stream that was being revived could expire, or be reported as cancelled.
+- [85](bug-85-forced-recovery-hides-a-removal.md): a thief's forced recovery hid a removal from `rotate --revoke-old`.
+- [86](bug-86-thief-answers-for-a-recipient.md): a thief on the path of `rotate --revoke-old` could answer for a recipient.
+- [87](bug-87-gateway-replaces-the-anchors-files.md): a gateway could replace the anchor's files, and so become an anchor.
+- [88](bug-88-one-anchor-keeps-a-model-that-two-cannot-start.md): one anchor held the cluster to a model that the other two could not start.
+- [89](bug-89-crash-beside-a-hung-voter.md) (open): two of three serve nothing if one restarts while the third is hung.
+- [90](bug-90-trusted-disk-lost-beside-a-dead-voter.md) (open): with `--trust-disk`, an anchor that loses its disk waits for a third that is long dead.
+- [91](bug-91-returning-voters-split-the-ledger.md): voters that returned together served beside the learner that had been recovered.
+- [93](bug-93-wrong-clock-in-a-recovery.md) (open): a wrong clock made anchors give up what they had committed after a recovery's order.
+- [94](bug-94-recovery-overlooks-a-log-set-aside.md): a recovery overlooked a survivor's log that had been set aside.
+- [95](bug-95-good-pilot-taken-for-an-old-copy.md): a pilot with a good disk was taken for an old copy, and lost its commits.
+- [97](bug-97-sdk-test-races-the-grace.md): a test of the resuming transports failed on a busy machine.
+- [101](bug-101-tokens-swamp-a-gateway.md): one key's log probabilities swamped a gateway's links.
+- [110](bug-110-cancelled-response-goes-on.md): a response that was read as cancelled went on.
+- [111](bug-111-slack-beside-private-chats.md) (open): beside private chats, short replies took over 1.14 times as long as with no drafts.
+- [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.
+- [113](bug-113-short-replies-slower-with-peers.md): at peak, the shortest replies were slower with peers than with none.
+- [120](bug-120-drafts-in-the-prefill-pass.md): drafts in the pass that ended a prefill were outside every stream's slack.
+- [121](bug-121-a-few-private-chats-crowd-other-anchors.md): a few private chats crowded the streams that peers failed onto the other anchors.
+- [125](bug-125-random-crashes-end-an-innocent-stream.md): frequent crashes with another cause could end an innocent stream.
+- [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
+- [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
+- [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md): returning voters served beside a recovered learner whose clock was slow.
+- [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gave up what it had confirmed, and still answers from its old image while it is cut off.
+- [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that had no record of their successors formed a second cluster.
+- [139](bug-139-restart-with-another-file-cuts-replies.md): restarting every anchor with another model's file cut the running replies.
+- [140](bug-140-going-back-erases-stored-replies.md): going back to the old model erased the replies that the new one had stored.
+- [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
+- [142](bug-142-cut-back-voters-resume-the-old-branch.md): voters that had been cut back for a recovery resumed the old branch.
+- [143](bug-143-copy-brought-back-stays.md): a copy of a ledger that the operator brought back was never deleted.
+- [144](bug-144-restored-pilot-serves-within-reach.md): a restored pilot served from its old image although the others could reach it.
+- [145](bug-145-two-lost-disks-need-an-operator.md) (open): if most voters lose their disks at once, service waits for an operator.
+- [146](bug-146-death-while-a-vote-is-returned.md) (open): service stops if an anchor dies while one that has just restarted is getting its vote back.
+- [147](bug-147-interrupted-founding-needs-an-operator.md): a founding that was interrupted just after its first command waited for an operator.
+- [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
+- [149](bug-149-live-gateway-taken-for-dead.md): a gateway that was only cut off was taken for dead, and its client lost its reply.
+- [150](bug-150-lost-gateway-leaves-responses-in-progress.md) (open): the responses of a gateway whose machine is lost stay in progress.
+- [151](bug-151-change-of-model-cuts-a-paused-gateways-reply.md): a change of model cut the replies of a paused gateway.
+- [152](bug-152-text-erased-early-after-a-stall.md): a reply that ended during a stall of the disks was erased seconds early.
+- [153](bug-153-supervisor-cancels-the-old-models-replies.md): a supervisor's restarts cancelled the replies that were kept for the old model.
+- [154](bug-154-a-replay-runs-out-of-fuel.md): replaying a reply could end it with `schema_too_costly`.
+- [155](bug-155-hung-worker-stalls-its-reply.md): a sandbox worker that hung stalled its reply for ever.
+- [156](bug-156-extended-replies-delay-others.md): replies whose time had been extended delayed their account's other costly replies.
+- [157](bug-157-thief-joins-before-the-removal.md): a thief who joined before the removal was sent the new certificates.
+- [158](bug-158-thief-at-the-first-meeting.md): a thief who was the first to be met at a server's address got the new certificates.
+- [159](bug-159-old-disk-proves-a-server.md): an old disk of a server could still prove that it was that server.
+- [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
+- [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.
+- [165](bug-165-full-records-lose-tombstones.md): when the tombstones were full, an erased request could start again.
+- [166](bug-166-stopped-anchor-keeps-text.md) (open): a stopped anchor keeps text past the retention.
+- [167](bug-167-gateway-misses-every-replacement.md) (open): a gateway that is away while all its anchors are replaced never finds the cluster.
+- [168](bug-168-returning-anchor-gets-no-share.md) (open): with very few peers, an anchor that returns gets no new streams.
+- [169](bug-169-accepted-replies-give-way.md): an accepted stream was ended when no anchor was large enough for it.
+- [170](bug-170-lulls-between-bursts-end-a-stream.md): lulls between crashes with another cause still ended innocent streams.
+- [171](bug-171-excluded-bound-is-written.md): a reply could be the very bound that its schema excluded.
+- [172](bug-172-partial-copy-hides-a-lost-disk.md): a voter that had copied only part of the log hid the loss of its disk, and commits were silently lost.
+- [173](bug-173-late-acknowledgements-pause-replies.md): one caller's large requests paused every reply on a slow link.
+- [176](bug-176-first-slow-prompts-delay-others.md) (open): the first slow prompts of a few accounts delayed everyone's tokenizing. What is left is that they delay prompts over 128 KiB and other slow ones, and that dozens of accounts can still delay any.
+- [177](bug-177-gateways-follow-a-restored-pilot.md): the intact servers' gateways followed a restored pilot, and then shut out their own anchors.
+- [178](bug-178-restored-pilot-loses-a-revocation.md): a restored pilot discarded a revocation that it had confirmed.
+- [179](bug-179-stored-streams-overfill-the-tombstones.md): two busy keys could have every other account refused.
+- [180](bug-180-a-copy-outvotes-the-sound-replica.md): a copy of a corrupt leader could outvote the sound replica.
+- [181](bug-181-sound-replica-is-overwritten.md): a sound voter that fell behind a corrupt leader was overwritten.
+- [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
+- [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
+- [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
+- [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild. One costly schema now leaves a thread for the key's other schemas.
+- [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (open): crashes with another cause can mimic a deadly stream, or hide one.
+- [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
+- [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
+- [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.
+- [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream waits without limit for room in caches that have shrunk.
+- [194](bug-194-slow-disks-stretch-the-grace.md): on slow disks, a stream that no one read ran on long after its grace.
+- [195](bug-195-hung-gateway-is-killed.md): a client that waited on a hung gateway lost its reply when that gateway was killed.
+- [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
+- [201](bug-201-twin-machines.md): a gateway on a copy of a running virtual machine could be taken for dead.
+- [202](bug-202-machine-never-identified.md): an anchor that was once short of descriptors never saw a gateway exit again.
+- [204](bug-204-gateways-ignore-a-pilot-after-a-removal.md): a pilot that removed a newcomer could be ignored by its own gateways.
+- [205](bug-205-revoked-operator-adds-a-key.md): a revoked operator key could add a key through a restored pilot.
+- [206](bug-206-gateway-follows-a-pilot-after-a-recovery.md): after a forced recovery, an intact server's gateway could still use a restored pilot.
+- [210](bug-210-invitation-gives-too-much.md): an invitation could leak a server's key, and an inviter could choose where root writes.
+- [211](bug-211-multiple-wraps-around.md): a release build wrote numbers that were not multiples of `multipleOf`.
+- [212](bug-212-slow-stream-beside-rare-crashes.md): an anchor that crashed every few minutes ended a slow, harmless stream.
+- [213](bug-213-short-grace-cancels-an-opening.md): with a short `--grace`, a client lost its reply if its gateway was cut off before the first answer.
+- [216](bug-216-read-of-events-leaves-the-grace-running.md): a response that was resumed by its id late in its grace could still be cancelled.
+- [217](bug-217-gateway-copied-while-it-runs.md): a gateway that was running when its virtual machine was copied could be taken for dead.
+- [220](bug-220-liars-slow-one-anchor.md): at peak, peers that drafted far ahead could slow one anchor's replies by over 1.2 times.
+- [223](bug-223-late-resume-restarts-a-stream.md): a resume that came too late could restart a stream that a silent gateway still held.
+- [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
+- [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
+- [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, if that falls silent as the copy is made.
+- [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
+- [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): where commits take seconds, a stream that no one reads still stops late.
+- [232](bug-232-revoked-operator-revokes-honest-keys.md) (open): a revoked operator key can revoke honest keys through a restored pilot.
+- [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
+- [234](bug-234-honest-key-falls-with-its-author.md) (open): an honest key from a pilot is revoked if a cluster that never had it revokes its author.
+- [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key could add a key through a restored pilot that had grown again, and still can if its clock is slow.
+- [236](bug-236-damage-that-a-replay-repeats.md): damage that a replay repeats could overwrite a sound voter that was away.
+- [237](bug-237-a-replay-doubles-the-memory.md): the replay of the disk doubled an anchor's memory.
+- [238](bug-238-damaged-voter-returns-to-a-copy.md) (open): a damaged voter that returns to a leader and its copy stops the service.
+- [239](bug-239-unchecked-state-becomes-the-baseline.md): a state that could not be checked was taken for sound by later replays.
+- [240](bug-240-timed-trials-end-a-harmless-stream.md): an attempt at bug 186 ended harmless streams, and was taken out.
+- [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
+- [242](bug-242-requests-copy-the-page.md): each request took its own copy of the chat page's settings.
+- [244](bug-244-anchor-takes-up-drafting-too-late.md): after very good peers, an anchor took up its own drafting too late.
+- [245](bug-245-own-drafts-that-turn-costly.md) (open): an anchor's own drafts keep too small a reserve against wrong costs.
+- [247](bug-247-one-schema-rebuilds-on-one-thread.md): honest replies that shared one schema rebuilt on one thread, while the other stood idle.
+- [248](bug-248-turns-tell-anothers-schema.md): a costly reply's turns could tell whether another patron had the same schema.
+- [249](bug-249-empty-messages-fill-the-tokenizers-queue.md): requests to `/tokenize` with thousands of empty messages filled an anchor's memory.
+- [250](bug-250-empty-calls-fill-the-tokenizers-queue.md): chats with thousands of empty tool calls did the same.
+- [251](bug-251-right-anchor-exits.md): the anchor with the right model exited when the other two had the wrong one.
+- [252](bug-252-peers-exit-for-the-anchors-mistake.md): peers exited when the anchors were started with the wrong model.
+- [253](bug-253-long-unstreamed-replies.md) (open): an unstreamed reply can take over 90 s.
+- [254](bug-254-gateway-follows-an-old-folder.md): a running gateway followed retired anchors that its folder listed.
+- [255](bug-255-peer-keeps-a-refused-model.md): a peer kept a draft model that the anchors refused.
+- [257](bug-257-commands-give-up-at-a-stall.md): an operator's command gave up at an election, or at a stall of a second.
+- [258](bug-258-pilot-yields-to-a-removed-newcomer.md): a pilot gave up its ledger for that of a newcomer that it had removed.
+- [259](bug-259-revocation-ignores-a-stalled-witness.md): a revocation ignored what a stalled anchor knew of a removal.
+- [260](bug-260-revocation-reaches-only-a-thief.md): a revocation that reached only a thief reported success.
+- [261](bug-261-thief-removes-the-other-anchors.md): a thief's own removals made it the only recipient of a revocation.
+- [262](bug-262-pilots-folder-trusts-its-thief.md): a copy of a pilot's folder sent a revocation to that server's thief.
+- [263](bug-263-first-founder-forgets-the-others.md): the first founder to join could drop the others from its folder's list.
+- [268](bug-268-plain-crash-begins-a-grace.md): a plain crash of a gateway that was seen late began a new grace.
+- [269](bug-269-gateway-wakes-and-dies.md): a client lost its reply if its hung gateway woke for a moment and then died.
+- [270](bug-270-paused-anchor-disproves-an-exit.md): an anchor that woke from a pause could have a gateway's real exit disbelieved.
+- [271](bug-271-late-reads-fill-a-link.md): late reads of one stream could shut out a gateway's other callers.
+- [273](bug-273-revoked-keys-stall-the-ledger.md): many keys from a revoked operator key could stall the ledger.
+- [274](bug-274-restarts-while-a-recovery-waits.md): voters that had to copy the ledger afresh kept restarting, and no recovery could be ordered.
+- [284](bug-284-new-anchor-stays-ignored.md): a gateway could go on ignoring a new anchor that had been a moment behind.
+- [295](bug-295-copy-cancels-its-originals-replies.md): the copy of a running gateway cancelled the replies that its original was sending.
+- [300](bug-300-pause-between-the-choices-of-a-resume.md): a resume with several choices lost its reply if its gateway was paused before it had asked for them all.
+- [301](bug-301-pause-before-a-read-of-events.md): a client that resumed a response's events lost them if its gateway was paused before the answer.
+- [303](bug-303-newcomer-advises-a-recovery.md): a joining anchor advised a forced recovery that it did not need.
+- [311](bug-311-slower-anchor-is-crowded.md): beside very good peers, an anchor that fell behind the others was crowded.
+- [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
+- [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.
+- [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.
+- [328](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md): a recovery waited for ever for a voter that could not copy the ledger.
+- [329](bug-329-waiting-voter-interrupts-a-copy.md): a voter that waited to copy the ledger kept interrupting the one that was copying it.
+- [332](bug-332-stopping-gateway-erases-nothing.md): a stopping gateway did not have its last unstored response erased.
+- [333](bug-333-new-id-keeps-unstored-responses.md) (open): a copied gateway that takes a new id does not erase the unstored responses that it was sending.
+- [334](bug-334-cancellation-lost-on-a-dead-link.md): a cancellation was lost if its link was already dead.
+- [337](bug-337-snapshot-is-used-before-it-is-verified.md): a follower acted on a leader's snapshot before it had verified it.
+- [338](bug-338-check-overtakes-a-slow-snapshot.md): a sound leader with a slow, damaged disk could refuse to be copied.
+- [342](bug-342-one-key-takes-every-wait.md): one key's late repeats could get another account's client a 503.
+- [345](bug-345-timely-resume-taken-for-late.md): a fix for bug 230 refused some clients that had come back in time, and was undone.
+- [346](bug-346-long-grace-slows-every-round.md): with a very long grace, the fix of bug 231 made every round of the ledger slower and slower.
+- [350](bug-350-corrected-clock-keeps-anchors-out.md): after a suspension or a corrected clock, the anchors that a recovery left out did not rejoin.
+- [355](bug-355-short-replies-to-long-prompts.md): peers that rushed short replies to long prompts slowed the slowest replies.
+- [359](bug-359-new-accounts-pass-a-quick-one.md): new accounts' slow prompts went ahead of a quick one that had come first.
+- [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
+- [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
+- [365](bug-365-two-slow-voters-take-one-turn.md): voters with very slow disks could set their logs aside together, again and again.
+- [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has no history is still copied, and can overwrite a sound voter that is away.
+- [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
+- [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
+- [374](bug-374-late-news-of-an-earlier-reader.md): late news of an earlier reader displaced the one that had an unstored response.
+- [379](bug-379-endless-grace-stops-every-anchor.md): the longest possible grace stopped every anchor for good.
+- [380](bug-380-damaged-count-erases-replies.md): one bad bit in a leader's count of the time erased every finished reply.
+- [377](bug-377-later-slow-prompts-go-first.md): slow prompts that came later got ordinary ones refused.
+- [388](bug-388-late-opening-keeps-an-unstored-response.md) (open): an unstored response that is opened too late for its client is kept.
+- [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
+- [390](bug-390-slow-commits-stretch-a-lease.md): slow commits stretched a silent anchor's lease, so its replies paused for up to 12 s.
+- [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (open): a dead gateway's reader that is attached late keeps a response that has been sent.
+- [414](bug-414-failover-takes-many-slow-commits.md) (open): a failover takes over 5 s where commits take about a second.
+- [421](bug-421-restarts-put-off-compaction.md): an anchor that kept restarting never compacted its log, and kept erased text.
+- [435](bug-435-three-crashes-without-shared-memory.md) (open): without shared memory, three crashes in turn pause replies for over 5 s.
+- [436](bug-436-full-ledger-passes-the-memory-limit.md) (open): a full ledger takes an anchor past 1.5 GiB.
+- [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
+- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
+- [449](bug-449-pipe-in-the-place-of-a-marker.md): a pipe or a link in the place of a gateway's file was opened by its anchor.
+- [456](bug-456-long-call-is-hashed-at-every-token.md): a gateway hashed all of an unfinished tool call at every token.
+- [463](bug-463-restoring-a-snapshot-stalls-the-replica.md): restoring a snapshot stalled the rest of the replica.
+- [464](bug-464-history-fills-the-disk.md): a history could take the last of the disk from the log.
+- [465](bug-465-emptying-a-voter-does-not-end-a-dispute.md): emptying a voter did not end a dispute that an upgrade began.
+- [470](bug-470-pause-before-a-repeat-is-attached.md): an unstored response was erased if its repeat's gateway was paused just after asking for it.
+- [471](bug-471-vanished-client-erases-a-response.md) (open): a late request whose client has vanished erases the response under its repeat.
+- [472](bug-472-repeat-unknown-to-the-ledger.md) (open): an unstored response is erased while a repeat that the ledger does not expect waits on a paused gateway.
+- [477](bug-477-clock-set-back-puts-off-compaction.md): after its clock was set back, an anchor that kept restarting still never compacted its log.
+- [495](bug-495-rushed-replies-queue-for-prefill.md) (open): beside peers that rush short replies, requests queue for prefill.
+- [500](bug-500-full-shared-memory-loses-the-count.md): a gateway that ran while shared memory was full left its responses in progress.
+- [501](bug-501-compose-file-outside-the-specification.md): `compose.yml` had a mount option that the specification does not allow there.
+- [510](bug-510-count-outgrows-a-limit-on-files.md): a limit on the size of files stopped a gateway that had run for long.
+- [520](bug-520-restart-after-a-failed-sync.md): an anchor that restarted after a failed sync lost its ledger at the next reboot.
+- [521](bug-521-resume-waits-behind-new-requests.md): a Python transport's resume waited for a connection behind new requests.
+- [522](bug-522-slow-caller-sees-a-break-too-late.md): a slow caller of the transports saw a break only after the grace.
+- [523](bug-523-compressed-streams-cannot-be-read.md): the Python transports could read no stream behind a proxy that compresses.
+- [524](bug-524-repeated-deletion-gets-404.md): a deletion that a transport repeated got 404 although it had succeeded.
+- [525](bug-525-refused-choices-lose-the-repeat.md): the repeat of a refused request with several choices got 200, and was then cancelled.
+- [526](bug-526-repeat-that-leaves-erases-a-response.md): a repeat that failed or left erased an unstored response under the client that still waited.
+- [527](bug-527-new-vocabulary-erases-an-undelivered-reply.md): a change to another vocabulary erased a finished reply that a silent gateway had yet to fetch.
+- [528](bug-528-tagged-argument-is-rounded.md): a tool's number was rounded if the model wrote it between tags.
+- [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
+- [535](bug-535-change-by-hand-erases-a-last-reply.md) (open): a change of vocabulary by hand can erase a reply whose gateway has just failed.
+- [538](bug-538-slow-reader-is-cut-off.md): a client that read a long reply slowly but steadily was cut off.
+- [539](bug-539-refused-request-keeps-its-first-choices.md) (open): a request with several choices can be refused while some of them run.
+- [540](bug-540-choices-of-two-models.md): one completion could have choices from two models.
+- [541](bug-541-long-install-after-a-recovery.md): after a forced recovery, an anchor never rejoined if the snapshot took over 5 s to install.
+- [542](bug-542-dot-allows-a-carriage-return.md): `.` and `\s` in a pattern allowed characters that JSON Schema's do not.
+- [543](bug-543-written-is-taken-for-sent.md): an unstored response was erased although the path to its client had dropped it.
+- [544](bug-544-acknowledged-is-taken-for-read.md) (open): an unstored response is erased once a proxy has it, although its client may not.
+- [546](bug-546-hung-voter-has-requests-refused.md): during a change of model, one hung anchor had every new request refused for minutes.
+- [547](bug-547-change-of-model-undoes-a-draft-model.md): a change of model that was waiting undid a confirmed change of the draft model.
+- [548](bug-548-crash-during-a-change-of-settings.md): an anchor that crashed during a change of `chat-template` could not start again.
+- [549](bug-549-pilot-cannot-grow-after-starting-afresh.md): a pilot that had started afresh could not grow.
+- [550](bug-550-init-fails-on-a-late-learner.md): `init` failed if a fourth server was still loading its model.
+- [551](bug-551-new-server-lacks-the-privacy-level.md): a new server lacked a privacy level that was set in the environment.
+- [553](bug-553-dropped-pages-cannot-be-read.md): after a failed sync, the first fix of bug 520 kept an anchor from starting until a reboot.
+- [554](bug-554-copied-snapshot-is-not-synced.md): a snapshot that an operator had copied into place was never synced.
+- [555](bug-555-template-arguments-are-ignored.md): `chat_template_kwargs` was ignored with no error.
+- [556](bug-556-escaped-reference-finds-another-schema.md): a `$ref` with an escape could find another definition.
+- [557](bug-557-narrowed-key-escapes-its-schema.md): a key with U+0085 or U+FEFF could escape its pattern's schema.
+- [558](bug-558-earlier-call-is-rounded-in-the-prompt.md): a number in an earlier call was rounded in the next turn's prompt.
+- [559](bug-559-busy-caller-starves-the-readers.md): an application that blocked its event loop between events still lost a stream.
+- [560](bug-560-blocked-event-loop-cannot-resume.md) (open): a stream is lost if the application leaves its event loop no time to resume it.
+- [563](bug-563-new-vocabulary-erases-a-backlog.md): a change to another vocabulary erased replies that a returning gateway was still fetching.
+- [564](bug-564-new-vocabulary-cuts-the-grace-short.md): a change to another vocabulary erased a reply before its client's grace had passed.
+- [565](bug-565-slow-client-outlasts-a-change.md) (open): a client that is far behind cannot resume after a change to another vocabulary.
+- [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
+- [568](bug-568-evicted-pages-need-a-reboot.md) (open): after a failed sync, an anchor may not start until its machine is rebooted.
+- [569](bug-569-selective-peers-slow-short-replies.md) (open): peers that fail one chat in four slow short replies to long prompts.
+- [570](bug-570-first-request-gets-410.md): a first request with several choices could get 410.
+- [571](bug-571-refused-repeat-starts-its-choices-later.md): a repeat that had been refused started its choices long afterwards.
+- [572](bug-572-edited-setting-keeps-the-old-model-out.md): if a setting had been edited too, a new model that would not start was never changed back.
+- [573](bug-573-absent-anchor-keeps-the-old-folder.md): an anchor that was down during a change of settings kept the former draft model.
+- [574](bug-574-repeated-order-drops-its-draft-model.md): repeating a change of model dropped the draft model that came with it.
+- [575](bug-575-failed-sync-on-btrfs.md): on btrfs, a failed sync lost the ledger again.
+- [576](bug-576-copied-snapshot-after-a-failed-sync.md): a copied snapshot was lost if its first sync failed.
+- [577](bug-577-fin-is-counted-as-a-byte.md): over TLS, an unstored response was kept for the grace if its client closed the connection.
+- [578](bug-578-flags-and-escapes-are-misread.md): two rare schemas still got replies that did not fit.
+- [579](bug-579-idle-connection-looks-open.md): an idle connection looked open after the gateway had stopped reading it.
+- [580](bug-580-gateway-falls-silent-while-fetching.md): a new vocabulary erased the replies of a gateway that fell silent while it was behind.
+- [581](bug-581-reads-hold-a-change-up.md): any caller could hold a change of vocabulary up, while all requests were refused.
+- [582](bug-582-health-hides-resumes.md) (open): a load balancer that asks `/health` keeps clients from resuming.
+- [583](bug-583-change-to-the-current-folders-name.md): a change back to an earlier fingerprint stopped every anchor for good.
+- [584](bug-584-refused-repeat-leaves-its-draft-model.md): a refused repeat of a change of model left its draft model behind.
+- [585](bug-585-simultaneous-repeats-drop-the-draft-model.md): simultaneous repeats of a change of model dropped its draft model.
+- [586](bug-586-invitation-lacks-the-former-settings.md): a server that was invited after a failed change of settings never started.
+- [587](bug-587-long-hang-uses-up-the-wait.md): after a gateway's long hang, a new vocabulary erased replies that were being resumed.
+- [588](bug-588-fetches-keep-other-gateways-awaited.md) (open): a change of vocabulary can wait for a gateway that is owed nothing.
+- [589](bug-589-two-commands-mix-their-draft-models.md) (open): two `draftmesh model` commands for one model can mix up their draft models.
+- [590](bug-590-copied-log-after-a-failed-sync.md) (open): a log that has just been copied can be lost if its first sync fails.
+
+[verdicts.md](verdicts.md) gives the verdict on each promise at 5c974819.
