@@ -59,7 +59,7 @@ async fn converse(request: &[u8]) {
         let scant = KeyLimits { at_once: one, per_minute: one, ..KeyLimits::default() };
         let keys = [("key", KeyLimits::default()), ("scant", scant)];
         settings.keys.merge(
-            keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key).committed()),
+            keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key)),
         );
         settings.patrons = true;
     })

@@ -297,13 +297,6 @@ impl Connection {
                 self.reports.spawn(report(self.service.clone(), request_id, named));
             }
             FromGateway::Publish(report) => self.service.status_client.publish(report),
-            FromGateway::Grants(grants) => {
-                let ledger = self.service.ledger.clone();
-                self.reports.spawn(async move {
-                    ledger.record_grants(grants).await;
-                    None
-                });
-            }
             FromGateway::ChangeKeys { request_id, change } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {

@@ -1,38 +1,102 @@
-//! Keeps this anchor's keyring and the ledger's keys in step.
-//!
-//! `draftmesh secrets` writes a change to a secrets folder, and this anchor's keyring reads it from
-//! there. This module then commits it to the ledger. Every other node gets it from the ledger, and
-//! writes it to its own folder.
+//! Copies the ledger's keys to this anchor's keyring and secrets folder, and serves `draftmesh secrets`.
 
+use std::error::Error;
 use std::time::Duration;
 
 use ledger::Ledger;
-use secrets::Keyring;
+use link::Link;
+use protocol::export::{Reply, Request};
+use secrets::{Folder, Keyring};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How often the ledger's id is looked at, and a failed write is tried again.
+const CHECK_EVERY: Duration = Duration::from_millis(200);
 
-/// Copies changes between the keyring and the ledger, in both directions. Never returns.
-pub(crate) async fn synchronize(keyring: Keyring, ledger: Ledger) {
-    let (mut local, mut committed) = (keyring.subscribe(), ledger.grants());
+/// Has `keyring` accept the ledger's join tokens, once this anchor has caught up. Never returns.
+pub(crate) async fn follow(keyring: Keyring, ledger: Ledger) {
+    ledger.joined().await;
+    let mut committed = ledger.grants();
     loop {
-        let recorded = committed.borrow_and_update().clone();
-        keyring.merge(recorded.iter().cloned());
-        let known = local.borrow_and_update().clone();
-        let missing: Vec<_> =
-            known.iter().filter(|grant| !recorded.covers(grant)).cloned().collect();
-        // A lone anchor's seals stay due until the cluster has grown.
-        let is_behind = !missing.is_empty() || recorded.awaits_seal();
-        // Wait until this anchor has joined. Before that, the ledger may have the change and only
-        // this replica lack it.
-        if is_behind && ledger.has_joined() {
-            ledger.record_grants(missing).await;
+        let grants = committed.borrow_and_update().clone();
+        keyring.follow(ledger.id(), &grants);
+        committed.changed().await.expect("the ledger has the sender");
+    }
+}
+
+/// Writes the keys and the page to `folder` whenever they change. Never returns.
+pub(crate) async fn export(folder: Folder, ledger: Ledger) {
+    ledger.note_exported(0);
+    // An anchor does not join a ledger that lacks what the folder has, so no such export is overwritten.
+    ledger.joined().await;
+    let (mut grants, mut page, mut is_failing) = (ledger.grants(), ledger.page(), false);
+    loop {
+        let (export, folder) = (ledger.export(), folder.clone());
+        let (id, revision) = (export.ledger, export.revision());
+        let Ok(written) = spawn_blocking(move || folder.set_export(export)).await else { return };
+        match &written {
+            Ok(()) => ledger.note_exported(revision),
+            Err(_) if is_failing => {}
+            Err(error) => tracing::warn!(%error, "cannot copy the keys to the secrets folder"),
         }
+        is_failing = written.is_err();
+        let due = async {
+            sleep(CHECK_EVERY).await;
+            while !is_failing && ledger.id() == id {
+                sleep(CHECK_EVERY).await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = committed.changed() => {}
-            _ = local.changed() => {}
-            () = sleep(RETRY_AFTER), if is_behind => {}
+            _ = grants.changed() => {}
+            _ = page.changed() => {}
+            () = due => {}
+        }
+    }
+}
+
+/// Answers each request, until the link ends.
+pub(crate) async fn serve(folder: Option<Folder>, ledger: Ledger, link: Link) {
+    let (mut replies, mut requests) = link.split::<Reply, Request>();
+    while let Ok(request) = requests.recv().await {
+        let reply = answer(request, folder.clone(), &ledger).await;
+        let reply = reply.unwrap_or_else(|error| Reply::Failed(error.to_string()));
+        if replies.send(&reply).await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn answer(
+    request: Request,
+    folder: Option<Folder>,
+    ledger: &Ledger,
+) -> Result<Reply, Box<dyn Error + Send + Sync>> {
+    let unavailable = || match &*ledger.awaited().borrow() {
+        Some(awaited) => awaited.to_string(),
+        None => "it cannot reach a quorum".into(),
+    };
+    let read = async |read: fn(&Folder) -> _| {
+        let folder = folder.ok_or("it has no secrets folder")?;
+        let export: Result<_, secrets::Error> = spawn_blocking(move || read(&folder)).await?;
+        Ok(Reply::Folder(export?))
+    };
+    match request {
+        Request::ReadFolder => read(Folder::export_with_all_revocations).await,
+        Request::CloseFolder => read(Folder::close).await,
+        _ if !ledger.has_joined() => Err(unavailable().into()),
+        Request::ReadLedger { known } => {
+            let changes = ledger.catch_up().await.map_err(|_| unavailable())?;
+            if known.is_some_and(|known| !ledger.continues(known)) {
+                let reason = "its ledger is an old copy, or is not the one that this secrets folder \
+                    was used with; run this on another server";
+                return Err(reason.into());
+            }
+            Ok(Reply::Ledger(ledger.export(), changes))
+        }
+        Request::Change(change) => {
+            let outcome = ledger.change_keys_as_server(change).await;
+            Ok(Reply::Changed(outcome.map_err(|_| unavailable())?))
         }
     }
 }

@@ -66,9 +66,7 @@ pub struct Settings {
     pub peer_listen: Address,
     /// The certificate that it shows to other nodes and to peers.
     pub identity: Identity,
-    /// The join tokens.
-    pub keyring: Keyring,
-    /// Where an operator's new certificates are put. Without it they are refused.
+    /// Where the keys are exported, and an operator's new certificates are put.
     pub secrets: Option<secrets::Folder>,
     /// The most peers joined at once.
     pub max_peers: usize,
@@ -185,7 +183,6 @@ impl Anchor {
         registry: &mut Registry,
     ) -> Result<Self, Error> {
         let Settings {
-            keyring,
             max_peers,
             draft_model,
             model_name,
@@ -211,6 +208,7 @@ impl Anchor {
             .with_host_memory(kv_cache.host_tokens);
         settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
+        let keyring = Keyring::of(settings.ledger.export.keys.iter().cloned());
         let configured = settings.ledger.anchors.values().cloned().collect();
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
@@ -277,8 +275,9 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
         let reporting = gateways::report_exits(ledger.clone(), links);
         parts.spawn(reporting.then(|()| std::future::pending()));
-        parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
+        parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
+            parts.spawn(keys::export(folder.clone(), ledger.clone()).map(|()| Error::Broken));
             let watching = pins::watch(folder.clone(), ledger.clone(), network);
             parts.spawn(watching.map(|()| Error::Broken));
             let recording = addresses::record(folder, configured, ledger.clone());
@@ -401,6 +400,10 @@ async fn take_links(
             }
             (Purpose::Maintenance, link) => {
                 drop(connections.spawn(maintenance.clone().serve(link)))
+            }
+            (Purpose::Keys, link) => {
+                let (folder, ledger) = (maintenance.secrets.clone(), service.ledger.clone());
+                drop(connections.spawn(keys::serve(folder, ledger, link)))
             }
             (Purpose::Gateway, link) => {
                 drop(connections.spawn(gateways::serve(service.clone(), link)))

@@ -26,7 +26,6 @@ async fn lone_anchor(disk: MemoryDisk) -> Anchor {
         listen: any_port.clone(),
         peer_listen: any_port,
         identity: Identity::unchecked(),
-        keyring: Default::default(),
         host_file: None,
         max_peers: 1,
         secrets: None,

@@ -74,7 +74,7 @@ impl Operator {
     /// Brings the gateway's keys and page up to date, and fails if this key is no longer in force.
     pub(crate) async fn confirm(&self, gateway: &Gateway) -> Result<(), ApiError> {
         gateway.upstream.catch_up().await.map_err(|_| gateway.unavailable())?;
-        gateway.check_key(self.0).map_err(|_| Self::refusal())
+        gateway.keys.is_operator(self.0).then_some(()).ok_or_else(Self::refusal)
     }
 
     pub(crate) fn refusal() -> ApiError {

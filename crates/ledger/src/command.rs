@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
-use protocol::keys::{Grant, KeyChange, KeyRefusal, Voters};
+use protocol::export::{Export, ServerChange};
+use protocol::keys::{KeyChange, KeyRefusal};
 use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
@@ -35,10 +36,13 @@ pub(crate) enum Command {
     /// Cancels or erases a stream, unless the account that asks has had its key revoked.
     Act(StreamId, StreamAction, Option<AccountId>),
     ChangeAnchor(AnchorId, AnchorChange),
-    /// Adds and revokes the keys and join tokens that a node has found in its secrets folder.
-    RecordGrants(Vec<Grant>, Voters),
+    /// Takes the keys and the page's settings from secrets folders. Only a founding logs this.
+    /// The export's ledger is the one that a recovery replaces.
+    Import(Export),
     /// Adds and revokes keys for an operator, if the operator's own key is still in force.
-    ChangeKeys(KeyChange, Voters),
+    ChangeKeys(KeyChange),
+    /// Adds and revokes keys for a command that runs on a server.
+    ChangeKeysAsServer(ServerChange),
     /// Says how many peers an anchor wants to admit with each limited join token. Replaces all of
     /// that anchor's earlier claims.
     ClaimTerminals(AnchorId, Vec<TerminalClaim>),
@@ -58,22 +62,21 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    /// See [`replication::Machine::is_from_client`]. Grants that come from a secrets folder do not
-    /// count, because they stay there and are committed again to whichever ledger the anchor follows.
-    /// An operator's change of keys does, because it reaches the folder only after it is confirmed.
+    /// See [`replication::Machine::is_from_client`].
     pub(crate) fn is_from_client(&self) -> bool {
         match self {
             Self::Submit(_)
             | Self::Resume(..)
             | Self::Act(..)
             | Self::ChangeKeys(..)
+            | Self::ChangeKeysAsServer(..)
             | Self::ChangeModel(..)
             | Self::ChangePage(_) => true,
             Self::Join(_)
             | Self::Heartbeat(_)
             | Self::Decide(_)
             | Self::ChangeAnchor(..)
-            | Self::RecordGrants(..)
+            | Self::Import(..)
             | Self::ClaimTerminals(..)
             | Self::Invite(..)
             | Self::NoteRemoval(..)

@@ -24,6 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::gateways::ExitWaits;
+pub use self::keys::founding_command;
 use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;

@@ -107,6 +107,11 @@ impl Heartbeater {
 
     async fn join(&mut self) -> Result<Outcome, Unavailable> {
         self.replica.catch_up().await?;
+        if self.local.state().is_behind(&self.settings.export)
+            || self.local.export(None).revision() == 0
+        {
+            self.replica.propose(Command::Import(self.settings.export.clone())).await?;
+        }
         self.replica.propose(Command::Join(self.introduction())).await
     }
 

@@ -34,7 +34,7 @@ mod unreplicated;
 
 pub use command::{LinkEnd, ModelRefusal, TerminalClaim, TerminalCounts};
 pub use committed_tokens::{Committed, Follower, Updates};
-pub use handle::Ledger;
+pub use handle::{Ledger, founding_command};
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};

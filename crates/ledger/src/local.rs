@@ -5,6 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use model::Fingerprint;
 use protocol::AnchorId;
+use protocol::cluster::LedgerId;
+use protocol::export::Export;
 use protocol::integrity::Checked;
 use protocol::keys::Grants;
 use protocol::page::Page;
@@ -35,6 +37,8 @@ pub(crate) struct Local {
     pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
     pub page: watch::Sender<Arc<Checked<Page>>>,
+    /// See [`Ledger::note_exported`](crate::Ledger::note_exported).
+    pub exported: watch::Sender<Option<u64>>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Notified when a client is waiting for the leader to decide something.
@@ -72,6 +76,7 @@ impl Local {
             full: watch::Sender::default(),
             grants: watch::Sender::default(),
             page: watch::Sender::default(),
+            exported: watch::Sender::default(),
             revision,
             decision_needed,
             planner,
@@ -92,6 +97,11 @@ impl Local {
 
     fn unverified_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a command was left half applied")
+    }
+
+    pub(crate) fn export(&self, ledger: Option<LedgerId>) -> Export {
+        let (keys, page) = (self.grants.borrow().clone(), self.page.borrow().clone());
+        Export { ledger, keys: Grants::clone(&keys), page: page.verified().clone() }
     }
 
     pub(crate) fn session(&self) -> Option<Session> {

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
+use protocol::export::Export;
 use protocol::{Address, AnchorId, ClusterId};
 
 use crate::Policy;
@@ -27,6 +28,9 @@ pub struct Settings {
     pub last_membership: Option<MembershipId>,
     /// See [`replication::Settings::found`].
     pub found: bool,
+    /// What the secrets folder held at the start. An anchor that founds a ledger by itself imports it.
+    /// One whose ledger lacks some of it has an old copy of that ledger, and waits for a recovery.
+    pub export: Export,
     /// See [`replication::Settings::trust_disk`].
     pub trust_disk: bool,
     /// The operator can change the model while the cluster runs. Replicas with different models
@@ -87,6 +91,7 @@ impl Settings {
             cluster: None,
             last_membership: None,
             found: false,
+            export: Export::default(),
             trust_disk: false,
             changeable_model: false,
             tried_models: Vec::new(),

@@ -379,11 +379,9 @@ impl State {
             Command::Act(stream, action, account) => {
                 Outcome::Answer(self.act(stream, action, account.unwrap_or_default()))
             }
-            Command::RecordGrants(grants, voters) => {
-                Arc::make_mut(&mut self.grants).record(grants, voters);
-                Outcome::Recorded
-            }
-            Command::ChangeKeys(change, voters) => self.change_keys(change, voters),
+            Command::Import(export) => self.import(export),
+            Command::ChangeKeys(change) => self.change_keys(change),
+            Command::ChangeKeysAsServer(change) => self.change_keys_as_server(change),
             Command::ChangePage(change) => self.change_page(change),
             Command::Invite(address, taken) => {
                 Outcome::Invited(self.roster.invite(address, &taken))

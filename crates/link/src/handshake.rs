@@ -41,6 +41,7 @@ pub(crate) async fn as_listener(
         2 if is_anchor => Purpose::Operator,
         3 if is_anchor => Purpose::KvTransfer,
         4 if is_anchor => Purpose::Maintenance,
+        5 if is_anchor => Purpose::Keys,
         1..=4 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };

@@ -13,4 +13,6 @@ pub enum Purpose {
     KvTransfer = 3,
     /// The messages of [`protocol::maintenance`]. A gateway may not send them either.
     Maintenance = 4,
+    /// The messages of [`protocol::export`]. A gateway may not send them either.
+    Keys = 5,
 }

@@ -1,21 +1,18 @@
 //! API keys, operator keys and join tokens, as a cluster knows them.
 //!
-//! The ledger, each node's memory and each secrets folder hold a [`Grants`]. Nothing is ever removed
-//! from one, and a grant's [`Status`] only advances. So copies can be merged in any order, and no
-//! old copy can bring back a revoked key.
-
-mod provisional;
+//! Only the ledger changes them. Within one ledger a grant is never removed and a revocation is never
+//! undone, so copies of its [`Grants`] can be merged in any order.
 
 use std::fmt;
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-use self::provisional::Provenance;
-pub use self::provisional::{UnixMillis, Voters};
 use crate::changes::ChangeId;
 use crate::integrity::CheckedMap;
 use crate::{AccountId, CallerId, JoinTokenId, Privacy};
+
+const MAX_NAME_CHARACTERS: usize = 64;
 
 /// What a secret is for. Each secret has exactly one purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,67 +52,39 @@ pub struct KeyLimits {
     pub terminals: Option<NonZeroU32>,
 }
 
-/// Whether a grant is in force, and whether the ledger has committed that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Status {
-    /// Accepted by the nodes that know of it, but not yet committed to the ledger.
-    #[default]
-    Adding,
-    /// In force, and in the ledger.
-    Active,
-    /// Refused by the nodes that know of the revocation, which is not yet committed to the ledger.
-    Revoking,
-    /// Revoked, and the ledger has committed that.
-    Revoked,
-}
-
 /// All that a cluster keeps of one key or token.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
-    /// This field comes first so that, of two copies of a grant, the one with the later status
-    /// compares as greater.
-    #[serde(default)]
-    pub status: Status,
     /// What the operator calls it.
     pub name: String,
     /// What it is for.
     pub kind: Kind,
     /// Its limits.
-    #[serde(alias = "terms")]
     pub limits: KeyLimits,
     digest: String,
-    #[serde(default)]
-    provenance: Provenance,
+    is_revoked: bool,
 }
 
 impl Grant {
     /// Makes the grant for `secret`. It keeps only the secret's digest.
     pub fn new(name: &str, kind: Kind, limits: KeyLimits, secret: &str) -> Self {
-        let (digest, provenance) = (digest(secret), Provenance::default());
-        Self { status: Status::Adding, name: name.into(), kind, limits, digest, provenance }
+        Self::with_digest(name, kind, limits, digest(secret))
+    }
+
+    /// Makes the grant for a secret of which only the digest is known.
+    pub fn with_digest(name: &str, kind: Kind, limits: KeyLimits, digest: String) -> Self {
+        Self { name: name.into(), kind, limits, digest, is_revoked: false }
     }
 
     /// Whether its secret is accepted.
     pub fn is_in_force(&self) -> bool {
-        self.status <= Status::Active
+        !self.is_revoked
     }
 
-    /// Whether the ledger is known to have it as it is here.
-    pub fn is_committed(&self) -> bool {
-        matches!(self.status, Status::Active | Status::Revoked)
-    }
-
-    /// The same grant, as the ledger records it.
-    pub fn committed(&self) -> Self {
-        let status = if self.is_in_force() { Status::Active } else { Status::Revoked };
-        Self { status, ..self.clone() }
-    }
-
-    /// The change that revokes it.
+    /// The same grant, once it has been revoked.
     pub fn revoked(&self) -> Self {
-        Self { status: Status::Revoking, ..self.clone() }
+        Self { is_revoked: true, ..self.clone() }
     }
 
     /// The id of whoever holds this key. It is the same on every gateway.
@@ -128,6 +97,19 @@ impl Grant {
     pub fn token_id(&self) -> JoinTokenId {
         JoinTokenId(self.caller().0)
     }
+}
+
+/// Checks the name of a new key or token, or says what a name may be. Two names that differ must look
+/// different, or an operator could revoke the wrong key. `.` and `..` cannot be part of a URL's path.
+pub fn check_name(name: &str) -> Result<(), &'static str> {
+    // Besides quotes and backslashes, `escape_debug` changes only what cannot be seen.
+    let unquoted = name.replace(['"', '\'', '\\'], "");
+    let is_visible = unquoted.escape_debug().eq(unquoted.chars());
+    let is_plain = name.split(' ').all(|word| !word.is_empty()) && !matches!(name, "." | "..");
+    (is_visible && is_plain && name.chars().count() <= MAX_NAME_CHARACTERS).then_some(()).ok_or(
+        "give a name of 1 to 64 visible characters, with single spaces only between words, and \
+         other than `.` or `..`",
+    )
 }
 
 /// What an operator asks for through a gateway.
@@ -149,15 +131,19 @@ pub enum KeyAction {
 }
 
 /// Why a [`KeyChange`] was not made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum KeyRefusal {
     /// The request's operator key is unknown or has been revoked.
+    #[error("the operator key is not in force")]
     NotAnOperator,
     /// Another key or token in force has the new one's name.
+    #[error("a key or token has that name already; choose another, or revoke it first")]
     NameTaken,
     /// No operator key would be left.
+    #[error("that is the last operator key; add another first")]
     LastOperatorKey,
     /// No key or token in force has the name that was to be revoked.
+    #[error("no key or token has that name")]
     NoSuchName,
 }
 
@@ -165,7 +151,7 @@ pub enum KeyRefusal {
 ///
 /// Grants are looked up by the secret's digest, so the time that a look-up takes reveals nothing
 /// about any secret. Each is [verified](crate::integrity) whenever it is read. A damaged one would
-/// otherwise be merged into every other copy, if it compared as later.
+/// otherwise be passed on to other copies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Grant>", into = "Vec<Grant>")]
 pub struct Grants {
@@ -175,65 +161,46 @@ pub struct Grants {
 }
 
 impl Grants {
-    /// Adds each of `grants` that is new or has a later status. Returns whether anything changed.
+    /// Adds each of `grants` that is new or newly revoked. Returns whether anything changed.
     pub fn merge(&mut self, grants: impl IntoIterator<Item = Grant>) -> bool {
-        let fresh: Vec<_> = grants.into_iter().filter(|grant| !self.covers(grant)).collect();
-        if fresh.is_empty() {
-            return false;
+        let mut has_changed = false;
+        for grant in grants {
+            if !self.covers(&grant) {
+                self.digests.insert(grant.caller().into(), grant.digest.clone());
+                self.by_digest.insert(grant.digest.clone(), grant);
+                has_changed = true;
+            }
         }
-        let before = self.by_digest.clone();
-        for grant in fresh {
-            let grant = self.latest(&grant).unwrap_or(&grant).merged_with(&grant);
-            self.digests.insert(grant.caller().into(), grant.digest.clone());
-            self.by_digest.insert(grant.digest.clone(), grant);
-        }
-        self.revoke_unlisted_additions();
-        self.by_digest != before
+        has_changed
     }
 
-    /// Commits `grants`, which come from a folder or an operator. Only the ledger calls this.
-    pub fn record(&mut self, grants: Vec<Grant>, voters: Voters) {
-        let held = self.clone();
-        self.merge(grants.iter().map(Grant::committed));
-        if let Voters::Several(date) = voters {
-            // A key that was already revoked here must not get credit for what has only now arrived.
-            self.seal(&held, date);
-            self.seal(&self.clone(), date);
-        }
-    }
-
-    /// Applies an operator's change, either whole or not at all. Only the ledger calls this. So a
-    /// change that is logged after its operator key was revoked is refused, even if the gateway had
-    /// not heard of the revocation.
-    pub fn apply(
-        &mut self,
-        operator: CallerId,
-        action: &KeyAction,
-        voters: Voters,
-    ) -> Result<(), KeyRefusal> {
-        if !self.is_operator(operator) {
-            return Err(KeyRefusal::NotAnOperator);
-        }
-        let fresh: Vec<_> = match action {
+    /// Makes a change, either whole or not at all.
+    pub fn apply(&mut self, action: &KeyAction) -> Result<(), KeyRefusal> {
+        let changed: Vec<_> = match action {
             KeyAction::Add(new) if self.named(&new.name).next().is_some() => {
                 return Err(KeyRefusal::NameTaken);
             }
-            KeyAction::Add(new) => {
-                let provenance = Provenance::of_addition(operator, voters);
-                vec![Grant { provenance, ..new.committed() }]
-            }
-            KeyAction::Revoke(name) => {
-                self.named(name).map(|it| it.revoked().committed()).collect()
-            }
+            KeyAction::Add(new) => vec![new.clone()],
+            KeyAction::Revoke(name) => self.named(name).map(Grant::revoked).collect(),
         };
-        if fresh.is_empty() {
+        if changed.is_empty() {
             return Err(KeyRefusal::NoSuchName);
         }
-        if self.operators().all(|operator| fresh.iter().any(|it| it.digest == operator.digest)) {
-            return Err(KeyRefusal::LastOperatorKey);
-        }
-        self.record(fresh, voters);
+        self.merge(changed);
         Ok(())
+    }
+
+    /// Makes a change for the holder of an operator key, who may not lock all operators out. So a
+    /// change that is logged after its operator key was revoked is refused, even if the gateway had
+    /// not heard of the revocation.
+    pub fn apply_for(&mut self, operator: CallerId, action: &KeyAction) -> Result<(), KeyRefusal> {
+        match action {
+            _ if !self.is_operator(operator) => Err(KeyRefusal::NotAnOperator),
+            KeyAction::Revoke(name) if self.operators().all(|it| it.name == *name) => {
+                Err(KeyRefusal::LastOperatorKey)
+            }
+            _ => self.apply(action),
+        }
     }
 
     /// Whether `caller` holds an operator key that is in force.
@@ -245,9 +212,9 @@ impl Grants {
         self.iter().filter(|grant| grant.is_in_force() && grant.kind == Kind::OperatorKey)
     }
 
-    /// Whether this has `grant`, or a later copy of it.
+    /// Whether this has `grant`, and its revocation if it is revoked.
     pub fn covers(&self, grant: &Grant) -> bool {
-        self.latest(grant).is_some_and(|own| own == grant || *own == own.merged_with(grant))
+        self.latest(grant).is_some_and(|own| own.is_revoked || !grant.is_revoked)
     }
 
     /// This set's copy of `grant`.
@@ -260,8 +227,8 @@ impl Grants {
         self.by_digest.get(self.digests.get(&account)?)
     }
 
-    /// Whether the account's key has been revoked. An unknown key has not: a gateway may have read
-    /// it from its folder before the ledger has committed it.
+    /// Whether the account's key has been revoked. An unknown key has not: a gateway may have heard
+    /// of it from a replica that is further on.
     pub fn is_revoked(&self, account: AccountId) -> bool {
         self.of(account).is_some_and(|grant| !grant.is_in_force())
     }
@@ -288,8 +255,8 @@ impl Grants {
         grants
     }
 
-    /// The grants in force that have this name. There can be two only if two servers added the same
-    /// name at the same moment.
+    /// The grants in force that have this name. There can be two only if a founding imported
+    /// folders that had each given the name to another key.
     pub fn named(&self, name: &str) -> impl Iterator<Item = &Grant> {
         self.iter().filter(move |grant| grant.is_in_force() && grant.name == name)
     }
@@ -320,24 +287,23 @@ fn digest(secret: &str) -> String {
 mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
-    use super::Voters::Several;
     use super::*;
 
-    pub(super) fn operator(name: &str) -> Grant {
+    fn operator(name: &str) -> Grant {
         Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name)
     }
 
-    pub(super) fn revoke(name: &str) -> KeyAction {
+    fn revoke(name: &str) -> KeyAction {
         KeyAction::Revoke(name.into())
     }
 
     #[test]
     fn of_two_operators_who_revoke_each_other_the_second_can_do_nothing_more() {
         let mut keys = Grants::from(["ann", "bob", "cy"].map(operator).to_vec());
-        assert_eq!(keys.apply(operator("ann").caller(), &revoke("bob"), Several(None)), Ok(()));
+        assert_eq!(keys.apply_for(operator("ann").caller(), &revoke("bob")), Ok(()));
         let (before, bob) = (keys.clone(), operator("bob").caller());
         for action in [revoke("ann"), KeyAction::Add(operator("back door"))] {
-            assert_eq!(keys.apply(bob, &action, Several(None)), Err(KeyRefusal::NotAnOperator));
+            assert_eq!(keys.apply_for(bob, &action), Err(KeyRefusal::NotAnOperator));
         }
         assert_eq!(keys, before);
     }
@@ -345,7 +311,7 @@ mod tests {
     #[test]
     fn an_operator_may_retire_its_own_key_unless_it_is_the_last() {
         let mut keys = Grants::from(["ann", "bob"].map(operator).to_vec());
-        let mut retire = |name| keys.apply(operator(name).caller(), &revoke(name), Several(None));
+        let mut retire = |name| keys.apply_for(operator(name).caller(), &revoke(name));
         assert_eq!(retire("ann"), Ok(()));
         assert_eq!(retire("bob"), Err(KeyRefusal::LastOperatorKey));
     }
@@ -357,10 +323,10 @@ mod tests {
         }
         let revoked = Grant::new("app", Kind::ApiKey, KeyLimits::default(), "app").revoked();
         let account = revoked.caller().into();
-        let sound = Grants::from(vec![revoked.committed()]);
+        let sound = Grants::from(vec![revoked]);
         let stops = |read: &dyn Fn()| catch_unwind(AssertUnwindSafe(read)).is_err();
         let harms: [fn(&mut Grants); 4] = [
-            |keys| only(keys).status = Status::Active,
+            |keys| only(keys).is_revoked = false,
             |keys| only(keys).kind = Kind::OperatorKey,
             |keys| only(keys).limits.trusted = true,
             |keys| {
@@ -386,10 +352,32 @@ mod tests {
     fn an_api_key_changes_nothing_and_a_name_is_given_once() {
         let api = |secret| Grant::new("app", Kind::ApiKey, KeyLimits::default(), secret);
         let mut keys = Grants::from(vec![operator("ann")]);
-        let mut add =
-            |asker, new| keys.apply(operator(asker).caller(), &KeyAction::Add(new), Several(None));
+        let mut add = |asker, new| keys.apply_for(operator(asker).caller(), &KeyAction::Add(new));
         assert_eq!(add("ann", api("one")), Ok(()));
         assert_eq!(add("ann", api("two")), Err(KeyRefusal::NameTaken));
         assert_eq!(add("one", operator("bob")), Err(KeyRefusal::NotAnOperator));
+    }
+
+    #[test]
+    fn no_copy_undoes_a_revocation() {
+        let (ann, mut keys) = (operator("ann"), Grants::default());
+        assert!(keys.merge([ann.revoked(), ann.clone()]));
+        assert!(!keys.merge([ann.clone()]));
+        assert_eq!(keys.apply(&KeyAction::Add(ann)), Ok(()));
+        assert!(keys.knows("ann") && keys.find("ann").is_none());
+    }
+
+    #[test]
+    fn a_new_name_cannot_be_mistaken_for_another_and_any_old_one_can_be_revoked() {
+        for name in
+            ["catalogue", "East branch", "a/b", "Ann's \"own\"", "सूची", "...", &"é".repeat(64)]
+        {
+            assert_eq!(check_name(name), Ok(()), "{name}");
+        }
+        let odd = ["", ".", "..", "a ", " a", "a  b", "a\tb", "a\u{a0}b", "a\u{200b}", "\u{202e}a"];
+        for name in odd.into_iter().chain([&*"a".repeat(65)]) {
+            assert!(check_name(name).is_err(), "{name:?}");
+            assert_eq!(Grants::from(vec![operator(name)]).apply(&revoke(name)), Ok(()));
+        }
     }
 }

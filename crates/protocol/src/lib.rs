@@ -5,6 +5,7 @@ pub mod changes;
 pub mod cluster;
 pub mod download;
 pub mod drafting;
+pub mod export;
 mod ids;
 pub mod integrity;
 pub mod keys;

@@ -85,9 +85,6 @@ pub enum FromGateway {
     /// This gateway's status, which the anchor adds to its own reports so that other gateways see
     /// it.
     Publish(GatewayReport),
-    /// Keys that the gateway has from its secrets folder or from an earlier ledger, for the anchor
-    /// to commit. The gateway repeats them until [`ToGateway::Grants`] includes them.
-    Grants(Vec<Grant>),
     /// Add or revoke keys for an operator. Answered by [`ToGateway::KeysChanged`].
     ChangeKeys {
         /// Comes back with the answer.

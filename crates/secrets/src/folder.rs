@@ -1,10 +1,12 @@
 //! The folder that `--secrets` names.
 
+mod export;
 mod pins;
 mod removals;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -14,16 +16,14 @@ use protocol::{Address, ClusterId};
 
 pub use self::pins::Pins;
 use crate::durable::{self, EVERYONE, OWNER_AND_GROUP, OWNER_ONLY, create_folder, write_private};
-use crate::{
-    Authority, Certificates, Error, Grant, Grants, KeyLimits, Keyring, Kind, Role, new_secret,
-};
+use crate::{Authority, Certificates, Error, Export, Kind, Role, new_secret};
 
 const ANCHORS: &str = "anchors";
 const AUTHORITY: &str = "authority.pem";
 const CLUSTER: &str = "cluster-id";
-const GRANTS: &str = "grants.json";
-/// The keys that a gateway has heard of, if it may not replace the anchor's list.
-const GATEWAY_GRANTS: &str = "gateway-grants.json";
+const EXPORT: &str = "keys.json";
+/// A gateway may not replace the anchor's files, so it keeps the keys that it has heard of in this one.
+const GATEWAY_EXPORT: &str = "gateway-keys.json";
 const MEMBERSHIP: &str = "membership.json";
 const PINS: &str = "servers.json";
 /// Every file but the authority's certificate, which is written last since it marks a folder as
@@ -31,7 +31,7 @@ const PINS: &str = "servers.json";
 const NODE_FILES: [&str; 6] = [
     certificate_file(Role::Anchor),
     certificate_file(Role::Gateway),
-    GRANTS,
+    EXPORT,
     CLUSTER,
     ANCHORS,
     PINS,
@@ -40,12 +40,17 @@ const REREAD_EVERY: Duration = Duration::from_millis(200);
 
 /// One cluster's secrets, on disk.
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder(PathBuf, Option<Arc<Export>>);
 
 impl Folder {
     /// The folder at `path`, which is not read until it is needed.
     pub fn at(path: impl Into<PathBuf>) -> Self {
-        Self(path.into())
+        Self(path.into(), None)
+    }
+
+    /// Has the folder take `export` for its own, for as long as it holds none.
+    pub fn inheriting(self, export: Option<Export>) -> Self {
+        Self(self.0, export.map(Arc::new))
     }
 
     /// Whether a cluster's secrets have been made here.
@@ -80,7 +85,6 @@ impl Folder {
         let certificates = authority.issue(Generation::default())?;
         self.write(certificate_file(Role::Anchor), &certificates.anchor)?;
         self.write(certificate_file(Role::Gateway), &certificates.gateway)?;
-        self.write_grants(&Grants::default())?;
         self.write(AUTHORITY, &certificates.authority)
     }
 
@@ -106,8 +110,11 @@ impl Folder {
     /// another machine, check first that a folder [`holds`](Self::holds) each.
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
         create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
-        fs::remove_file(self.0.join(GATEWAY_GRANTS)).ok();
-        files.iter().try_for_each(|(name, text)| self.write(name, text))
+        let _turn = self.lock()?;
+        files.iter().try_for_each(|(name, text)| match name.as_str() {
+            EXPORT => self.adopt_export(text),
+            _ => self.write(name, text),
+        })
     }
 
     /// The generation of its certificates.
@@ -205,72 +212,15 @@ impl Folder {
         self.write(MEMBERSHIP, &(text + "\n"))
     }
 
-    /// Every key and token that this folder has heard of.
-    pub fn grants(&self) -> Result<Grants, Error> {
-        // In this order, since the gateway's file is deleted once the other has all that it held.
-        let gateways = self.read(GATEWAY_GRANTS).unwrap_or_default();
-        let grants = serde_json::from_str::<Grants>(&self.read(GRANTS)?);
-        let mut grants = grants.map_err(|reason| self.damaged(GRANTS, reason))?;
-        grants.merge(serde_json::from_str::<Vec<Grant>>(&gateways).unwrap_or_default());
-        Ok(grants)
+    /// A new secret for this cluster. It opens nothing until it has a grant.
+    pub fn new_secret(&self, kind: Kind) -> Result<String, Error> {
+        Ok(new_secret(kind, &self.authority()?))
     }
 
-    /// Makes a key or token, and returns its secret. The secret cannot be shown again, since only
-    /// its digest is kept.
-    pub fn add(&self, name: &str, kind: Kind, limits: KeyLimits) -> Result<String, Error> {
-        let secret = new_secret(kind, self.authority()?.as_slice());
-        self.change_grants(|grants| match grants.named(name).next() {
-            Some(_) => Err(Error::NameTaken(name.into())),
-            None => Ok(vec![Grant::new(name, kind, limits, &secret)]),
-        })?;
-        Ok(secret)
-    }
-
-    /// Revokes a key or token. This may be repeated until the ledger has committed the revocation.
-    pub fn revoke(&self, name: &str) -> Result<(), Error> {
-        self.change_grants(|grants| {
-            let unrevoked = grants.iter().filter(|it| it.is_in_force() || !it.is_committed());
-            let revoked: Vec<_> =
-                unrevoked.filter(|it| it.name == name).map(Grant::revoked).collect();
-            if revoked.is_empty() { Err(Error::NoSuchName(name.into())) } else { Ok(revoked) }
-        })
-    }
-
-    /// Adds a key of this name that no one holds, and that is already revoked. The ledger cannot have
-    /// it yet, so once this folder shows it as committed, the folder shows every earlier change too.
-    pub fn add_marker(&self, name: &str) -> Result<(), Error> {
-        let secret = new_secret(Kind::ApiKey, &[]);
-        let marker = Grant::new(name, Kind::ApiKey, KeyLimits::default(), &secret).revoked();
-        self.change_grants(|_| Ok(vec![marker]))
-    }
-
-    /// A keyring that is kept in step with this folder, both ways, for as long as the process lives.
-    pub fn keyring(&self) -> Result<Keyring, Error> {
-        let keyring = Keyring::default();
-        keyring.merge(Vec::from(self.grants()?));
-        let followed = keyring.clone();
-        self.poll("cannot keep the folder's keys up to date", move |folder| {
-            let stored = folder.grants()?;
-            followed.merge(stored.iter().cloned());
-            let known = followed.all();
-            if known == stored { Ok(()) } else { folder.change_grants(|_| Ok(known.into())) }
-        });
-        Ok(keyring)
-    }
-
-    fn authority(&self) -> Result<Vec<u8>, Error> {
+    /// The certificate of the cluster's authority, in DER.
+    pub fn authority(&self) -> Result<Vec<u8>, Error> {
         link::certificate_in(&self.read(AUTHORITY)?)
             .map_err(|reason| self.damaged(AUTHORITY, reason))
-    }
-
-    fn change_grants(
-        &self,
-        changes: impl FnOnce(&Grants) -> Result<Vec<Grant>, Error>,
-    ) -> Result<(), Error> {
-        let _turn = self.lock()?;
-        let mut grants = self.grants()?;
-        grants.merge(changes(&grants)?);
-        self.write_grants(&grants)
     }
 
     /// Runs `step` for ever, on a thread of its own. A failure, such as a file that is half copied,
@@ -293,21 +243,11 @@ impl Folder {
         });
     }
 
-    /// Locks the folder's grants against other processes. Without the lock, a key that is added at
-    /// the moment of a revocation could overwrite that revocation.
+    /// Locks the folder against other processes. Without the lock, one that had read a file could
+    /// overwrite what another has written since.
     fn lock(&self) -> Result<File, Error> {
         let locked = File::open(&self.0).and_then(|folder| folder.lock().map(|()| folder));
         locked.map_err(|reason| Error::Read(self.0.clone(), reason))
-    }
-
-    /// A shared folder is sticky, so that a gateway can replace none of the anchor's files. It keeps
-    /// the keys in a file of its own instead, until the anchor next writes them.
-    fn write_grants(&self, grants: &Grants) -> Result<(), Error> {
-        let json = serde_json::to_string_pretty(grants).expect("grants are plain data") + "\n";
-        match self.write(GRANTS, &json) {
-            Err(_) if durable::is_shared_with_group(&self.0) => self.write(GATEWAY_GRANTS, &json),
-            written => written.map(|()| drop(fs::remove_file(self.0.join(GATEWAY_GRANTS)))),
-        }
     }
 
     /// Reads a file that must not be a gateway's. A gateway can make a file that is missing, and so

@@ -3,100 +3,94 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{Stream, stream};
 use protocol::CallerId;
+use protocol::cluster::LedgerId;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::{Grant, Grants, KeyLimits, Kind};
+use crate::{Export, Grant, Grants, KeyLimits, Kind};
 
 /// How often each connection checks whether its key has been revoked. With thousands of
 /// connections, a timer for each costs less than a shared signal.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
-const REPEAT_EVERY: Duration = Duration::from_millis(250);
 
-/// The keys and tokens that a running node accepts. Clones change together.
+/// The keys and tokens that a running node accepts. They are a copy of one ledger's, and never a
+/// mixture of two. Clones change together.
 #[derive(Clone, Debug, Default)]
-pub struct Keyring(watch::Sender<Grants>);
+pub struct Keyring(watch::Sender<Export>);
 
 impl Keyring {
+    /// A keyring that accepts `grants` until it follows a ledger.
+    pub fn of(grants: impl IntoIterator<Item = Grant>) -> Self {
+        Self(watch::Sender::new(Export::of(grants)))
+    }
+
     /// Also accepts `secret`, with no limits.
     pub fn with(self, kind: Kind, secret: &str) -> Self {
-        self.merge([Grant::new("unnamed", kind, KeyLimits::default(), secret).committed()]);
+        self.merge([Grant::new("unnamed", kind, KeyLimits::default(), secret)]);
         self
     }
 
-    /// Adds each of `grants` that is new or has a later status.
+    /// Adds each of `grants` that is new or newly revoked.
     pub fn merge(&self, grants: impl IntoIterator<Item = Grant>) {
-        self.0.send_if_modified(|known| known.merge(grants));
+        self.0.send_if_modified(|known| known.keys.merge(grants));
+    }
+
+    /// Takes in what a replica of `ledger` has. The replica may lag, so this undoes nothing that
+    /// another replica has told of. It does drop the keys of any other ledger.
+    pub fn follow(&self, ledger: Option<LedgerId>, grants: &Grants) {
+        if self.0.borrow().ledger == ledger {
+            self.merge(grants.iter().cloned());
+        } else {
+            self.replace(ledger, grants);
+        }
+    }
+
+    /// Accepts exactly the keys that `ledger` has.
+    pub fn replace(&self, ledger: Option<LedgerId>, grants: &Grants) {
+        let new = Export { ledger, keys: grants.clone(), ..Export::default() };
+        self.0.send_if_modified(|known| std::mem::replace(known, new) != *known);
     }
 
     /// All that it knows of, revoked ones included.
     pub fn all(&self) -> Grants {
-        self.0.borrow().clone()
+        self.0.borrow().keys.clone()
     }
 
     /// Those in force, by kind and name.
     pub fn grants(&self) -> Vec<Grant> {
-        self.0.borrow().in_force()
+        self.0.borrow().keys.in_force()
     }
 
-    /// Watches the keyring for changes.
-    pub fn subscribe(&self) -> watch::Receiver<Grants> {
+    /// Watches its keys, and the ledger that they are of.
+    pub fn subscribe(&self) -> watch::Receiver<Export> {
         self.0.subscribe()
     }
 
     /// What `secret` is granted, if it is of this `kind`.
     pub fn find(&self, kind: Kind, secret: &str) -> Option<Arc<Grant>> {
-        self.0.borrow().find(secret).filter(|grant| grant.kind == kind).cloned().map(Arc::new)
+        self.0.borrow().keys.find(secret).filter(|grant| grant.kind == kind).cloned().map(Arc::new)
     }
 
     /// Whether it has heard of `secret`, even if only of its revocation.
     pub fn knows(&self, secret: &str) -> bool {
-        self.0.borrow().knows(secret)
+        self.0.borrow().keys.knows(secret)
     }
 
     /// Whether `caller` holds a key that has been revoked.
     pub fn is_revoked(&self, caller: CallerId) -> bool {
-        self.0.borrow().is_revoked(caller.into())
+        self.0.borrow().keys.is_revoked(caller.into())
     }
 
-    /// Returns within half a second of the grant's being revoked.
+    /// Whether `caller` holds an operator key that is in force.
+    pub fn is_operator(&self, caller: CallerId) -> bool {
+        self.0.borrow().keys.is_operator(caller)
+    }
+
+    /// Returns within half a second of the grant's being revoked or dropped.
     pub async fn until_revoked(&self, grant: &Grant) {
-        while self.0.borrow().latest(grant).is_some_and(Grant::is_in_force) {
+        while self.0.borrow().keys.latest(grant).is_some_and(Grant::is_in_force) {
             sleep(CHECK_EVERY).await;
         }
-    }
-
-    /// Yields the grants that this keyring has and `ledger` lacks, at once and then repeatedly
-    /// until the ledger has them. These are changes that were made in the secrets folder, or that a
-    /// forced recovery has lost. `ledger` is `None` while it is not known.
-    pub fn missing_from(
-        &self,
-        ledger: watch::Receiver<Option<Arc<Grants>>>,
-    ) -> impl Stream<Item = Vec<Grant>> + use<> {
-        stream::unfold(
-            (self.subscribe(), ledger, false),
-            async |(mut own, mut ledger, is_repeat)| {
-                if is_repeat {
-                    sleep(REPEAT_EVERY).await;
-                }
-                loop {
-                    let recorded = ledger.borrow_and_update().clone();
-                    let is_missing =
-                        |grant: &&Grant| recorded.as_ref().is_some_and(|it| !it.covers(grant));
-                    let missing: Vec<_> =
-                        own.borrow_and_update().iter().filter(is_missing).cloned().collect();
-                    if !missing.is_empty() {
-                        return Some((missing, (own, ledger, true)));
-                    }
-                    tokio::select! {
-                        biased;
-                        changed = own.changed() => changed.ok()?,
-                        changed = ledger.changed() => changed.ok()?,
-                    }
-                }
-            },
-        )
     }
 }

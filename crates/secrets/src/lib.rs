@@ -1,14 +1,15 @@
 //! A cluster's certificates, API keys and join tokens.
 //!
-//! A [`Folder`] holds the certificates, and a [`Grant`] for each key and token. It keeps only the
-//! digests of keys and tokens. A running node looks them up in a [`Keyring`], which it keeps in
-//! step with both the folder and the ledger.
+//! A [`Folder`] holds the certificates, and an [`Export`] of the ledger's keys and page settings. It
+//! has only the digests of keys and tokens. A running node looks them up in a [`Keyring`], which
+//! follows the ledger. Commands change them through [`remote`].
 
 mod certificates;
 mod durable;
 mod folder;
 mod host;
 mod keyring;
+pub mod remote;
 mod secret;
 mod server_key;
 
@@ -19,6 +20,7 @@ pub use durable::{create_folder, write_private, write_public};
 pub use folder::{Folder, Pins};
 pub use host::check_host;
 pub use keyring::Keyring;
+pub use protocol::export::Export;
 pub use protocol::keys::{Grant, Grants, KeyLimits, Kind};
 pub use secret::{authority_in, looks_like_key, new_secret};
 pub use server_key::{ServerFingerprint, ServerKey, Servers, load_server_key};
@@ -61,10 +63,13 @@ pub enum Error {
     /// The new certificates belong to another cluster, or are older than the present ones.
     #[error("these certificates cannot be installed: {0}")]
     Refused(String),
-    /// Another key or token already has this name.
-    #[error("a key or token is already named `{0}`; choose another name, or revoke it first")]
-    NameTaken(String),
-    /// No key or token has this name, so nothing was revoked.
-    #[error("no key or token is named `{0}`; `draftmesh secrets list DIR` shows their names")]
-    NoSuchName(String),
+    /// A new key or token may not have this name.
+    #[error("{0}")]
+    BadName(&'static str),
+    /// A change of keys was not made.
+    #[error(transparent)]
+    Key(#[from] protocol::keys::KeyRefusal),
+    /// A ledger has imported the folder's keys, so only it may change them.
+    #[error("a cluster has been founded from {0}, so only its ledger can change the keys")]
+    Founded(PathBuf),
 }

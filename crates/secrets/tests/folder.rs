@@ -2,10 +2,12 @@
 
 use std::fs;
 
-use draftmesh_secrets::{Error, Folder, KeyLimits, Kind};
+use draftmesh_secrets::{Error, Export, Folder, Grant, KeyLimits, Keyring, Kind};
 use link::Generation;
-use protocol::AnchorId;
+use protocol::cluster::LedgerId;
+use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::maintenance::Survivors;
+use protocol::{AnchorId, ClusterId};
 use tempfile::TempDir;
 
 const KINDS: [Kind; 3] = [Kind::ApiKey, Kind::JoinToken, Kind::OperatorKey];
@@ -22,7 +24,7 @@ fn folder() -> (TempDir, Folder, [String; 3]) {
 #[test]
 fn nothing_in_the_folder_is_a_key_or_opens_a_door() {
     let (root, folder, secrets) = folder();
-    let keyring = folder.keyring().unwrap();
+    let keyring = Keyring::of(folder.export().unwrap().keys.in_force());
     for file in fs::read_dir(root.path()).unwrap() {
         let text = fs::read_to_string(file.unwrap().path()).unwrap();
         for secret in &secrets {
@@ -37,7 +39,7 @@ fn nothing_in_the_folder_is_a_key_or_opens_a_door() {
 #[test]
 fn each_secret_opens_one_door() {
     let (_root, folder, secrets) = folder();
-    let keyring = folder.keyring().unwrap();
+    let keyring = Keyring::of(folder.export().unwrap().keys.in_force());
     for (secret, own) in secrets.iter().zip(KINDS) {
         for door in KINDS {
             assert_eq!(keyring.find(door, secret).is_some(), door == own);
@@ -45,28 +47,70 @@ fn each_secret_opens_one_door() {
     }
 }
 
-#[tokio::test]
-async fn a_keyring_follows_its_folder() {
-    let (_root, folder, [key, token, _]) = folder();
-    let keyring = folder.keyring().unwrap();
-    let grant = keyring.find(Kind::ApiKey, &key).unwrap();
-    let new_key = folder.add("new", Kind::ApiKey, KeyLimits::default()).unwrap();
-    folder.revoke("api-key").unwrap();
-    keyring.until_revoked(&grant).await;
-    assert!(keyring.find(Kind::ApiKey, &key).is_none());
-    assert!(keyring.find(Kind::ApiKey, &new_key).is_some());
-    assert!(keyring.find(Kind::JoinToken, &token).is_some());
+fn key(name: &str, kind: Kind) -> Grant {
+    Grant::new(name, kind, KeyLimits::default(), name)
+}
+
+fn export_of<const N: usize>(generation: u64, keys: [Grant; N]) -> Export {
+    Export { ledger: Some(LedgerId { cluster: ClusterId(1), generation }), ..Export::of(keys) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keyring_follows_one_ledger_and_never_mixes_two() {
+    let [kept, leaked, lost] = ["kept", "leaked", "lost"].map(|name| key(name, Kind::ApiKey));
+    let keyring = Keyring::default();
+    let follow = |export: Export| keyring.follow(export.ledger, &export.keys);
+    follow(export_of(0, [kept.clone(), leaked.revoked(), lost.clone()]));
+    follow(export_of(0, [leaked.clone()]));
+    assert_eq!(keyring.grants(), [kept.clone(), lost.clone()]);
+    follow(export_of(1, [kept.clone(), leaked.clone()]));
+    assert_eq!(keyring.grants(), [kept, leaked]);
+    keyring.until_revoked(&lost).await;
+}
+
+#[test]
+fn no_command_edits_a_folder_that_a_founding_has_read() {
+    let (_root, folder, _) = folder();
+    let imported = folder.close().unwrap();
+    assert_eq!(imported.keys.in_force().len(), 3);
+    let late = folder.add("late", Kind::ApiKey, KeyLimits::default());
+    assert!(matches!(late, Err(Error::Founded(_))));
+    assert!(matches!(folder.edit(&KeyAction::Revoke("api-key".into())), Err(Error::Founded(_))));
+    assert_eq!(folder.export().unwrap(), imported);
+}
+
+#[test]
+fn an_anchor_that_lags_does_not_undo_what_another_has_written_in_their_folder() {
+    let ((_root, folder, _), leaked) = (folder(), key("leaked", Kind::ApiKey));
+    for export in [export_of(0, [leaked.revoked()]), export_of(0, [leaked.clone()])] {
+        folder.set_export(export).unwrap();
+    }
+    assert_eq!(folder.export().unwrap(), export_of(0, [leaked.revoked()]));
+}
+
+#[test]
+fn joining_a_restored_cluster_keeps_the_revocations_that_a_folder_has() {
+    let ((_root, survivor, _), leaked) = (folder(), key("leaked", Kind::ApiKey));
+    survivor.set_export(export_of(0, [leaked.revoked()])).unwrap();
+    let (_root, restored, _) = folder();
+    restored.edit(&KeyAction::Add(leaked)).unwrap();
+    survivor.fill(&restored.files().unwrap()).unwrap();
+    let keys = survivor.close().unwrap().keys;
+    assert_eq!((keys.find("leaked"), keys.in_force().len()), (None, 3));
 }
 
 #[test]
 fn a_slip_changes_nothing() {
     let (_root, folder, _) = folder();
-    let before = folder.grants().unwrap();
+    let before = folder.export().unwrap();
     assert!(matches!(folder.create(&[]), Err(Error::Exists(_))));
     let again = folder.add("api-key", Kind::ApiKey, KeyLimits::default());
-    assert!(matches!(again, Err(Error::NameTaken(_))));
-    assert!(matches!(folder.revoke("api-kye"), Err(Error::NoSuchName(_))));
-    assert_eq!(folder.grants().unwrap(), before);
+    assert!(matches!(again, Err(Error::Key(KeyRefusal::NameTaken))));
+    let spaced = folder.add("api-key ", Kind::ApiKey, KeyLimits::default());
+    assert!(matches!(spaced, Err(Error::BadName(_))));
+    let mistyped = folder.edit(&KeyAction::Revoke("api-kye".into()));
+    assert!(matches!(mistyped, Err(Error::Key(KeyRefusal::NoSuchName))));
+    assert_eq!(folder.export().unwrap(), before);
 }
 
 #[test]
@@ -115,32 +159,12 @@ fn only_a_later_revocation_clears_the_record_of_a_removal() {
     assert_eq!(recorded(), Some(vec![0, 2]));
 }
 
-#[cfg(unix)]
 #[test]
-fn a_gateway_that_may_not_replace_the_list_of_keys_still_records_a_revocation() {
-    use std::os::unix::fs::PermissionsExt;
-    let (root, folder, [api_key, ..]) = folder();
-    fs::set_permissions(root.path(), fs::Permissions::from_mode(0o1775)).unwrap();
-    // A folder in the place of the temporary file stops even root from replacing the list.
-    let obstacle = root.path().join("grants.new");
-    fs::create_dir(&obstacle).unwrap();
-    folder.revoke("api-key").unwrap();
-    assert!(folder.grants().unwrap().find(&api_key).is_none());
-
-    fs::remove_dir(obstacle).unwrap();
-    folder.revoke("join-token").unwrap();
-    assert!(!root.path().join("gateway-grants.json").exists());
-    assert!(folder.grants().unwrap().find(&api_key).is_none());
-}
-
-#[test]
-fn a_list_of_grants_that_records_no_authors_is_still_read() {
-    let (root, folder, _) = folder();
-    let (path, grants) = (root.path().join("grants.json"), folder.grants().unwrap());
-    let mut list = serde_json::to_value(&grants).unwrap();
-    for grant in list.as_array_mut().unwrap() {
-        grant.as_object_mut().unwrap().remove("provenance").unwrap();
-    }
-    fs::write(path, list.to_string()).unwrap();
-    assert_eq!(folder.grants().unwrap(), grants);
+fn a_gateways_own_file_gives_a_founding_its_revocations_and_no_key() {
+    let (_root, folder, _) = folder();
+    let [ann, bob, cy] = ["ann", "bob", "cy"].map(|name| key(name, Kind::OperatorKey));
+    folder.set_export(export_of(0, [ann.clone(), bob.clone(), key("app", Kind::ApiKey)])).unwrap();
+    folder.set_gateway_export(export_of(0, [ann.clone(), bob.revoked(), cy.clone()])).unwrap();
+    assert_eq!(folder.operator_keys().unwrap(), [ann.clone(), cy]);
+    assert_eq!(folder.close().unwrap().keys.in_force(), [key("app", Kind::ApiKey), ann]);
 }

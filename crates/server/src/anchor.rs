@@ -321,7 +321,7 @@ impl Flags {
             policy.prefill_tokens > 0 && policy.fairness >= 0.0 && policy.tolerance >= 0.0,
             "--policy: prefill_tokens must be above 0, and fairness and tolerance may not be negative"
         );
-        let secrets = secrets::Folder::at(&self.secrets);
+        let secrets = crate::secrets::keys::open(&self.secrets).context("cannot use --secrets")?;
         let trial =
             [std::env::current_exe()?.into()].into_iter().chain(std::env::args_os().skip(1));
         let trial = trial.chain(["--try-model".into()]).collect();
@@ -335,11 +335,10 @@ impl Flags {
                 trial,
                 settings,
             }),
-            ledger: self.ledger(kv_cache.tokens as u64)?,
+            ledger: self.ledger(&secrets, kv_cache.tokens as u64)?,
             listen: self.listen.to_string(),
             peer_listen: self.peer_listen.to_string(),
             identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
-            keyring: secrets.keyring().context("cannot use --secrets")?,
             secrets: Some(secrets),
             max_peers: self.max_peers,
             draft_model: (self.draft_model.clone())
@@ -394,7 +393,7 @@ impl Flags {
         }
     }
 
-    fn ledger(&self, cache_tokens: u64) -> Result<ledger::Settings> {
+    fn ledger(&self, secrets: &secrets::Folder, cache_tokens: u64) -> Result<ledger::Settings> {
         let id = AnchorId(self.id);
         let mut anchors: BTreeMap<_, _> = self.anchors.iter().cloned().collect();
         ensure!(anchors.len() == self.anchors.len(), "--anchors gives two anchors the same number");
@@ -413,18 +412,21 @@ impl Flags {
         // Also use the anchors that the secrets folder lists. An anchor that began alone must not
         // serve alone, from an old or empty disk, once others have joined it. And one that joined
         // may outlive all those that --join names.
-        let (secrets, mut join) = (secrets::Folder::at(&self.secrets), self.join.clone());
+        let mut join = self.join.clone();
         let cluster = secrets.cluster().context("cannot use --secrets")?;
         let recorded = secrets.anchors();
         if anchors.len() == 1 && recorded.len() > 1 {
             join.extend(recorded.into_iter().filter(|address| address != own));
         }
+        // A lone anchor may be about to found its ledger from the folder.
+        let export = if self.no_standby { secrets.close() } else { secrets.export() };
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
         Ok(ledger::Settings {
             join,
             cluster,
+            export: export.context("cannot use --secrets")?,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),
             tried_models: tried.context("cannot use --model")?.unwrap_or_default(),

@@ -14,9 +14,10 @@ use gateway::Settings;
 use link::{Acceptor, Tcp};
 use prometheus_client::registry::Registry;
 use protocol::Address;
-use secrets::{Folder, Role};
+use secrets::{Folder, Keyring, Role};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
 use cli::{scraping, stop};
 
@@ -103,8 +104,10 @@ fn runtime(builder: &mut Builder, name: &str) -> io::Result<Runtime> {
 }
 
 async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle) -> Result<()> {
-    let secrets = Folder::at(&flags.secrets);
+    let secrets = crate::secrets::keys::open(&flags.secrets).context("cannot use --secrets")?;
     let identity = secrets.followed_identity(Role::Gateway).context("cannot use --secrets")?;
+    let keys = Keyring::of(secrets.operator_keys().context("cannot use --secrets")?);
+    tokio::spawn(record_keys(keys.clone(), secrets.clone()));
     let settings = Settings {
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
         certificate: flags.certificate(identity.acceptor())?,
@@ -116,7 +119,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         anchor_list: flags.anchors.is_empty().then(|| secrets.clone()),
         cluster: secrets.cluster().context("cannot use --secrets")?,
         last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),
-        keys: secrets.keyring().context("cannot use --secrets")?,
+        keys,
         patrons: flags.patrons,
         seed: rand::random(),
         max_connections: flags.max_connections.get().into(),
@@ -132,6 +135,21 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         tokio::spawn(metrics::serve(listener, Some(tls), registry));
     }
     gateway.await.with_context(|| format!("cannot listen at --listen {}", flags.listen))
+}
+
+/// Copies the ledger's keys to `folder` as they change. After a restart in an outage, the gateway then
+/// knows which operators may view the status.
+async fn record_keys(keys: Keyring, folder: Folder) {
+    let mut known = keys.subscribe();
+    loop {
+        let (export, folder) = (known.borrow_and_update().clone(), folder.clone());
+        if export.ledger.is_some()
+            && let Ok(Err(error)) = spawn_blocking(move || folder.set_gateway_export(export)).await
+        {
+            tracing::warn!(%error, "cannot copy the keys to the secrets folder");
+        }
+        known.changed().await.expect("`keys` is a sender");
+    }
 }
 
 impl Flags {

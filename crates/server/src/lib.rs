@@ -2,6 +2,7 @@
 
 mod anchor;
 mod anchors;
+mod confirmation;
 mod doctor;
 mod gateway;
 mod generate;
@@ -48,6 +49,10 @@ enum Command {
     Anchors(anchors::Flags),
     /// Add, list or revoke keys and join tokens, and make or rotate certificates
     Secrets(secrets::Flags),
+    /// Save the keys, the certificates and all settings in one file. It has no patron's text
+    Backup(setup::backup::Flags),
+    /// Set up this server from a backup, and found a cluster in place of one that is lost
+    Restore(setup::Restore),
     /// Answer one request a line, with no cluster: the text that every cluster must match
     Generate(generate::Flags),
     /// Draft tokens for the anchors on this machine [needs draftmesh-peer]
@@ -85,6 +90,8 @@ pub fn main() -> ExitCode {
         Command::Init(flags) => Runtime::new()?.block_on(setup::init(flags)),
         Command::Join(flags) => Runtime::new()?.block_on(setup::join(flags)),
         Command::Invite(flags) => Runtime::new()?.block_on(setup::invite(flags)),
+        Command::Backup(flags) => Runtime::new()?.block_on(setup::backup::run(flags)),
+        Command::Restore(flags) => Runtime::new()?.block_on(setup::restore(flags)),
         Command::Doctor(flags) => Runtime::new()?.block_on(doctor::run(*flags)),
         Command::Model(flags) => Runtime::new()?.block_on(models::change_target(flags)),
         Command::DraftModel(flags) => Runtime::new()?.block_on(models::change_draft(flags)),

@@ -1,25 +1,25 @@
 //! `draftmesh secrets`: a cluster's certificates, keys and join tokens.
 
 mod fingerprints;
+pub(crate) mod keys;
 mod recipients;
 pub(crate) mod rotate;
 
 use std::num::NonZeroU32;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use protocol::Privacy;
-use secrets::{Folder, Grant, KeyLimits, Kind, ServerFingerprint};
-use tokio::time::{Instant, sleep};
+use protocol::keys::KeyAction;
+use protocol::{Address, Privacy};
+use secrets::{Folder, KeyLimits, Kind, ServerFingerprint};
+
+use self::keys::{Keys, Place};
 
 /// The default `--at-once`. It is enough for one busy application, and is an eighth of a gateway's
 /// connections.
 const AT_ONCE: u32 = 1024;
 const PER_MINUTE: u32 = 12_000;
-/// How long the command waits for a node to commit its change. It covers several elections.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The flags of `draftmesh secrets`.
 #[derive(clap::Args)]
@@ -40,20 +40,20 @@ enum Action {
     },
     /// Make a key or a join token, for the whole cluster, and print it. Only its digest is kept
     Add {
-        /// The secrets folder
-        dir: PathBuf,
+        #[command(flatten)]
+        cluster: Cluster,
         #[command(subcommand)]
         new: New,
     },
     /// Show the name and limits of every key and join token
     List {
-        /// The secrets folder
-        dir: PathBuf,
+        #[command(flatten)]
+        cluster: Cluster,
     },
     /// Withdraw a key or a join token everywhere, and disconnect whoever is using it
     Revoke {
-        /// The secrets folder
-        dir: PathBuf,
+        #[command(flatten)]
+        cluster: Cluster,
         /// As `list` shows it
         name: String,
     },
@@ -65,6 +65,21 @@ enum Action {
         #[arg(default_value = "/var/lib/draftmesh")]
         data: PathBuf,
     },
+}
+
+#[derive(clap::Args)]
+struct Cluster {
+    /// The secrets folder
+    dir: PathBuf,
+    /// The --listen address of any anchor [default: those that the folder lists]
+    #[arg(long, global = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
+    anchors: Vec<Address>,
+}
+
+impl Cluster {
+    fn keys(self) -> Result<Keys> {
+        Keys::at(&self.dir, self.anchors)
+    }
 }
 
 #[derive(Subcommand)]
@@ -115,16 +130,9 @@ enum New {
 pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
     match action {
         Action::Init { dir, host } => init(&Folder::at(dir), &host)?,
-        Action::Add { dir, new } => {
-            let (folder, (name, kind, limits)) = (Folder::at(dir), new.parts());
-            println!("{}", folder.add(&name, kind, limits)?);
-            // Not an error: the key is in the folder, and a node will commit it later.
-            if !until_committed(&folder).await? {
-                eprintln!("It works once a serving anchor or a gateway has read this folder.");
-            }
-        }
-        Action::List { dir } => Folder::at(dir).grants()?.in_force().iter().for_each(describe),
-        Action::Revoke { dir, name } => revoke(&Folder::at(dir), &name).await?,
+        Action::Add { cluster, new } => add(&cluster.keys()?, new).await?,
+        Action::List { cluster } => list(&cluster.keys()?).await?,
+        Action::Revoke { cluster, name } => revoke(&cluster.keys()?, &name).await?,
         Action::Rotate(flags) => rotate::run(flags).await?,
         Action::Fingerprint { data } => println!("{}", ServerFingerprint::read(&data)?),
     }
@@ -150,31 +158,35 @@ fn init(folder: &Folder, hosts: &[String]) -> Result<()> {
     Ok(())
 }
 
-/// Succeeds only once the ledger has the revocation, and no key of that name is left in force.
-async fn revoke(folder: &Folder, name: &str) -> Result<()> {
-    loop {
-        folder.revoke(name)?;
-        ensure!(
-            is_in_use(folder)?,
-            "no node has used this folder, so no cluster has been told, and one that runs from a copy \
-             of it still accepts `{name}`. Revoke it on one of that cluster's servers, or on its \
-             dashboard. A cluster that is founded from this folder later will refuse it"
+async fn add(keys: &Keys, new: New) -> Result<()> {
+    let (name, kind, limits) = new.parts();
+    let (secret, place) = keys.add(&name, kind, limits).await?;
+    println!("{secret}");
+    if place == Place::Folder {
+        eprintln!(
+            "It will work in a cluster that is founded from this folder. One that runs from a copy \
+             of the folder has not been told."
         );
-        // A node that is catching up may show an earlier revocation of the same key before it shows
-        // that the name has passed to another.
-        folder.add_marker(name)?;
-        ensure!(
-            until_committed(folder).await?,
-            "the ledger does not have this yet, so other servers may still accept it. It will once a \
-             node that uses this folder can reach a quorum. To revoke it now, use another server or \
-             the dashboard"
-        );
-        // If the folder was out of date, the name may have passed to a key that it has only now
-        // heard of.
-        if folder.grants()?.named(name).next().is_none() {
-            return Ok(());
-        }
     }
+    Ok(())
+}
+
+/// In an outage this shows the folder's copy, and then fails.
+async fn list(keys: &Keys) -> Result<()> {
+    let (export, doubt) = keys.latest().await?;
+    export.keys.in_force().iter().for_each(|grant| println!("{}", keys::describe(grant)));
+    doubt.map_or(Ok(()), |it| Err(it.context("that is this folder's copy, which may be old")))
+}
+
+/// Succeeds only once the ledger has the revocation.
+async fn revoke(keys: &Keys, name: &str) -> Result<()> {
+    ensure!(
+        keys.change(KeyAction::Revoke(name.into())).await? == Place::Ledger,
+        "no node has used this folder, so no cluster has been told, and one that runs from a copy \
+         of it still accepts `{name}`. Revoke it on one of that cluster's servers, or on its \
+         dashboard. A cluster that is founded from this folder later will refuse it"
+    );
+    Ok(())
 }
 
 impl New {
@@ -193,97 +205,41 @@ impl New {
     }
 }
 
-fn describe(Grant { name, kind, limits, .. }: &Grant) {
-    let conditions = [
-        limits.trusted.then(|| "trusted".into()),
-        (limits.privacy != Privacy::Open).then(|| format!("privacy {}", limits.privacy)),
-        limits.terminals.map(|most| format!("{most} terminals")),
-        limits.at_once.map(|most| format!("{most} at once")),
-        limits.per_minute.map(|most| format!("{most} a minute")),
-    ];
-    let conditions: Vec<String> = conditions.into_iter().flatten().collect();
-    println!("{}", format!("{kind:13} {name:20} {}", conditions.join(", ")).trim_end());
-}
-
-/// Whether a cluster has ever run with this folder.
-fn is_in_use(folder: &Folder) -> Result<bool> {
-    Ok(folder.grants()?.iter().any(Grant::is_committed) || folder.cluster()?.is_some())
-}
-
-/// Waits for a node that uses `folder` to commit its changes, and says whether one did.
-async fn until_committed(folder: &Folder) -> Result<bool> {
-    let deadline = Instant::now() + COMMIT_TIMEOUT;
-    while is_in_use(folder)? && Instant::now() < deadline {
-        if folder.grants()?.iter().all(Grant::is_committed) {
-            return Ok(true);
-        }
-        sleep(Duration::from_millis(50)).await;
-    }
-    Ok(false)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn folder_with_key(root: &tempfile::TempDir) -> (Folder, String) {
-        let folder = Folder::at(root.path().join("secrets"));
+    fn folder_with_key(root: &tempfile::TempDir) -> (Folder, Keys, String) {
+        let path = root.path().join("secrets");
+        let folder = Folder::at(&path);
         folder.create(&[]).unwrap();
         let key = folder.add("catalogue", Kind::ApiKey, KeyLimits::default()).unwrap();
-        (folder, key)
+        (folder, Keys::at(&path, Vec::new()).unwrap(), key)
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_revocation_in_a_folder_that_no_node_uses_is_written_there_but_fails() {
         let root = tempfile::tempdir().unwrap();
-        let (folder, key) = folder_with_key(&root);
-        for _ in 0..2 {
-            let error = revoke(&folder, "catalogue").await.unwrap_err();
-            assert!(error.to_string().contains("no cluster has been told"), "{error}");
-        }
-        assert!(folder.grants().unwrap().find(&key).is_none());
+        let (folder, keys, key) = folder_with_key(&root);
+        let error = revoke(&keys, "catalogue").await.unwrap_err();
+        assert!(error.to_string().contains("no cluster has been told"), "{error}");
+        assert!(revoke(&keys, "catalogue").await.is_err());
+        assert!(folder.export().unwrap().keys.find(&key).is_none());
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_revocation_in_an_old_folder_also_withdraws_the_key_that_has_the_name_by_now() {
+    async fn a_founded_folder_that_reaches_no_anchor_changes_nothing_and_says_so() {
         let root = tempfile::tempdir().unwrap();
-        let (folder, _) = folder_with_key(&root);
-        folder.set_cluster(protocol::ClusterId(1)).unwrap();
-        let successor = Grant::new("catalogue", Kind::ApiKey, KeyLimits::default(), "new");
-        // A node that commits whatever the folder holds, and writes the ledger's keys back.
-        let node = async {
-            loop {
-                sleep(Duration::from_millis(200)).await;
-                let mut grants = folder.grants().unwrap();
-                grants.merge([successor.clone()]);
-                let committed: Vec<_> = grants.iter().map(Grant::committed).collect();
-                let json = serde_json::to_string(&committed).unwrap();
-                std::fs::write(root.path().join("secrets/grants.json"), json).unwrap();
-            }
-        };
-        tokio::select! {
-            revoked = revoke(&folder, "catalogue") => revoked.unwrap(),
-            () = node => {}
+        let (folder, keys, _) = folder_with_key(&root);
+        let before = folder.close().unwrap();
+        let new = New::OperatorKey { name: "ann".into() };
+        for error in [revoke(&keys, "catalogue").await, add(&keys, new).await] {
+            let error = format!("{:#}", error.unwrap_err());
+            assert!(
+                error.contains("nothing was changed") && error.contains("--anchors"),
+                "{error}"
+            );
         }
-        assert!(folder.grants().unwrap().find("new").is_none());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_earlier_revocation_of_the_name_is_not_taken_for_the_commit_of_this_one() {
-        let root = tempfile::tempdir().unwrap();
-        let (folder, _) = folder_with_key(&root);
-        folder.set_cluster(protocol::ClusterId(1)).unwrap();
-        let earlier: Vec<_> =
-            folder.grants().unwrap().iter().map(|it| it.revoked().committed()).collect();
-        // A node that replays the log as far as that revocation, and never reaches what follows.
-        let node = async {
-            sleep(Duration::from_millis(200)).await;
-            let mut grants = folder.grants().unwrap();
-            grants.merge(earlier);
-            let json = serde_json::to_string(&grants).unwrap();
-            std::fs::write(root.path().join("secrets/grants.json"), json).unwrap();
-        };
-        let (revoked, ()) = tokio::join!(revoke(&folder, "catalogue"), node);
-        assert!(revoked.unwrap_err().to_string().contains("the ledger does not have this yet"));
+        assert_eq!(folder.export().unwrap(), before);
     }
 }

@@ -13,7 +13,8 @@ use model::{Chat, Message, Model, Role, SimulatedClock, Token};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
-use protocol::keys::{Grants, KeyChange, KeyRefusal};
+use protocol::export::Export;
+use protocol::keys::{Grant, Grants, KeyChange, KeyLimits, KeyRefusal, Kind};
 use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CallerId, Epoch, GatewayId, Position, StreamId};
 use replication::MemoryDisk;
@@ -163,6 +164,11 @@ pub(crate) fn link_rate(gbit_per_s: f64) -> f64 {
     TransferCost::beside(&Cost::reference()).link_tokens_per_s(gbit_per_s, Target::BYTES_PER_TOKEN)
 }
 
+/// The grant of a key whose secret is its name.
+pub(crate) fn key(name: &str, kind: Kind) -> Grant {
+    Grant::new(name, kind, KeyLimits::default(), name)
+}
+
 fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
     let cost = Cost::reference();
     let anchors = (0..3).map(|id| (AnchorId(id), address(id))).collect();
@@ -173,12 +179,12 @@ fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
             retention: RETENTION,
             seed,
             found: seed < 3,
+            export: Export::of([key("key", Kind::ApiKey), key("operator", Kind::OperatorKey)]),
             ..usual
         },
         listen: address(id),
         peer_listen: format!("{}:7001", host(id)),
         identity: Identity::unchecked(),
-        keyring: Default::default(),
         host_file: None,
         max_peers: 1,
         secrets: None,

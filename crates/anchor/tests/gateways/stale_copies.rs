@@ -5,21 +5,26 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use protocol::StreamId;
-use protocol::keys::{Grant, KeyLimits, Kind};
+use protocol::changes::{ChangeCount, ChangeId};
+use protocol::keys::{KeyAction, KeyChange, Kind};
 use protocol::serving::{FromGateway, OpenStream, Refusal, StreamAction};
 use tokio::time::sleep;
 use turmoil::SentRef;
 
-use crate::cluster::{Cluster, Gateway, host, opening};
+use crate::cluster::{Cluster, Gateway, host, key, opening};
 
 #[test]
 fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
-    let key = Grant::new("catalogue", Kind::ApiKey, KeyLimits::default(), "secret");
-    let (mut cluster, caller) = (Cluster::start(), key.caller());
+    let (mut cluster, caller) = (Cluster::start(), key("key", Kind::ApiKey).caller());
     let opening = move |stream| OpenStream::new(StreamId(stream), caller, opening(0).chat);
     cluster.with_gateway(0, async move |gateway| {
         gateway.open(opening(1)).await.unwrap();
-        gateway.send(FromGateway::Grants(vec![key.revoked()])).await;
+        let operator = key("operator", Kind::OperatorKey).caller();
+        let id = ChangeId { operator, after: ChangeCount(0), nonce: 0 };
+        gateway
+            .change_keys(KeyChange { id, action: KeyAction::Revoke("key".into()) })
+            .await
+            .unwrap();
         gateway.until(|gateway| gateway.grants.is_revoked(caller.into())).await;
     });
     for anchor in 0..3 {

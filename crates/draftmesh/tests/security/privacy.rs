@@ -167,8 +167,8 @@ async fn peers_are_sent_only_the_text_that_they_are_cleared_for_and_no_ones_iden
     assert_eq!(seen(&trusted, &exchanges).into_iter().max(), Some(Trusted));
     assert_eq!(seen(&hopeless, &exchanges), []);
 
-    let keyring = Folder::at(site.secrets_folder()).keyring().unwrap();
-    let caller = |key: &String| keyring.find(Kind::ApiKey, key).unwrap().caller().0.into();
+    let grants = Folder::at(site.secrets_folder()).export().unwrap().keys;
+    let caller = |key: &String| grants.find(key).unwrap().caller().0.into();
     let identities = (keys.iter().flat_map(|key| spellings(caller(key), 8)))
         .chain(keys.iter().map(|key| key.clone().into()))
         .chain(exchanges.iter().flat_map(|exchange| spellings(exchange.stream, 16)));

@@ -110,7 +110,7 @@ async fn a_gateway_can_read_its_own_key_and_not_the_anchors_before_and_after_a_r
     for _ in 0..2 {
         for server in &servers {
             assert!(!gateway_may("-r", server, "anchor.pem"));
-            for needed in ["gateway.pem", "authority.pem", "grants.json", "anchors", "cluster-id"] {
+            for needed in ["gateway.pem", "authority.pem", "keys.json", "anchors", "cluster-id"] {
                 assert!(gateway_may("-r", server, needed), "{needed}");
             }
             assert!(gateway_may("-w", server, "."));

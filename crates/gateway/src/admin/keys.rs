@@ -10,8 +10,7 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use protocol::keys::{KeyAction, KeyChange, KeyRefusal};
-use protocol::serving::Refusal;
+use protocol::keys::{KeyAction, KeyChange, KeyRefusal, check_name};
 use secrets::{Grant, KeyLimits, Kind};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -21,7 +20,6 @@ use crate::openai::json;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 
-const MAX_NAME_CHARACTERS: usize = 64;
 const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 
 #[derive(Deserialize)]
@@ -51,10 +49,7 @@ pub(crate) async fn add(
 ) -> Result<impl IntoResponse, ApiError> {
     let NewKey { name, kind, limits } =
         json::read(&json::parse(&body::read(request, &operator.1).await?)?)?;
-    let is_printable = !name.contains(char::is_control) && !name.trim().is_empty();
-    if !is_printable || name.chars().count() > MAX_NAME_CHARACTERS {
-        return Err(ApiError::invalid("name", "give a name of 1 to 64 printable characters"));
-    }
+    check_name(&name).map_err(|rule| ApiError::invalid("name", rule))?;
     let secret = (gateway.new_secret)(kind, &gateway.authority);
     let grant = Grant::new(&name, kind, limits, &secret);
     commit(&gateway, operator, KeyAction::Add(grant.clone())).await?.map_err(to_error)?;
@@ -69,16 +64,7 @@ pub(crate) async fn revoke(
     operator: Operator,
     Path(name): Path<String>,
 ) -> Result<StatusCode, ApiError> {
-    let outcome = commit(&gateway, operator, KeyAction::Revoke(name.clone())).await?;
-    // The gateway may accept a key of this name that the ledger lacks, and is about to commit: one
-    // from its folder, or one that a forced recovery has lost. Asking again will revoke that too.
-    let is_uncommitted = |grant: &Grant| match outcome {
-        Ok(()) => !grant.is_committed(),
-        Err(refusal) => refusal == KeyRefusal::NoSuchName,
-    };
-    if gateway.keys.all().named(&name).any(is_uncommitted) {
-        return Err(Refusal::Unavailable.into());
-    }
+    let outcome = commit(&gateway, operator, KeyAction::Revoke(name)).await?;
     outcome.map(|()| StatusCode::NO_CONTENT).map_err(to_error)
 }
 
@@ -94,20 +80,12 @@ async fn commit(
 }
 
 fn to_error(refusal: KeyRefusal) -> ApiError {
-    let conflict = |code, message| ApiError::new(StatusCode::CONFLICT, code, message);
+    let error = |status, code| ApiError::new(status, code, refusal.to_string());
     match refusal {
         KeyRefusal::NotAnOperator => Operator::refusal(),
-        KeyRefusal::NameTaken => {
-            let message =
-                "a key or token has that name already; choose another, or revoke it first";
-            conflict("name_taken", message).about("name")
-        }
-        KeyRefusal::LastOperatorKey => {
-            conflict("last_operator_key", "that is the last operator key; add another first")
-        }
-        KeyRefusal::NoSuchName => {
-            ApiError::new(StatusCode::NOT_FOUND, "key_not_found", "no key or token has that name")
-        }
+        KeyRefusal::NameTaken => error(StatusCode::CONFLICT, "name_taken").about("name"),
+        KeyRefusal::LastOperatorKey => error(StatusCode::CONFLICT, "last_operator_key"),
+        KeyRefusal::NoSuchName => error(StatusCode::NOT_FOUND, "key_not_found"),
     }
 }
 

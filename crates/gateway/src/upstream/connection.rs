@@ -1,12 +1,11 @@
 //! The connection to one anchor, dialled again whenever it breaks.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
 use protocol::cluster::{LedgerId, MembershipId};
+use protocol::keys::Grants;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId, GatewayId};
 use tokio::sync::{mpsc, watch};
@@ -32,6 +31,8 @@ pub(super) struct AnchorConnection {
     pub(super) first_served: Option<Instant>,
     /// The last status instead, if that was of a ledger which the gateway does not follow.
     pub(super) disowned: Option<Status>,
+    /// The keys, as its anchor has them.
+    pub(super) keys: Option<Grants>,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<KnownPage>,
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
@@ -167,15 +168,10 @@ async fn pump(
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
-    let (in_ledger, recorded) = watch::channel(None);
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
         loop {
             match receiver.recv().await {
-                Ok(ToGateway::Grants(grants)) => {
-                    upstream.keys.merge(grants.iter().cloned());
-                    in_ledger.send_replace(Some(Arc::new(grants.into())));
-                }
                 Ok(tokens @ ToGateway::Deliveries(_)) => {
                     let began = Instant::now();
                     upstream.router().handle(connection, tokens);
@@ -202,10 +198,8 @@ async fn pump(
         }
     };
     let sending = async {
-        let mut key_changes = pin!(upstream.keys.missing_from(recorded).map(FromGateway::Grants));
         while let Some(message) = tokio::select! {
             biased;
-            Some(changes) = key_changes.next() => Some(changes),
             // These skip the queue, or one caller's large requests would hold up everyone's tokens.
             Ok(()) = acknowledgement.changed() => {
                 let (messages, took) = *acknowledgement.borrow_and_update();

@@ -1,6 +1,7 @@
 //! Chooses which anchor each request and each followed stream goes through, and moves them to
 //! another when a link fails. Nothing here waits.
 
+mod keys;
 mod membership;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
+use secrets::Keyring;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -66,6 +68,7 @@ pub(super) struct AnchorRouter {
     next_request_id: u64,
     links_broken: u64,
     model: watch::Sender<Option<String>>,
+    keys: Keyring,
     page: Arc<KnownPage>,
     metrics: Arc<Metrics>,
 }
@@ -112,6 +115,7 @@ impl AnchorRouter {
             next_request_id: 0,
             links_broken: 0,
             model: watch::Sender::new(None),
+            keys: settings.keys.clone(),
             page: Arc::default(),
             metrics,
         }
@@ -238,6 +242,10 @@ impl AnchorRouter {
                     None => self.answer(request_id, Err(Refusal::Unavailable)),
                 }
             }
+            ToGateway::Grants(grants) => {
+                self.connections[connection.0].keys = Some(grants.into());
+                self.update_keys(connection);
+            }
             ToGateway::Page(page) => {
                 self.connections[connection.0].page = Arc::new(KnownPage::new(page));
                 self.update_page();
@@ -268,7 +276,6 @@ impl AnchorRouter {
             ToGateway::Copied { .. } | ToGateway::Heard { .. } => {
                 unreachable!("a connection takes the new id")
             }
-            ToGateway::Grants(_) => unreachable!("a connection gives these to the keyring"),
             ToGateway::Gone(stream) => {
                 if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
                     self.abort(stream, StreamError::Erased);

@@ -15,7 +15,7 @@ const OPERATOR: [(&str, &str); 1] = [("authorization", "Bearer operator-key")];
 
 /// The grant of the API key that has this secret.
 fn api_key(secret: &str) -> Grant {
-    Grant::new("unnamed", Kind::ApiKey, KeyLimits::default(), secret).committed()
+    Grant::new("unnamed", Kind::ApiKey, KeyLimits::default(), secret)
 }
 
 #[tokio::test(start_paused = true)]
@@ -38,14 +38,12 @@ async fn an_operator_whom_the_ledger_has_revoked_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_revocation_that_the_ledger_has_lost_is_sent_to_it_again() {
-    let mut rig = Rig::with(|settings| settings.keys = Keyring::default()).await;
-    let active = Grant::new("leaked", Kind::ApiKey, KeyLimits::default(), "key").committed();
-    let revoked = active.revoked().committed();
-    rig.say(0, ToGateway::Grants(vec![revoked.clone()]));
+async fn a_replica_that_lags_undoes_no_revocation_and_is_sent_no_keys() {
+    let mut rig = Rig::start().await;
+    rig.say(0, ToGateway::Grants(vec![api_key("key").revoked()]));
     assert_eq!(rig.all_heard().await, []);
-    rig.say(0, ToGateway::Grants(vec![active]));
-    assert_eq!(rig.hear().await, (0, FromGateway::Grants(vec![revoked])));
+    rig.say(1, ToGateway::Grants(vec![api_key("key")]));
+    assert_eq!(rig.all_heard().await, []);
     assert_eq!(rig.get("/v1/models").await.status, 401);
 }
 
@@ -63,7 +61,7 @@ async fn the_ledger_is_told_who_erases_a_stream_and_may_refuse_the_key() {
 async fn a_reader_gets_none_of_the_tokens_that_arrive_just_after_its_keys_revocation() {
     let mut rig = Rig::start().await;
     let (stream, response) = rig.open(&[], json!({"stream": false})).await;
-    rig.say(OWNER, ToGateway::Grants(vec![api_key("key").revoked().committed()]));
+    rig.say(OWNER, ToGateway::Grants(vec![api_key("key").revoked()]));
     rig.deliver(OWNER, stream, 0, &["Hello"], FINISHED);
     assert!(response.await.is_err(), "the connection was to be closed with no answer");
 }
@@ -119,7 +117,7 @@ async fn a_key_that_was_just_revoked_elsewhere_cannot_use_the_tokenizer() {
     let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
     rig.fall_behind();
     let response = rig.send("POST /detokenize", &[], br#"{"tokens": [1]}"#.into());
-    bring_up_to_date(&mut rig, with(&keys, api_key("key").revoked().committed())).await;
+    bring_up_to_date(&mut rig, with(&keys, api_key("key").revoked())).await;
     assert_eq!(response.await.unwrap().status, 401);
 }
 
@@ -144,7 +142,7 @@ async fn a_key_that_was_just_revoked_elsewhere_lists_no_keys_settings_or_models(
         let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
         rig.fall_behind();
         let response = rig.send(route, &[("authorization", &format!("Bearer {secret}"))], vec![]);
-        let revoked = keys.all().find(secret).unwrap().revoked().committed();
+        let revoked = keys.all().find(secret).unwrap().revoked();
         bring_up_to_date(&mut rig, with(&keys, revoked)).await;
         assert_eq!(response.await.unwrap().status, 401, "{route}");
     }
@@ -196,12 +194,8 @@ async fn a_flood_of_bad_keys_asks_the_ledger_at_most_fifty_times_a_second() {
 #[tokio::test(start_paused = true)]
 async fn it_is_the_ledger_that_finds_the_key_to_revoke() {
     let mut rig = Rig::start().await;
-    for (name, outcome, status) in [
-        ("new", Ok(()), 204),
-        ("new", Err(KeyRefusal::NoSuchName), 404),
-        // The gateway itself accepts keys of this name, which the ledger has yet to commit.
-        ("unnamed", Err(KeyRefusal::NoSuchName), 503),
-    ] {
+    for (name, outcome, status) in [("new", Ok(()), 204), ("new", Err(KeyRefusal::NoSuchName), 404)]
+    {
         let response = rig.send(&format!("DELETE /operator/keys/{name}"), &OPERATOR, vec![]);
         let (anchor, FromGateway::ChangeKeys { request_id, change }) = rig.hear().await else {
             panic!();
@@ -210,6 +204,18 @@ async fn it_is_the_ledger_that_finds_the_key_to_revoke() {
         rig.say(anchor, ToGateway::KeysChanged { request_id, outcome: Ok(outcome) });
         assert_eq!(response.await.unwrap().status, status);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_could_be_mistaken_for_another_is_refused() {
+    let mut rig = Rig::start().await;
+    for name in [".", "..", "catalogue ", ""] {
+        let new = json!({"name": name, "kind": "api-key"}).to_string().into_bytes();
+        let response = rig.send("POST /operator/keys", &OPERATOR, new).await.unwrap();
+        assert_eq!(response.status, 400, "{name:?}");
+        assert_eq!(response.json().await["error"]["param"], "name");
+    }
+    assert_eq!(rig.all_heard().await, []);
 }
 
 #[tokio::test(start_paused = true)]

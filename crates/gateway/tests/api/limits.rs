@@ -15,7 +15,7 @@ const OTHER_KEY: (&str, &str) = ("authorization", "Bearer other-key");
 const SECOND: Duration = Duration::from_secs(1);
 
 fn grant(secret: &str, limits: KeyLimits) -> Grant {
-    Grant::new(secret, Kind::ApiKey, limits, secret).committed()
+    Grant::new(secret, Kind::ApiKey, limits, secret)
 }
 
 /// A gateway at which `key` has these limits, and `other-key` has none.
@@ -51,7 +51,7 @@ async fn revoking_a_key_cuts_its_replies_and_no_others() {
     let (mut rig, keys) = with_limits(KeyLimits::default()).await;
     let (_, mut revoked) = rig.stream(&[]).await;
     let (stream, mut kept) = rig.stream(&[OTHER_KEY]).await;
-    keys.merge([grant("key", KeyLimits::default()).revoked().committed()]);
+    keys.merge([grant("key", KeyLimits::default()).revoked()]);
     assert_eq!(timeout(2 * SECOND, revoked.events()).await.unwrap(), [Event::Aborted]);
     assert_eq!(status(&rig, &[]).await, 401);
     sleep(2 * SECOND).await;

@@ -15,7 +15,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use replication::MemoryDisk;
-use secrets::{Keyring, Kind};
+use secrets::{Export, Keyring, Kind};
 use stand_in::{StandInBatchDraft, Target, Weights};
 use tokio_util::sync::CancellationToken;
 
@@ -113,13 +113,13 @@ fn anchor_settings(
             seed,
             join,
             found,
+            export: Export::of(keyring(setup).grants()),
             placement,
             ..usual
         },
         listen: node.address(),
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),
-        keyring: keyring(setup),
         host_file: None,
         max_peers: 64,
         secrets: None,

@@ -112,7 +112,10 @@ impl Ledger {
         change: PageChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
         match self.try_commit(Command::ChangePage(change)).await {
-            Some(Outcome::PageChanged(outcome)) => Ok(outcome),
+            Some(Outcome::PageChanged(outcome)) => {
+                self.until_exported().await;
+                Ok(outcome)
+            }
             _ => Err(Refusal::Unavailable),
         }
     }

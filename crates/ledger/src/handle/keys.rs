@@ -1,16 +1,28 @@
 //! The ledger's keys and join tokens, and its count of each token's terminals.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::Duration;
 
 use protocol::changes::ChangeCount;
-use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal, UnixMillis, Voters};
+use protocol::cluster::LedgerId;
+use protocol::export::{Export, ServerChange};
+use protocol::keys::{Grants, KeyChange, KeyRefusal};
 use protocol::serving::Refusal;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::Ledger;
 use crate::command::{Command, Outcome};
 use crate::{TerminalClaim, TerminalCounts};
+
+/// How long the answer to a change waits for the secrets folder, whose disk may hang.
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The command with which a founding has the new ledger import `export`. A recovery names the ledger
+/// that it `replaces`.
+pub fn founding_command(export: Export, replaces: Option<LedgerId>) -> Vec<u8> {
+    protocol::encode(&Command::Import(Export { ledger: replaces, ..export }))
+}
 
 impl Ledger {
     /// Watches every key and join token, revoked ones included.
@@ -25,40 +37,48 @@ impl Ledger {
         Ok(self.local.state().change_count())
     }
 
-    /// Tries once to commit these additions and revocations, and any seal that is due.
-    /// [`Self::grants`] shows whether it did.
-    pub async fn record_grants(&self, mut grants: Vec<Grant>) {
-        let recorded = self.local.grants.borrow().clone();
-        grants.retain(|grant| !recorded.covers(grant));
-        let voters = self.voters_so_far();
-        if !grants.is_empty() || voters != Voters::One && recorded.awaits_seal() {
-            self.try_commit(Command::RecordGrants(grants, voters)).await;
-        }
+    /// The keys and the page as this replica has them.
+    pub fn export(&self) -> Export {
+        self.local.export(self.id())
     }
 
-    fn voters_so_far(&self) -> Voters {
-        // A replica that has no log yet may be about to found a ledger by itself.
-        if self.is_lone() || self.id().is_none() {
-            Voters::One
-        } else {
-            Voters::Several(self.date())
-        }
+    /// Whether this is the ledger `other`, or was founded from it.
+    pub fn continues(&self, other: LedgerId) -> bool {
+        self.id().is_some_and(|own| own == other || own.supersedes(other))
     }
 
-    /// `None` if this machine's clock has plainly never been set.
-    fn date(&self) -> Option<UnixMillis> {
-        let running = self.settings.started + self.started.elapsed();
-        let now = self.settings.system_clock.map_or(running, |now| now());
-        let since_1970 = now.duration_since(UNIX_EPOCH).ok()?;
-        (now >= link::earliest_date()).then_some(UnixMillis(since_1970.as_millis() as u64))
+    /// Notes the revision of the export that the secrets folder has. Changes wait for that before they
+    /// are confirmed, so that the folder of a lone anchor can show that a data folder is old.
+    pub fn note_exported(&self, revision: u64) {
+        self.local.exported.send_replace(Some(revision));
+    }
+
+    /// Waits a while for the secrets folder, if there is one, to have all that this replica has.
+    pub(super) async fn until_exported(&self) {
+        let (revision, mut exported) = (self.export().revision(), self.local.exported.subscribe());
+        let written = exported.wait_for(|it| it.is_none_or(|exported| exported >= revision));
+        drop(timeout(EXPORT_TIMEOUT, written).await);
     }
 
     /// Makes an operator's change, if the operator's key is in force when the change is applied.
     pub async fn change_keys(&self, change: KeyChange) -> Result<Result<(), KeyRefusal>, Refusal> {
-        match self.try_commit(Command::ChangeKeys(change, self.voters_so_far())).await {
-            Some(Outcome::KeysChanged(outcome)) => Ok(outcome),
-            _ => Err(Refusal::Unavailable),
-        }
+        self.commit_keys(Command::ChangeKeys(change)).await
+    }
+
+    /// Makes a change for a command that runs on a server.
+    pub async fn change_keys_as_server(
+        &self,
+        change: ServerChange,
+    ) -> Result<Result<(), KeyRefusal>, Refusal> {
+        self.commit_keys(Command::ChangeKeysAsServer(change)).await
+    }
+
+    async fn commit_keys(&self, command: Command) -> Result<Result<(), KeyRefusal>, Refusal> {
+        let Some(Outcome::KeysChanged(outcome)) = self.try_commit(command).await else {
+            return Err(Refusal::Unavailable);
+        };
+        self.until_exported().await;
+        Ok(outcome)
     }
 
     /// Replaces this anchor's claims to places for terminals, and returns how many it then holds

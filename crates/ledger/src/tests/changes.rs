@@ -1,7 +1,8 @@
 //! Operators' changes of the keys and the page, when copies of them arrive late.
 
 use protocol::changes::ChangeId;
-use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, KeyRefusal, Kind, Voters};
+use protocol::export::Export;
+use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, KeyRefusal, Kind};
 use protocol::page::{Page, PageChange};
 
 use super::*;
@@ -17,10 +18,7 @@ fn catalogue(secret: &str) -> KeyAction {
 impl Cluster {
     fn with_operators() -> Self {
         let mut cluster = Self::new();
-        cluster.apply(Command::RecordGrants(
-            vec![operator("ann"), operator("bob")],
-            Voters::Several(None),
-        ));
+        cluster.apply(Command::Import(Export::of([operator("ann"), operator("bob")])));
         cluster
     }
 
@@ -32,10 +30,7 @@ impl Cluster {
 
     /// Applies a change by Ann, and returns a copy of it with its outcome.
     fn change_keys(&mut self, action: KeyAction) -> (Command, Outcome) {
-        let command = Command::ChangeKeys(
-            KeyChange { id: self.change_id("ann"), action },
-            Voters::Several(None),
-        );
+        let command = Command::ChangeKeys(KeyChange { id: self.change_id("ann"), action });
         (command.clone(), self.apply(command))
     }
 
@@ -96,5 +91,5 @@ fn a_copy_that_is_too_old_to_be_recognised_changes_nothing() {
 fn an_operators_change_of_keys_counts_as_a_clients_command_and_a_folders_does_not() {
     let (revocation, _) = Cluster::with_operators().change_keys(KeyAction::Revoke("bob".into()));
     assert!(revocation.is_from_client());
-    assert!(!Command::RecordGrants(vec![operator("bob")], Voters::Several(None)).is_from_client());
+    assert!(!Command::Import(Export::of([operator("bob")])).is_from_client());
 }

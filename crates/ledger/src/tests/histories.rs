@@ -1,5 +1,5 @@
 use proptest::prelude::*;
-use protocol::keys::Voters;
+use protocol::export::Export;
 
 use super::*;
 use crate::command::Session;
@@ -52,10 +52,7 @@ fn any_step() -> impl Strategy<Value = Step> {
     let action = prop::sample::select(&[StreamAction::Cancel, StreamAction::Erase]);
     let grant = |(name, is_revoked): (u8, bool)| {
         let grant = super::changes::operator(&name.to_string());
-        Command::RecordGrants(
-            vec![if is_revoked { grant.revoked() } else { grant }],
-            Voters::Several(None),
-        )
+        Command::Import(Export::of([if is_revoked { grant.revoked() } else { grant }]))
     };
     let command = prop_oneof![
         1 => (0..STREAMS, action).prop_map(|(stream, action)| Command::Act(StreamId(stream), action, None)),

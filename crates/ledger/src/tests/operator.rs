@@ -1,7 +1,8 @@
 //! Changes of the target model, and of the chat page's settings.
 
 use model::{Fingerprint, Message, Role};
-use protocol::keys::{Grant, KeyLimits, Kind, Voters};
+use protocol::export::Export;
+use protocol::keys::{Grant, KeyLimits, Kind};
 use protocol::maintenance::ModelChange;
 use protocol::page::{Page, PageChange, PageRefusal};
 
@@ -353,10 +354,7 @@ fn of_two_orders_the_first_stands_and_a_late_copy_changes_nothing() {
 fn the_page_changes_only_for_a_key_in_force_from_the_latest_revision_and_within_bounds() {
     let (mut cluster, grant) =
         (Cluster::new(), |name| Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name));
-    cluster.apply(Command::RecordGrants(
-        vec![grant("ann"), grant("bob").revoked()],
-        Voters::Several(None),
-    ));
+    cluster.apply(Command::Import(Export::of([grant("ann"), grant("bob").revoked()])));
     let page =
         |revision, prompt: &str| Page { revision, system_prompt: prompt.into(), ..Page::default() };
     for (asker, page, outcome) in [

@@ -1,6 +1,7 @@
 //! How the ledger remembers that a chat is private.
 
-use protocol::keys::{Grant, KeyLimits, Kind, Voters};
+use protocol::export::Export;
+use protocol::keys::{Grant, KeyLimits, Kind};
 
 use super::*;
 use crate::decision::Records;
@@ -78,7 +79,7 @@ fn a_flood_of_private_chats_is_refused_and_makes_no_chat_open() {
 fn a_key_whose_chats_are_all_private_needs_no_records_and_is_never_refused_for_them() {
     let limits = KeyLimits { privacy: Privacy::Private, ..KeyLimits::default() };
     let (mut cluster, key) = (small_cluster(), Grant::new("loans", Kind::ApiKey, limits, "secret"));
-    cluster.apply(Command::RecordGrants(vec![key.clone()], Voters::Several(None)));
+    cluster.apply(Command::Import(Export::of([key.clone()])));
     assert_eq!(cluster.flood(key.caller().into(), 0..1200), 1200);
 }
 

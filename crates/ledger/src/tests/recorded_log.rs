@@ -4,7 +4,8 @@
 //! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
 //! command. It does not run the planner, whose policies are free to change.
 
-use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind, Voters};
+use protocol::export::{Export, ServerChange};
+use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind};
 use protocol::page::{Page, PageChange};
 use protocol::serving::Exit;
 use serde::de::DeserializeOwned;
@@ -141,17 +142,19 @@ fn history() -> Vec<Command> {
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");
     let claim = TerminalClaim { token: grant.token_id(), wanted: 3, limit: 4 };
     for change in [grant.clone(), grant.revoked()] {
-        cluster.apply(Command::RecordGrants(vec![change], Voters::Several(None)));
+        cluster.apply(Command::Import(Export::of([change])));
     }
     let operator = |name| Grant::new(name, Kind::OperatorKey, KeyLimits::default(), name);
-    cluster.apply(Command::RecordGrants(vec![operator("ann")], Voters::Several(None)));
+    cluster.apply(Command::Import(Export::of([operator("ann")])));
     for (asker, action) in
         [("ann", KeyAction::Add(operator("bob"))), ("bob", KeyAction::Revoke("ann".into()))]
     {
         let change = KeyChange { id: cluster.change_id(asker), action };
-        cluster.apply(Command::ChangeKeys(change, Voters::One));
+        cluster.apply(Command::ChangeKeys(change));
     }
-    cluster.apply(Command::RecordGrants(vec![], Voters::Several(None)));
+    let action = KeyAction::Add(operator("cy"));
+    let change = ServerChange { after: cluster.state.change_count(), nonce: u128::MAX, action };
+    cluster.apply(Command::ChangeKeysAsServer(change));
     for asker in ["ann", "bob"] {
         let page = Page { revision: 1, system_prompt: asker.into(), ..Page::default() };
         let change = PageChange { id: cluster.change_id(asker), replaces: Some(0), page };

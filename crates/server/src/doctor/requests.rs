@@ -3,15 +3,17 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hyper::{Request, StatusCode, header};
+use protocol::keys::KeyAction;
 use rustls::ClientConfig;
-use secrets::{Folder, KeyLimits, Kind};
+use secrets::{KeyLimits, Kind};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::Findings;
 use crate::https;
+use crate::secrets::keys::Keys;
 
 /// How long to wait for a reply. A large model on a busy server may take this long to prefill the
 /// system prompt.
@@ -29,7 +31,8 @@ pub(super) async fn check(
     findings: &mut Findings,
 ) -> Result<()> {
     let trust = https::trust(Some(&secrets.join("authority.pem")))?;
-    let mut caller = Caller { trust, port, secrets, key: None };
+    let keys = Keys::at(secrets, Vec::new())?;
+    let mut caller = Caller { trust, port, secrets, keys, key: None };
     let names = || names.iter().map(String::as_str);
     for &server in servers {
         for name in names().chain(names().next().is_none().then_some(server)) {
@@ -39,13 +42,18 @@ pub(super) async fn check(
     for name in names().filter(|name| !servers.contains(name)) {
         caller.check(name, name, findings).await;
     }
-    Ok(caller.key.map_or(Ok(()), |(name, _)| Folder::at(secrets).revoke(&name))?)
+    if let Some((name, _)) = caller.key {
+        let revoked = caller.keys.change(KeyAction::Revoke(name.clone())).await;
+        revoked.with_context(|| format!("cannot revoke `{name}`, the key of this check"))?;
+    }
+    Ok(())
 }
 
 struct Caller<'a> {
     trust: ClientConfig,
     port: u16,
     secrets: &'a Path,
+    keys: Keys,
     /// The name and the secret of a key that was made for this check, if a gateway takes no patrons.
     key: Option<(String, String)>,
 }
@@ -90,18 +98,17 @@ impl Caller<'_> {
             if answer.0 != StatusCode::UNAUTHORIZED || Instant::now() > deadline {
                 return Ok(answer);
             }
-            credential = self.key()?;
+            credential = self.key().await?;
             sleep(Duration::from_millis(200)).await;
         }
     }
 
-    fn key(&mut self) -> Result<String> {
+    async fn key(&mut self) -> Result<String> {
         let (_, secret) = match &mut self.key {
             Some(key) => key,
             none => {
                 let name = format!("doctor-{:04x}", rand::random::<u16>());
-                let secret =
-                    Folder::at(self.secrets).add(&name, Kind::ApiKey, KeyLimits::default())?;
+                let (secret, _) = self.keys.add(&name, Kind::ApiKey, KeyLimits::default()).await?;
                 none.insert((name, secret))
             }
         };

@@ -13,7 +13,7 @@ use toml::{Table, Value};
 use super::installation::Installation;
 
 /// The file from which the package's units take their environment.
-const FILE: &str = "environment";
+pub(super) const FILE: &str = "environment";
 const PRIVACY: &str = "DRAFTMESH_ANCHOR_PRIVACY";
 
 /// This server's `settings`, with the strictest privacy level that it has been given in any way.

@@ -16,8 +16,8 @@ pub(super) const PEER_PORT: u16 = 7401;
 pub(crate) const GATEWAY_PORT: u16 = 8443;
 pub(super) const OPERATOR_KEY: &str = "operator-key";
 pub(super) const JOIN_TOKEN: &str = "join-token";
-const SETTINGS: &str = "draftmesh.toml";
-const CONFIG: &str = "/etc/draftmesh";
+pub(super) const SETTINGS: &str = "draftmesh.toml";
+pub(super) const CONFIG: &str = "/etc/draftmesh";
 const MODELS: &str = "/var/lib/draftmesh-models";
 const DATA: &str = "/var/lib/draftmesh";
 const SERVICES: [&str; 2] = ["draftmesh-anchor", "draftmesh-gateway"];
@@ -36,8 +36,10 @@ pub(super) struct Installation {
 }
 
 impl Installation {
-    fn path(&self, absolute: &str) -> PathBuf {
-        self.root.as_ref().map_or(absolute.into(), |root| root.join(&absolute[1..]))
+    pub(super) fn path(&self, absolute: &str) -> PathBuf {
+        self.root
+            .as_ref()
+            .map_or(absolute.into(), |root| root.join(absolute.trim_start_matches('/')))
     }
 
     pub(super) fn file(&self, name: &str) -> PathBuf {
@@ -116,6 +118,15 @@ impl Installation {
         Ok(write_public(&self.file(SETTINGS), &format!("{header}\n\n{settings}"))?)
     }
 
+    /// Lets both services read a private file, and still no one else.
+    pub(super) fn share_with_services(&self, name: &str) -> Result<()> {
+        fs::set_permissions(self.file(name), Permissions::from_mode(0o640))?;
+        if self.no_systemd || self.root.is_some() {
+            return Ok(());
+        }
+        run(Command::new("chgrp").arg("draftmesh").arg(self.file(name)))
+    }
+
     /// Starts the services, now and at every boot.
     pub(super) fn start(&self) -> Result<()> {
         if self.no_systemd {
@@ -190,6 +201,28 @@ pub(super) fn first_settings(servers: &[String], hosts: &[String], patrons: bool
         anchor.insert("no-standby".into(), true.into());
     }
     settings_for(&settings, &servers[0], AnchorId(0), &anchors)
+}
+
+/// The settings of the first of `servers`, with all that `saved` says about anything but its own server's
+/// place in the cluster.
+pub(super) fn restored_settings(saved: &Table, servers: &[String]) -> Table {
+    let of_place = ["id", "anchors", "join", "address", "peer-address", "no-standby", "model"];
+    let mut settings = first_settings(servers, &[], false);
+    for (command, flags) in saved {
+        let table = settings.entry(command).or_insert(Table::new().into());
+        if let (Value::Table(table), Value::Table(flags)) = (table, flags.clone()) {
+            table.extend(flags.into_iter().filter(|(flag, _)| !of_place.contains(&flag.as_str())));
+        }
+    }
+    settings
+}
+
+/// The absolute paths that `settings` give to the two services.
+pub(super) fn paths_for_services(settings: &Table) -> Vec<&str> {
+    let tables = ["anchor", "gateway"].into_iter().filter_map(|it| settings.get(it)?.as_table());
+    let values = tables.flat_map(Table::values);
+    let items = values.flat_map(|it| it.as_array().map_or(std::slice::from_ref(it), Vec::as_slice));
+    items.filter_map(Value::as_str).filter(|text| text.starts_with('/')).collect()
 }
 
 /// Another server's `settings`, changed to be those of `server`. The cluster now has `anchors`.

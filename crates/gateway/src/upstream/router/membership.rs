@@ -49,6 +49,7 @@ impl AnchorRouter {
         }
         self.update_discovered();
         self.mark_removed();
+        self.update_keys(connection);
         self.update_page();
         self.reroute();
         self.follow_serving_side();

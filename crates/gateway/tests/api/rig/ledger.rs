@@ -70,7 +70,7 @@ impl Ledger {
 
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
-            FromGateway::Grants(_) | FromGateway::CatchUp { .. } => {}
+            FromGateway::CatchUp { .. } => {}
             FromGateway::Hello { .. } | FromGateway::Release(_) | FromGateway::Exited(_) => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
             FromGateway::Acknowledge { .. } | FromGateway::Ticks(_) => {}

@@ -1,0 +1,134 @@
+//! The part of a ledger that is kept outside it too: the keys, their revocations, and the chat page's
+//! settings. It holds no patron's text.
+//!
+//! Every secrets folder and every backup has an [`Export`]. A ledger imports one only as it is founded.
+
+use serde::{Deserialize, Serialize};
+
+use crate::changes::ChangeCount;
+use crate::cluster::LedgerId;
+use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
+use crate::page::Page;
+
+/// A copy of a ledger's keys and page, or what a ledger is to begin with.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Export {
+    /// The ledger that it was copied from, if any.
+    pub ledger: Option<LedgerId>,
+    /// The keys and join tokens, revoked ones included.
+    pub keys: Grants,
+    /// The chat page's settings.
+    pub page: Page,
+}
+
+impl Export {
+    /// An export of no ledger, which has only these keys.
+    pub fn of(keys: impl IntoIterator<Item = Grant>) -> Self {
+        Self { keys: Vec::from_iter(keys).into(), ..Self::default() }
+    }
+
+    /// How many changes it holds. Of two exports of one ledger, the later has the higher revision.
+    pub fn revision(&self) -> u64 {
+        let of_keys: u64 = self.keys.iter().map(|it| if it.is_in_force() { 1 } else { 2 }).sum();
+        self.page.revision.saturating_add(of_keys)
+    }
+
+    /// Whether this holds every change that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.page.revision >= other.page.revision
+            && other.keys.iter().all(|it| self.keys.covers(it))
+    }
+
+    /// Only its revocations.
+    pub fn revocations(&self) -> Self {
+        Self::of(self.keys.iter().filter(|grant| !grant.is_in_force()).cloned())
+    }
+
+    /// What a founding imports from `exports`: every key, every revocation, and the page that has been
+    /// changed most often.
+    pub fn combine(exports: impl IntoIterator<Item = Self>) -> Self {
+        let mut all = Self::default();
+        for Self { keys, page, .. } in exports {
+            all.keys.merge(Vec::from(keys));
+            if page.revision > all.page.revision {
+                all.page = page;
+            }
+        }
+        all
+    }
+}
+
+/// What a command that runs on a server asks of an anchor. Each is answered by a [`Reply`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Asks for the export in the anchor's secrets folder. This needs no quorum.
+    ReadFolder,
+    /// The same, for a founding that will import it. No command may edit that export afterwards.
+    CloseFolder,
+    /// Asks for an export with every change that has been committed.
+    ReadLedger {
+        /// The ledger that the command's own folder was copied from. Only that one or a descendant
+        /// may answer, since an old copy of a pilot would confirm changes that the cluster never hears of.
+        known: Option<LedgerId>,
+    },
+    /// Has the ledger add or revoke a key. Send it on a link that has answered `ReadLedger`.
+    Change(ServerChange),
+}
+
+/// A change of keys for someone who has an anchor's certificate, and so needs no operator key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerChange {
+    /// As in a [`ChangeId`](crate::changes::ChangeId).
+    pub after: ChangeCount,
+    /// A number that no other request has.
+    pub nonce: u128,
+    /// What to do.
+    pub action: KeyAction,
+}
+
+/// An anchor's answer to a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// To `ReadFolder` and `CloseFolder`.
+    Folder(Export),
+    /// To `ReadLedger`.
+    Ledger(Export, ChangeCount),
+    /// To `Change`.
+    Changed(Result<(), KeyRefusal>),
+    /// Why the anchor has no answer. A change may still be made.
+    Failed(String),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::{KeyLimits, Kind};
+
+    fn key(name: &str) -> Grant {
+        Grant::new(name, Kind::ApiKey, KeyLimits::default(), name)
+    }
+
+    #[test]
+    fn an_export_covers_exactly_those_that_came_before_it() {
+        let added = Export::of([key("a")]);
+        let revoked = Export::of([key("a").revoked()]);
+        let edited = Export { page: Page { revision: 1, ..Page::default() }, ..revoked.clone() };
+        let history = [Export::default(), added, revoked, edited];
+        for (revision, export) in history.iter().enumerate() {
+            assert_eq!(export.revision(), revision as u64);
+            for (other_revision, other) in history.iter().enumerate() {
+                assert_eq!(export.covers(other), revision >= other_revision);
+            }
+        }
+    }
+
+    #[test]
+    fn a_founding_keeps_every_key_and_revocation_in_whatever_order_it_reads_the_folders() {
+        let page = Page { revision: 3, system_prompt: "Be brief.".into(), ..Page::default() };
+        let one = Export { page: page.clone(), ..Export::of([key("a"), key("b")]) };
+        let other = Export::of([key("a").revoked(), key("c")]);
+        let expected = Export { page, ..Export::of([key("a").revoked(), key("b"), key("c")]) };
+        assert_eq!(Export::combine([one.clone(), other.clone()]), expected);
+        assert_eq!(Export::combine([other, one]), expected);
+    }
+}

@@ -1,0 +1,169 @@
+//! A folder's copy of the keys and the page's settings.
+//!
+//! Until a cluster is founded, commands edit it, and the founding then imports it. From then on it only
+//! follows the ledger.
+
+use std::fs;
+
+use protocol::keys::{KeyAction, check_name};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
+};
+use crate::{Error, Export, Grant, KeyLimits, Kind, Role, create_folder};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Stored {
+    /// A founding has read it, so an edit could come too late to be imported.
+    is_closed: bool,
+    export: Export,
+}
+
+impl Folder {
+    /// The export as an anchor or a command last wrote it.
+    pub fn export(&self) -> Result<Export, Error> {
+        Ok(self.stored()?.export)
+    }
+
+    /// The export, with any further revocations that this server's gateway has heard of.
+    pub fn export_with_all_revocations(&self) -> Result<Export, Error> {
+        let own = self.export()?;
+        let ledger = own.ledger;
+        Ok(Export { ledger, ..Export::combine([own, self.gateway_export().revocations()]) })
+    }
+
+    /// What a gateway accepts until it hears from the ledger: the operator keys, which can view the
+    /// status in an outage. It asks the ledger about any other key, since a folder may be old.
+    pub fn operator_keys(&self) -> Result<Vec<Grant>, Error> {
+        let mut keys = Export::combine([self.export()?, self.gateway_export()]).keys.in_force();
+        keys.retain(|grant| grant.kind == Kind::OperatorKey);
+        Ok(keys)
+    }
+
+    /// Whether a cluster has been founded from this folder or has used it, as far as the folder shows.
+    pub fn is_founded(&self) -> Result<bool, Error> {
+        let is_used = self.cluster()?.is_some() || self.0.join(GATEWAY_EXPORT).exists();
+        Ok(is_used || self.stored()?.is_closed)
+    }
+
+    /// Makes a key or token for a cluster that has yet to be founded, and returns its secret. The
+    /// secret cannot be shown again, since only its digest is kept.
+    pub fn add(&self, name: &str, kind: Kind, limits: KeyLimits) -> Result<String, Error> {
+        check_name(name).map_err(Error::BadName)?;
+        let secret = self.new_secret(kind)?;
+        self.edit(&KeyAction::Add(Grant::new(name, kind, limits, &secret))).map(|()| secret)
+    }
+
+    /// Changes the keys of a cluster that has yet to be founded.
+    pub fn edit(&self, action: &KeyAction) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        if self.is_founded()? {
+            return Err(Error::Founded(self.0.clone()));
+        }
+        let mut stored = self.stored()?;
+        stored.export.keys.apply(action)?;
+        self.store(EXPORT, &stored)
+    }
+
+    /// Gives a founding what it is to import. Later changes must go through the ledger.
+    pub fn close(&self) -> Result<Export, Error> {
+        let _turn = self.lock()?;
+        let stored = self.stored()?;
+        if !stored.is_closed {
+            self.store(EXPORT, &Stored { is_closed: true, ..stored })?;
+        }
+        self.export_with_all_revocations()
+    }
+
+    /// Records an export of the ledger. Several nodes may share a folder, so it does nothing if the
+    /// folder has a change of that ledger which `export` lacks.
+    pub fn set_export(&self, export: Export) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        let present = self.export().unwrap_or_default();
+        if is_news(&export, &present) {
+            self.store(EXPORT, &Stored { is_closed: true, export })?;
+        }
+        Ok(())
+    }
+
+    /// Does the same for a gateway, in a file of its own.
+    pub fn set_gateway_export(&self, export: Export) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        if is_news(&export, &self.gateway_export()) {
+            self.store(GATEWAY_EXPORT, &Stored { is_closed: true, export })?;
+        }
+        Ok(())
+    }
+
+    /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
+    /// `export`. A folder that exists keeps its own certificates, and forgets the cluster that used it.
+    pub fn restore(
+        &self,
+        authority: &str,
+        anchor: &str,
+        gateway: &str,
+        export: Export,
+    ) -> Result<(), Error> {
+        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        let (_turn, export) = (self.lock()?, Export { ledger: None, ..export });
+        self.store(EXPORT, &Stored { is_closed: false, export })?;
+        for name in [GATEWAY_EXPORT, MEMBERSHIP, PINS, ANCHORS, CLUSTER] {
+            fs::remove_file(self.0.join(name)).ok();
+        }
+        if !self.exists() {
+            self.write(certificate_file(Role::Anchor), anchor)?;
+            self.write(certificate_file(Role::Gateway), gateway)?;
+            self.write(AUTHORITY, authority)?;
+        }
+        Ok(())
+    }
+
+    /// Forgets the keys and the page of a ledger that an operator has given up. Otherwise they would
+    /// make the ledger that this server joins look like an old copy.
+    pub fn forget_export(&self) -> Result<(), Error> {
+        let _turn = self.lock()?;
+        fs::remove_file(self.0.join(GATEWAY_EXPORT)).ok();
+        self.store(EXPORT, &Stored { is_closed: true, ..Stored::default() })
+    }
+
+    /// Takes the export of another folder, which is `text`. If no ledger has imported that yet, it may
+    /// come from an old backup, so whatever this folder knows is kept for the founding too.
+    pub(super) fn adopt_export(&self, text: &str) -> Result<(), Error> {
+        let mut stored = self.parse(EXPORT, text)?;
+        if stored.export.ledger.is_none() {
+            let own = self.export_with_all_revocations().unwrap_or_default();
+            stored.export = Export::combine([stored.export, own]);
+        }
+        self.store(EXPORT, &stored)?;
+        fs::remove_file(self.0.join(GATEWAY_EXPORT)).ok();
+        Ok(())
+    }
+
+    fn stored(&self) -> Result<Stored, Error> {
+        if self.0.join(EXPORT).exists() {
+            return self.parse(EXPORT, &self.read_own(EXPORT)?);
+        }
+        // This fails if the path is not that of a secrets folder.
+        self.authority()?;
+        Ok(Stored { is_closed: false, export: self.1.as_deref().cloned().unwrap_or_default() })
+    }
+
+    /// Empty if the file is missing or damaged, since the gateway will write it again.
+    fn gateway_export(&self) -> Export {
+        let stored = self.read(GATEWAY_EXPORT).and_then(|text| self.parse(GATEWAY_EXPORT, &text));
+        stored.unwrap_or_default().export
+    }
+
+    fn parse(&self, name: &str, text: &str) -> Result<Stored, Error> {
+        serde_json::from_str(text).map_err(|reason| self.damaged(name, reason))
+    }
+
+    fn store(&self, name: &str, stored: &Stored) -> Result<(), Error> {
+        self.write(name, &(serde_json::to_string(stored).expect("it is plain data") + "\n"))
+    }
+}
+
+fn is_news(export: &Export, present: &Export) -> bool {
+    export.ledger != present.ledger || export.covers(present) && !present.covers(export)
+}

@@ -1,0 +1,122 @@
+//! How a command reads and changes a running cluster's keys, over links to its anchors.
+
+use std::time::Duration;
+
+use futures::future::{select_ok, try_join_all};
+use link::{Links, Purpose, Receiver, Sender};
+use protocol::Address;
+use protocol::changes::ChangeCount;
+use protocol::cluster::LedgerId;
+use protocol::export::{Reply, Request, ServerChange};
+use protocol::keys::{KeyAction, KeyRefusal};
+
+use crate::Export;
+
+/// An anchor answers well within this time, even if it has no quorum.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// An anchor gave no answer, for this reason.
+#[derive(Debug, thiserror::Error)]
+#[error("{address}: {reason}")]
+pub struct NoAnswer {
+    address: Address,
+    reason: String,
+}
+
+struct Connection {
+    address: Address,
+    requests: Sender<Request>,
+    replies: Receiver<Reply>,
+}
+
+impl Connection {
+    async fn open(links: &Links, address: &Address) -> Result<Self, NoAnswer> {
+        let (link, address) = (links.dial(address, Purpose::Keys).await, address.clone());
+        match link.map(link::Link::split) {
+            Ok((requests, replies)) => Ok(Self { address, requests, replies }),
+            Err(error) => Err(NoAnswer { address, reason: error.to_string() }),
+        }
+    }
+
+    /// Sends `request`, and returns what `expect` finds in the reply.
+    async fn ask<T>(
+        &mut self,
+        request: &Request,
+        expect: impl FnOnce(Reply) -> Option<T>,
+    ) -> Result<T, NoAnswer> {
+        let exchange = async {
+            self.requests.send(request).await?;
+            self.replies.recv().await
+        };
+        let reply = tokio::time::timeout(ANSWER_TIMEOUT, exchange).await;
+        let outcome = match reply.unwrap_or(Err(link::Error::Silent)) {
+            Ok(Reply::Failed(reason)) => Err(reason),
+            Ok(reply) => expect(reply).ok_or("it answered another question".into()),
+            Err(error) => Err(error.to_string()),
+        };
+        outcome.map_err(|reason| NoAnswer { address: self.address.clone(), reason })
+    }
+}
+
+/// The export in the secrets folder of each of `anchors`.
+pub async fn read_folders(links: &Links, anchors: &[Address]) -> Result<Vec<Export>, NoAnswer> {
+    ask_for_folders(links, anchors, &Request::ReadFolder).await
+}
+
+/// What a founding by `anchors` is to import from their folders. No command can edit those afterwards.
+pub async fn close_folders(links: &Links, anchors: &[Address]) -> Result<Vec<Export>, NoAnswer> {
+    ask_for_folders(links, anchors, &Request::CloseFolder).await
+}
+
+async fn ask_for_folders(
+    links: &Links,
+    anchors: &[Address],
+    request: &Request,
+) -> Result<Vec<Export>, NoAnswer> {
+    let folder = |reply| if let Reply::Folder(export) = reply { Some(export) } else { None };
+    let ask = async |address| Connection::open(links, address).await?.ask(request, folder).await;
+    try_join_all(anchors.iter().map(ask)).await
+}
+
+/// A link to an anchor that has caught up with its ledger.
+pub struct Reading {
+    /// The ledger's keys and page, with every change that was committed before the link was made.
+    pub export: Export,
+    changes: ChangeCount,
+    connection: Connection,
+}
+
+impl Reading {
+    /// Asks all `anchors`, of which there must be one at least, and takes the first that has the
+    /// ledger `known` or a descendant of it.
+    pub async fn of_first(
+        links: &Links,
+        anchors: &[Address],
+        known: Option<LedgerId>,
+    ) -> Result<Self, NoAnswer> {
+        let read = |address| {
+            Box::pin(async move {
+                let mut connection = Connection::open(links, address).await?;
+                let ledger = |reply| match reply {
+                    Reply::Ledger(export, changes) => Some((export, changes)),
+                    _ => None,
+                };
+                let request = Request::ReadLedger { known };
+                let (export, changes) = connection.ask(&request, ledger).await?;
+                Ok(Self { export, changes, connection })
+            })
+        };
+        select_ok(anchors.iter().map(read)).await.map(|(first, _)| first)
+    }
+
+    /// A request for `action`. The ledger applies it once, however often and wherever it is sent.
+    pub fn request_for(&self, action: KeyAction) -> ServerChange {
+        ServerChange { after: self.changes, nonce: rand::random(), action }
+    }
+
+    /// Asks the ledger to make `change`. If there is no answer, it may still be made.
+    pub async fn send(&mut self, change: ServerChange) -> Result<Result<(), KeyRefusal>, NoAnswer> {
+        let changed = |reply| if let Reply::Changed(it) = reply { Some(it) } else { None };
+        self.connection.ask(&Request::Change(change), changed).await
+    }
+}

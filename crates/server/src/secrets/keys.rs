@@ -1,0 +1,123 @@
+//! How commands read and change the keys: in the secrets folder until a cluster has been founded, and
+//! through its ledger from then on.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Error, Result, anyhow};
+use link::Links;
+use protocol::keys::{KeyAction, check_name};
+use protocol::{Address, Privacy};
+use secrets::remote::Reading;
+use secrets::{Export, Folder, Grant, KeyLimits, Kind};
+use tokio::time::{Instant, sleep};
+
+use crate::maintenance::{LONGEST_SILENCE, known_anchors, links};
+
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
+
+/// The secrets folder at `path`, for whatever needs its keys.
+pub(crate) fn open(path: &Path) -> Result<Folder> {
+    Ok(Folder::at(path))
+}
+
+/// Where a change was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    /// In a folder from which no cluster has been founded.
+    Folder,
+    Ledger,
+}
+
+/// One cluster's keys.
+pub(crate) struct Keys {
+    path: PathBuf,
+    folder: Folder,
+    /// The anchors that the operator has named, if any.
+    anchors: Vec<Address>,
+}
+
+impl Keys {
+    pub(crate) fn at(secrets: &Path, anchors: Vec<Address>) -> Result<Self> {
+        Ok(Self { path: secrets.into(), folder: open(secrets)?, anchors })
+    }
+
+    /// Makes a key or token, and returns its secret.
+    pub(crate) async fn add(
+        &self,
+        name: &str,
+        kind: Kind,
+        limits: KeyLimits,
+    ) -> Result<(String, Place)> {
+        check_name(name).map_err(|rule| anyhow!(rule))?;
+        let secret = self.folder.new_secret(kind)?;
+        let place = self.change(KeyAction::Add(Grant::new(name, kind, limits, &secret))).await?;
+        Ok((secret, place))
+    }
+
+    /// Returns once the change is durable.
+    pub(crate) async fn change(&self, action: KeyAction) -> Result<Place> {
+        if self.anchors.is_empty() {
+            match self.folder.edit(&action) {
+                Err(secrets::Error::Founded(_)) => {}
+                edited => return Ok(edited.map(|()| Place::Folder)?),
+            }
+        }
+        let deadline = Instant::now() + LONGEST_SILENCE;
+        let advice = "nothing was changed, since only the ledger can change keys";
+        let mut reading = self.read_ledger(deadline).await.context(advice)?;
+        let request = reading.request_for(action);
+        let doubt = "the change was not confirmed, and may yet be made; when the cluster serves, \
+            `draftmesh secrets list` shows whether it was";
+        loop {
+            match reading.send(request.clone()).await {
+                Ok(outcome) => return Ok(outcome.map(|()| Place::Ledger)?),
+                Err(silence) if Instant::now() > deadline => return Err(silence).context(doubt),
+                Err(_) => sleep(BETWEEN_ATTEMPTS).await,
+            }
+            reading = self.read_ledger(deadline).await.context(doubt)?;
+        }
+    }
+
+    /// The ledger's export. If that cannot be had, the folder's, and the reason.
+    pub(crate) async fn latest(&self) -> Result<(Export, Option<Error>)> {
+        if self.anchors.is_empty() && !self.folder.is_founded()? {
+            return Ok((self.folder.export()?, None));
+        }
+        match self.read_ledger(Instant::now() + LONGEST_SILENCE).await {
+            Ok(reading) => Ok((reading.export, None)),
+            Err(error) => Ok((self.folder.export_with_all_revocations()?, Some(error))),
+        }
+    }
+
+    async fn read_ledger(&self, deadline: Instant) -> Result<Reading> {
+        let links = links(&self.path).context("run this on a server that has an anchor")?;
+        loop {
+            match self.try_to_read(&links).await {
+                Err(_) if Instant::now() < deadline => sleep(BETWEEN_ATTEMPTS).await,
+                outcome => return outcome.context("the ledger cannot be reached"),
+            }
+        }
+    }
+
+    /// This reads the folder afresh, since an anchor that is just starting has yet to list itself there.
+    async fn try_to_read(&self, links: &Links) -> Result<Reading> {
+        let anchors = known_anchors(&self.anchors, &self.path)?;
+        Ok(Reading::of_first(links, &anchors, self.folder.export()?.ledger).await?)
+    }
+}
+
+/// One line that says what a key is, and what its limits are.
+pub(crate) fn describe(Grant { name, kind, limits, .. }: &Grant) -> String {
+    let conditions = [
+        limits.trusted.then(|| "trusted".into()),
+        (limits.privacy != Privacy::Open).then(|| format!("privacy {}", limits.privacy)),
+        limits.terminals.map(|most| format!("{most} terminals")),
+        limits.at_once.map(|most| format!("{most} at once")),
+        limits.per_minute.map(|most| format!("{most} a minute")),
+    ];
+    let conditions: Vec<String> = conditions.into_iter().flatten().collect();
+    // A name that today's rule would refuse is quoted, so that it can be told from others and typed.
+    let name = check_name(name).map_or_else(|_| format!("{name:?}"), |()| name.clone());
+    format!("{kind:13} {name:20} {}", conditions.join(", ")).trim_end().into()
+}

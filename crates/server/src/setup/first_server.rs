@@ -1,0 +1,192 @@
+//! What `draftmesh init` and `restore` share: they set up this server, invite the others, and found a
+//! cluster with them.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use link::Links;
+use protocol::maintenance::{Inspection, Request};
+use protocol::{Address, AnchorId, ClusterId};
+use secrets::{ServerFingerprint, ServerKey, check_host};
+use tokio::time::{Instant, sleep};
+use toml::Table;
+
+use super::environment;
+use super::installation::{self, Installation, LINK_PORT, addresses};
+use super::invitation::{self, Invitation};
+use crate::maintenance::{Session, links, retrying};
+use crate::models;
+
+/// What an operator must know before running a pilot on one server.
+pub(crate) const NO_STANDBY: &str = "one server has no standby: while it is down nothing is served, \
+    and if its disk is lost, so are replies that patrons have seen";
+
+/// The flags that describe a new cluster.
+#[derive(clap::Args)]
+pub(super) struct FirstServer {
+    /// Every server, this one first, by names that servers and terminals can all resolve
+    #[arg(required = true, value_name = "SERVER")]
+    pub servers: Vec<String>,
+    // One server is enough with this, and its `init` took 4 s. It is off because a lost disk then
+    // loses tokens that clients have seen. Turn it on for a pilot. See journal/operating.md.
+    /// Run a pilot on one server, although its tokens have no standby. `draftmesh invite` adds more later
+    #[arg(long)]
+    pub no_standby: bool,
+    /// The model that answers. docs/real-models.md says which ones work
+    #[arg(long, required_unless_present = "stand_in", value_name = "FILE.gguf")]
+    pub model: Option<PathBuf>,
+    // No model's file is needed with this. It is off because the answers are nonsense. Turn it on
+    // to try the installation. The gain was not measured. See journal/stand-in.md.
+    /// Run the stand-in model instead, whose answers are nonsense
+    #[arg(long, conflicts_with_all = ["model", "draft_model"])]
+    stand_in: bool,
+    /// A smaller model of the same family, for terminals to draft with
+    #[arg(long, value_name = "FILE.gguf")]
+    pub draft_model: Option<PathBuf>,
+    #[command(flatten)]
+    pub inviting: Inviting,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Inviting {
+    /// Where `draftmesh join` reaches this command, while it runs
+    #[arg(long, default_value = "0.0.0.0:7404", value_name = "ADDR")]
+    pub listen: SocketAddr,
+    #[command(flatten)]
+    pub installation: Installation,
+}
+
+impl FirstServer {
+    /// Checks the models before anything is written, since a bad model would otherwise show only in
+    /// the services' logs.
+    pub(super) fn check(&self) -> Result<()> {
+        let mut names = self.servers.clone();
+        names.sort();
+        names.dedup();
+        ensure!(names.len() == self.servers.len(), "a server is named twice");
+        ensure!(
+            names.len() > 1 || self.no_standby,
+            "{NO_STANDBY}. Name three servers, or accept that for a pilot with --no-standby"
+        );
+        ensure!(names.len() == 1 || !self.no_standby, "--no-standby is only for one server");
+        ensure!(
+            names.iter().all(|name| !name.contains([':', ','])),
+            "name the servers without ports, and with spaces between them"
+        );
+        self.servers.iter().try_for_each(|name| check_host(name))?;
+        check_resolves(&self.servers[0])?;
+        let load = |file: &PathBuf| anyhow::Ok(cli::models::drafter(file, None)?.1);
+        let vocabulary = self.model.as_ref().map(load).transpose()?;
+        let drafts = self.draft_model.as_deref().map(models::draft_vocabulary).transpose()?;
+        ensure!(
+            drafts.is_none() || drafts == vocabulary,
+            "--draft-model has another vocabulary than --model; choose one of the same family"
+        );
+        Ok(())
+    }
+
+    /// Makes the folders, and copies the models.
+    pub(super) fn prepare(&self) -> Result<()> {
+        let here = &self.inviting.installation;
+        here.prepare()?;
+        here.add_models(&models::files(self.model.as_deref(), self.draft_model.as_deref())?)?;
+        here.prepare_secrets()
+    }
+
+    /// Starts this server with `settings` and the secrets that it has by now, waits for the others to
+    /// join, and founds the cluster. It calls `announce` once that serves.
+    pub(super) async fn found(
+        &self,
+        settings: &Table,
+        announce: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let Inviting { listen, installation: here } = &self.inviting;
+        let (servers, secrets) = (&self.servers, here.secrets());
+        let anchors = addresses(servers, LINK_PORT);
+        secrets.set_anchors(&anchors)?;
+        let passed_on = environment::settings_to_pass_on(here, settings)?;
+        if self.no_standby {
+            println!("Warning: {NO_STANDBY}.\n");
+            // A lone anchor founds its cluster by itself, and lets others join only if that has an id.
+            secrets.set_cluster(secrets.cluster()?.unwrap_or(ClusterId(rand::random())))?;
+        }
+        secrets.pin([(anchors[0].clone(), own_fingerprint(&here.data())?)].into())?;
+        // Last, since a container that is waiting for its settings starts as soon as they are there.
+        here.write_settings(settings)?;
+        here.start()?;
+        let others = (1..).zip(&servers[1..]).map(|(id, server)| {
+            let settings = installation::settings_for(&passed_on, server, AnchorId(id), &anchors);
+            Invitation::new(here, server.clone(), settings)
+        });
+        if !self.no_standby {
+            invitation::hand_out(here, *listen, &servers[0], others.collect::<Result<_>>()?)
+                .await?;
+        }
+
+        println!(
+            "Waiting for the anchors to load the model. `journalctl -u draftmesh-anchor` shows how far they are."
+        );
+        let links = links(&here.secrets_path())?;
+        if self.no_standby {
+            // `found` would refuse an anchor that has a cluster's id and has not yet begun its ledger.
+            await_anchor(&links, &anchors[0], |found| found.serving).await?;
+            return announce();
+        }
+        let cluster = replication::operator::found(&links, &anchors, models::START_TIMEOUT).await?;
+        let records = join_all(anchors.iter().map(|it| record_cluster(&links, it, cluster))).await;
+        // The cluster exists, so this command cannot be run again to show the keys.
+        announce()?;
+        let failed = anchors.iter().zip(records).filter_map(|(at, it)| Some((at, it.err()?)));
+        let failures = Vec::from_iter(failed.map(|(at, error)| {
+            format!("{error:#}\nWrite {cluster} in /etc/draftmesh/secrets/cluster-id for {at}.")
+        }));
+        ensure!(failures.is_empty(), "{}", failures.join("\n"));
+        Ok(())
+    }
+}
+
+/// Has an anchor record its cluster's id. A founding waits only for the voters, so any other anchor
+/// may still be loading its model.
+async fn record_cluster(links: &Links, anchor: &Address, cluster: ClusterId) -> Result<()> {
+    if Session::open(links, anchor).await.is_err() {
+        println!("Still waiting for {anchor}.");
+        await_anchor(links, anchor, |_| true).await?;
+    }
+    let request = Request::RecordCluster(cluster);
+    retrying(async || Session::open(links, anchor).await?.ask(&request).await).await.map(drop)
+}
+
+/// Gives this server a key, unless it has one. An anchor that an earlier run started may be using that.
+fn own_fingerprint(data: &Path) -> Result<ServerFingerprint> {
+    ServerFingerprint::read(data).or_else(|_| {
+        let (key, fingerprint) = ServerKey::generate()?;
+        key.save(data)?;
+        Ok(fingerprint)
+    })
+}
+
+/// Waits until the anchor at `address` has started, and `is_ready` holds.
+pub(super) async fn await_anchor(
+    links: &Links,
+    address: &Address,
+    is_ready: fn(&Inspection) -> bool,
+) -> Result<()> {
+    let deadline = Instant::now() + models::START_TIMEOUT;
+    while !Session::open(links, address).await.is_ok_and(|it| is_ready(&it.found)) {
+        ensure!(
+            Instant::now() < deadline,
+            "{address} has not started; run `draftmesh doctor` there"
+        );
+        sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
+/// A mistyped name would otherwise go into the ledger, and show only as a long wait.
+pub(super) fn check_resolves(server: &str) -> Result<()> {
+    let found = (server, LINK_PORT).to_socket_addrs().map(drop);
+    found.with_context(|| format!("cannot resolve {server}; correct the name, or add it to DNS"))
+}
