@@ -135,6 +135,8 @@ pub enum Error {
         own: Fingerprint,
         /// The cluster's.
         served: Fingerprint,
+        /// The digest of the draft model that was ordered with it.
+        draft: Option<[u8; 32]>,
     },
     /// The anchors were restarted with another model's file while replies were running.
     #[error(
@@ -320,7 +322,7 @@ impl Anchor {
                 tracing::info!("removed from the cluster");
                 return Ok(());
             }
-            refusal = self.ledger.other_model() => return Err(exit_with(self.model, refusal).await),
+            refusal = self.ledger.other_model() => return Err(exit_with(self.model, &self.ledger, refusal).await),
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
         }
@@ -331,13 +333,13 @@ impl Anchor {
 }
 
 /// The error with which an anchor exits when the ledger has refused its model, `own`.
-async fn exit_with(own: Fingerprint, refusal: ModelRefusal) -> Error {
+async fn exit_with(own: Fingerprint, ledger: &Ledger, refusal: ModelRefusal) -> Error {
     match refusal {
         ModelRefusal::Serves(served) => {
             // Wait before restarting, since the other anchors may not have heard yet that the
             // change is committed.
             sleep(SHUTDOWN_DELAY).await;
-            Error::OtherModel { own, served }
+            Error::OtherModel { own, served, draft: ledger.ordered_draft() }
         }
         ModelRefusal::Unfinished { streams, model } => {
             sleep(REFUSAL_DELAY).await;

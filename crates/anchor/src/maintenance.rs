@@ -18,7 +18,7 @@ use secrets::{Certificates, Folder};
 use tempfile::{NamedTempFile, TempDir};
 use tokio::task::spawn_blocking;
 
-use crate::model_folder::STAGED;
+use crate::model_folder::{DRAFT_MODEL, STAGED};
 use crate::peers::DraftModelFile;
 use crate::{ModelFolder, ModelSettings};
 
@@ -56,6 +56,8 @@ pub(crate) struct Maintenance {
 struct Upload {
     file: Option<(NamedTempFile, blake3::Hasher)>,
     staged: Option<TempDir>,
+    /// The digest of the draft model, if that is among the staged files.
+    draft: Option<[u8; 32]>,
     /// Held from the trial of another model, since the order to change to it may follow.
     preparation: Option<Arc<()>>,
 }
@@ -93,6 +95,11 @@ impl Maintenance {
                     false if self.ledger.intended_model() == Some(change.from) => {
                         Err("an anchor has joined since the model was sent".into())
                     }
+                    false if self.ledger.intended_model() == Some(change.to) => {
+                        let reason = "another command has ordered this model with another draft \
+                            model; when it has finished, run `draftmesh draft-model`";
+                        Err(reason.into())
+                    }
                     false => {
                         Err("a change to another model is under way, and must finish first".into())
                     }
@@ -107,8 +114,9 @@ impl Maintenance {
             }
             Request::TryModel => {
                 let staged = upload.staged.take().ok_or("no model has been sent")?;
-                let preparation = self.preparations.clone();
-                let (model, vocabulary) = spawn_blocking(move || this.try_model(staged)).await??;
+                let (preparation, draft) = (self.preparations.clone(), upload.draft.take());
+                let (model, vocabulary) =
+                    spawn_blocking(move || this.try_model(staged, draft)).await??;
                 upload.preparation = (model != self.model).then_some(preparation);
                 Ok(Some(Inspection { model, vocabulary, ..self.inspect().await }))
             }
@@ -198,6 +206,9 @@ impl Maintenance {
                     none => none.insert(self.model_changes()?.folder.stage()?),
                 };
                 file.persist(staged.path().join(Path::new(&name).file_name().ok_or("no name")?))?;
+                if name == DRAFT_MODEL {
+                    upload.draft = Some(digest);
+                }
             }
             Request::Inspect
             | Request::Challenge(_)
@@ -228,7 +239,11 @@ impl Maintenance {
 
     /// Loads the uploaded model, and returns its fingerprints. That happens in another process, so
     /// that a model that crashes or exhausts the memory harms no stream.
-    fn try_model(&self, staged: TempDir) -> Outcome<(Fingerprint, Fingerprint)> {
+    fn try_model(
+        &self,
+        staged: TempDir,
+        draft: Option<[u8; 32]>,
+    ) -> Outcome<(Fingerprint, Fingerprint)> {
         let ModelChanges { folder, trial, settings } = self.model_changes()?;
         let tried = Command::new(&trial[0]).args(&trial[1..]).arg(staged.path()).output()?;
         if !tried.status.success() {
@@ -238,15 +253,9 @@ impl Maintenance {
             );
         }
         let (model, vocabulary) = protocol::decode(&tried.stdout)?;
-        // The repeat of an order that is waiting keeps the draft model which that order brought.
-        let inherits_from = if model != self.model && self.ledger.intended_model() == Some(model) {
-            Some(folder.tried(model))
-        } else {
-            (vocabulary == self.vocabulary).then(|| folder.current())
-        };
         if model != self.model {
             folder.keep_settings(self.model, settings)?;
-            folder.keep_with_draft(staged, model, inherits_from)?;
+            folder.keep_trial(staged, model, draft, vocabulary == self.vocabulary)?;
         }
         Ok((model, vocabulary))
     }

@@ -5,6 +5,7 @@
 //! 5f0c.../NAME.gguf         the target model, in one file or several. With none, the stand-in runs
 //! 5f0c.../draft.gguf        the draft model
 //! 91ab.../                  a model that has been tried, named by its fingerprint
+//! model-draft-c7d2...       a draft model that was sent with a trial, named by its digest
 //! changing                  a note that is kept, with the old model, until most anchors have the new one
 //! old-settings              the old model's settings, from the trial of a new one until that has replaced it
 //! ```
@@ -87,20 +88,29 @@ impl ModelFolder {
         Ok(Self::files(&self.0)?.iter().filter_map(|folder| named_model(folder)).collect())
     }
 
-    /// Does [`Self::keep`]. If `staged` has no draft model, it first gets any in `inherits_from`.
-    pub(crate) fn keep_with_draft(
+    fn sent_draft(&self, digest: [u8; 32]) -> PathBuf {
+        self.0.join(format!("{STAGED}draft-{}", blake3::Hash::from(digest)))
+    }
+
+    /// Does [`Self::keep`] after a trial. Several commands may try one model, so a `draft` model among
+    /// the staged files is kept apart until an order names it. The folder gets the present draft model
+    /// instead, if that `fits` the new vocabulary.
+    pub(crate) fn keep_trial(
         &self,
         staged: TempDir,
         model: Fingerprint,
-        inherits_from: Option<PathBuf>,
+        draft: Option<[u8; 32]>,
+        fits: bool,
     ) -> io::Result<()> {
         // The folder of `model` is missing for a moment while another trial replaces it.
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
         let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
-        let draft = staged.path().join(DRAFT_MODEL);
-        let old_draft = inherits_from.map(|it| it.join(DRAFT_MODEL));
-        if let Some(old_draft) = old_draft.filter(|it| it.exists() && !draft.exists()) {
-            fs::hard_link(old_draft, draft)?;
+        let (present, new) = (self.current().join(DRAFT_MODEL), staged.path().join(DRAFT_MODEL));
+        if let Some(digest) = draft {
+            fs::rename(&new, self.sent_draft(digest))?;
+        }
+        if fits && present.exists() {
+            fs::hard_link(present, new)?;
         }
         self.keep(staged, model)
     }
@@ -174,9 +184,15 @@ impl ModelFolder {
         self.delete_all_but(&[name])
     }
 
-    /// Has the anchor, which runs `from`, load `to` when it next starts. The old model is kept until
-    /// [`Self::finish_change`]. Returns `false` if there are no files for `to`.
-    pub fn begin_change(&self, from: Fingerprint, to: Fingerprint) -> io::Result<bool> {
+    /// Has the anchor, which runs `from`, load `to` when it next starts, with the `draft` model of that
+    /// digest. The old model is kept until [`Self::finish_change`]. Returns `false` if there are no
+    /// files for `to`.
+    pub fn begin_change(
+        &self,
+        from: Fingerprint,
+        to: Fingerprint,
+        draft: Option<[u8; 32]>,
+    ) -> io::Result<bool> {
         let current = self.current().read_link()?;
         if let Some(change) = self.change().filter(|it| it.old_model == to && it.old != current) {
             // The cluster has gone back, since the new model would not start on another anchor.
@@ -184,6 +200,10 @@ impl ModelFolder {
         }
         if !self.can_switch_to(to) {
             return Ok(false);
+        }
+        // It is gone from there if an earlier call got this far.
+        if let Some(sent) = draft.map(|digest| self.sent_draft(digest)).filter(|it| it.exists()) {
+            fs::rename(sent, self.tried(to).join(DRAFT_MODEL))?;
         }
         let new = self.tried(to).file_name().unwrap_or_default().into();
         let change = Change { old_model: from, old: current, new, starts: 0 };
@@ -293,33 +313,44 @@ mod tests {
         folder.keep_settings(old, &settings).unwrap();
         keep("tried");
         assert_eq!(loaded(), "running");
-        assert!(folder.begin_change(old, new).unwrap());
+        assert!(folder.begin_change(old, new, None).unwrap());
         assert_eq!(loaded(), "tried");
         assert!(folder.old_settings().is_none());
         folder.finish_change().unwrap();
         assert_eq!(ModelFolder::files(root.path()).unwrap(), [folder.tried(new), folder.current()]);
     }
 
-    /// Bug 585.
+    /// Bugs 585 and 589.
     #[test]
-    fn simultaneous_trials_of_one_model_keep_its_draft_model() {
-        let root = tempfile::tempdir().unwrap();
-        let (folder, model) = (ModelFolder(root.path().into()), Fingerprint([7; 16]));
-        let first = folder.stage().unwrap();
-        fs::write(first.path().join(DRAFT_MODEL), "draft").unwrap();
-        folder.keep_with_draft(first, model, None).unwrap();
+    fn of_simultaneous_trials_of_one_model_the_order_decides_whose_draft_model_is_installed() {
+        for (ordered, expected) in [(Some([1; 32]), "1"), (Some([3; 32]), "3"), (None, "present")] {
+            let root = tempfile::tempdir().unwrap();
+            let folder = ModelFolder(root.path().into());
+            let (old, new) = (Fingerprint([6; 16]), Fingerprint([7; 16]));
+            let present = folder.stage().unwrap().keep();
+            fs::write(present.join(DRAFT_MODEL), "present").unwrap();
+            folder.switch_to(&present).unwrap();
 
-        let repeat_often = || {
-            for _ in 0..25 {
-                let staged = folder.stage().unwrap();
-                folder.keep_with_draft(staged, model, Some(folder.tried(model))).unwrap();
-            }
-        };
-        thread::scope(|scope| {
-            for _ in 0..8 {
-                scope.spawn(repeat_often);
-            }
-        });
-        assert!(folder.tried(model).join(DRAFT_MODEL).exists(), "the draft model is lost");
+            let try_often = |command: u8| {
+                for _ in 0..10 {
+                    let (staged, draft) = (folder.stage().unwrap(), Some([command; 32]));
+                    let draft = draft.filter(|_| command % 2 == 1);
+                    if draft.is_some() {
+                        fs::write(staged.path().join(DRAFT_MODEL), command.to_string()).unwrap();
+                    }
+                    folder.keep_trial(staged, new, draft, true).unwrap();
+                }
+            };
+            thread::scope(|scope| {
+                for command in 0..8 {
+                    scope.spawn(move || try_often(command));
+                }
+            });
+            assert!(folder.begin_change(old, new, ordered).unwrap());
+            assert_eq!(fs::read_to_string(folder.current().join(DRAFT_MODEL)).unwrap(), expected);
+            folder.finish_change().unwrap();
+            let left = ModelFolder::files(root.path()).unwrap();
+            assert_eq!(left, [folder.tried(new), folder.current()]);
+        }
     }
 }

@@ -48,8 +48,8 @@ pub enum Request {
     InstallDraftModel([u8; 32]),
     /// The parts are a file of a new target model. Keep it under this name, if it has this digest.
     StageFile(String, [u8; 32]),
-    /// Load the staged files in another process, and keep them if that works. Answered by an
-    /// inspection that has their fingerprints.
+    /// Load the staged files in another process, and keep them for an order if that works. Answered
+    /// by an inspection that has their fingerprints.
     TryModel,
     /// Have the ledger change to a model that these anchors have tried. Fails if any other is alive.
     ChangeModel(ModelChange, BTreeSet<AnchorId>),
@@ -75,6 +75,9 @@ pub struct ModelChange {
     /// Whether the two models have the same vocabulary. If not, finished streams are erased, since
     /// their tokens would decode to a different text.
     pub same_vocabulary: bool,
+    /// The digest of the draft model that was sent with it. With none, the present one stays if it
+    /// has the new vocabulary.
+    pub draft: Option<[u8; 32]>,
 }
 
 /// An inspection if one was asked for, or why the request failed.

@@ -178,8 +178,8 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }
-        (Some(&anchor::Error::OtherModel { own, served }), Some(folder)) => {
-            if !folder.begin_change(own, served).context("cannot change to the new model")? {
+        (Some(&anchor::Error::OtherModel { own, served, draft }), Some(folder)) => {
+            if !folder.begin_change(own, served, draft).context("cannot change to the new model")? {
                 return ended;
             }
             tracing::info!("restarting, with the cluster's new model");

@@ -130,9 +130,11 @@ impl TargetFlags {
         self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
         let files = files(Some(&self.file), self.draft_model.as_deref())?;
         check_room(sessions, files.iter().map(|(file, _)| file.as_path())).await?;
+        let mut draft = None;
         for (file, name) in files {
             println!("Sending {} to every anchor.", file.display());
             let digest = upload(sessions, &file).await?;
+            draft = draft.or((name == DRAFT_MODEL).then_some(digest));
             ask_all(sessions, Request::StageFile(name, digest)).await?;
         }
         println!("Each anchor is loading it, while the old model serves.");
@@ -143,7 +145,9 @@ impl TargetFlags {
             "the anchors compute different tokens with it; give them one release and the same settings"
         );
         let same_vocabulary = old.vocabulary == new.vocabulary;
-        Ok(ModelChange { from: old.model, to: new.model, same_vocabulary })
+        // With the present model, the draft model is installed as `draft-model` would.
+        let draft = draft.filter(|_| new.model != old.model);
+        Ok(ModelChange { from: old.model, to: new.model, same_vocabulary, draft })
     }
 }
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use lab::cluster::{Node, Role};
 use model::Token;
 use protocol::Privacy::{self, Open, Private, Trusted};
-use secrets::{Folder, Kind};
+use secrets::Folder;
 use serde_json::{Value, json};
 use stand_in::Weights;
 

@@ -1,10 +1,12 @@
 //! Tests of an operator's commands, on servers that share no files.
 #![cfg(target_os = "linux")]
 
+mod backups;
 mod certificates;
 mod files;
 mod held_reply;
 mod interrupted;
+mod keys;
 mod models;
 mod replacing;
 mod restored_pilots;

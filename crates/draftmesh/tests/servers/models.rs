@@ -475,20 +475,25 @@ async fn a_repeat_that_is_refused_for_its_draft_model_leaves_the_waiting_order_a
     assert!(!pilot.path(CURRENT_DRAFT_MODEL).exists(), "the refused draft model is installed");
 }
 
-/// Bug 589. The first command's order would now install what the second command's trial has left.
+/// Bug 589.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the first command's draft model is gone")]
-async fn a_trial_keeps_the_draft_model_of_a_command_that_has_yet_to_give_its_order() {
-    let (pilot, _) = pilot_with(&format!("--model {}", small_model())).await;
-    add_setting(&pilot, "context-tokens = 4096");
-    let _first = trial_without_order(&pilot).await;
-    let folders = pilot.path("/var/lib/draftmesh-models").read_dir().unwrap();
-    let tried = folders.map(|it| it.unwrap().path()).find(|it| it.join("new.gguf").exists());
-    // As if the first command had sent one.
-    let draft = tried.unwrap().join("draft.gguf");
-    fs::write(&draft, "draft").unwrap();
-    let _second = trial_without_order(&pilot).await;
-    assert!(draft.exists(), "the first command's draft model is gone");
+async fn a_change_installs_the_draft_model_of_its_order_whatever_other_commands_have_tried() {
+    let ((pilot, key), model) = (pilot().await, small_model());
+    let [first, second] = ["first", "second"].map(|name| {
+        // Bytes after the last tensor are never read.
+        let file = pilot.path(&format!("/{name}.gguf"));
+        fs::write(&file, [fs::read(&model).unwrap(), name.into()].concat()).unwrap();
+        format!("{model} --draft-model {}", file.display())
+    });
+    let reply = HeldReply::at(&pilot, &key).await;
+    let mut change = waiting_order(&pilot, &first).await;
+    drop(trial_without_order(&pilot).await);
+    let refusal = pilot.refusal(&format!("model {second}")).await;
+    assert!(refusal.contains("with another draft model"), "{refusal}");
+    reply.cancel(&pilot, &key).await;
+    assert!(timeout(TIMEOUT, change.wait()).await.unwrap().unwrap().success());
+    let installed = fs::read(pilot.path(CURRENT_DRAFT_MODEL)).unwrap();
+    assert!(installed.ends_with(b"first"), "the first command's draft model is gone");
 }
 
 /// Bug 586.

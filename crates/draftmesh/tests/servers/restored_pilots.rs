@@ -1,34 +1,16 @@
 //! A pilot that has grown, and whose first server is restored from an image of its time alone.
 
-use std::fs;
-use std::path::Path;
-use std::process::Command;
-
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::rig::{Server, until};
+use crate::rig::{Server, copy, pilot, until};
 use crate::stolen::{REVOKE, revoke_for};
 
 /// A server's settings and secrets, and its data.
 const WHOLE: &[&str] = &["etc", "var"];
 
-fn copy(folders: &[&str], from: &Path, to: &Path) {
-    for folder in folders {
-        _ = fs::remove_dir_all(to.join(folder));
-        let copied = Command::new("cp").arg("-a").arg(from.join(folder)).arg(to).status();
-        assert!(copied.unwrap().success());
-    }
-}
-
 async fn serving(server: &Server) -> Option<u64> {
     server.http("GET /health", "", "").await.1["anchors_serving"].as_u64()
-}
-
-async fn pilot() -> Server {
-    let mut pilot = Server::bare();
-    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
-    pilot
 }
 
 /// Takes an image of the pilot, and then adds two servers to it.

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Links, Purpose, Tcp};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use secrets::{Folder, Role};
 use serde_json::Value;
@@ -126,6 +127,16 @@ impl Server {
         }
     }
 
+    /// Does `work` while the anchor is paused, as a hypervisor does to take a snapshot.
+    pub(crate) fn while_paused(&self, work: impl FnOnce()) {
+        let anchor = self.anchor.as_ref().unwrap();
+        signal(anchor, Signal::SIGSTOP);
+        let pid = Pid::from_raw(anchor.id().unwrap() as i32);
+        waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED).unwrap();
+        work();
+        signal(anchor, Signal::SIGCONT);
+    }
+
     /// Starts `init` or `invite`, and returns it with the first command that it prints for another
     /// server.
     pub(crate) async fn begin(&self, command: &str) -> (Child, String) {
@@ -231,6 +242,24 @@ pub(crate) fn small_model() -> String {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
     let path = std::process::Command::new(script).output().unwrap().stdout;
     String::from_utf8(path).unwrap().trim().into()
+}
+
+/// Replaces each of these `folders` of one server or image with its copy from another.
+pub(crate) fn copy(folders: &[&str], from: &Path, to: &Path) {
+    for folder in folders {
+        _ = fs::remove_dir_all(to.join(folder));
+        let copied =
+            std::process::Command::new("cp").arg("-a").arg(from.join(folder)).arg(to).status();
+        assert!(copied.unwrap().success());
+    }
+}
+
+/// A server that has no standby, once its gateway serves.
+pub(crate) async fn pilot() -> Server {
+    let mut pilot = Server::bare();
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    until(async || pilot.http("GET /health", "", "").await.0 == 200).await;
+    pilot
 }
 
 /// Three servers, after `init` with `flags`, once each serves.

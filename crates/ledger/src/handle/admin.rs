@@ -80,6 +80,11 @@ impl Ledger {
         self.local.state().target.intended()
     }
 
+    /// The digest of the draft model that was ordered with the model which the cluster serves.
+    pub fn ordered_draft(&self) -> Option<[u8; 32]> {
+        self.local.state().target.draft
+    }
+
     /// A random number that changes whenever this anchor restarts.
     pub fn boot_id(&self) -> u64 {
         self.settings.seed

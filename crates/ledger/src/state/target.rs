@@ -36,6 +36,8 @@ const LONGEST_PROBATION: Duration = Duration::from_secs(10);
 pub(crate) struct Target {
     /// `None` until the first anchor has joined.
     pub model: Option<Fingerprint>,
+    /// The draft model that was ordered with it, for an anchor that has yet to make that change.
+    pub draft: Option<[u8; 32]>,
     /// The model before the latest change, until most anchors have joined with the new one.
     previous: Option<Fingerprint>,
     /// When the latest change was made, by the retention clock.
@@ -111,7 +113,7 @@ impl State {
     }
 
     /// Records an order to change the model. Returns whether the cluster serves `change.to`, or is
-    /// now changing to it.
+    /// now changing to it, and with the draft model that the order names.
     pub(super) fn order_change(
         &mut self,
         change: ModelChange,
@@ -121,7 +123,9 @@ impl State {
         if self.target.model == Some(change.from) && change.to != change.from && all_have_it {
             self.target.change.get_or_insert(change);
         }
+        let draft = self.target.change.map_or(self.target.draft, |ordered| ordered.draft);
         self.target.intended() == Some(change.to)
+            && (change.draft.is_none() || change.draft == draft)
     }
 
     /// Records the model of an anchor that is joining. Fails if the anchor may not join with it.
@@ -137,7 +141,12 @@ impl State {
             Some(served) if served == loaded.fingerprint => {}
             Some(served) if loaded.is_changeable && !(goes_back && self.has_no_streams()) => {
                 // Going back waits for the replies of the new model, like any other change.
-                let back = ModelChange { from: served, to: loaded.fingerprint, same_vocabulary };
+                let back = ModelChange {
+                    from: served,
+                    to: loaded.fingerprint,
+                    same_vocabulary,
+                    draft: None,
+                };
                 self.target.change = self.target.change.or(goes_back.then_some(back));
                 self.target.holders.remove(&join.anchor);
                 return Err(ModelRefusal::Serves(served));
@@ -193,6 +202,7 @@ impl State {
         let is_idle = self.has_no_streams();
         let change = self.target.change.take_if(|change| change.to == to && is_idle)?;
         self.switch_model(to, change.same_vocabulary);
+        self.target.draft = change.draft;
         Some(())
     }
 

@@ -54,7 +54,7 @@ impl Cluster {
         to: Fingerprint,
         same_vocabulary: bool,
     ) -> bool {
-        let change = ModelChange { from, to, same_vocabulary };
+        let change = ModelChange { from, to, same_vocabulary, draft: None };
         let tried_by = (0..3).map(AnchorId).collect();
         self.apply(Command::ChangeModel(change, tried_by)) == Outcome::ModelOrdered(true)
     }
@@ -224,7 +224,7 @@ fn with_a_new_vocabulary(anchors: u32) -> Cluster {
     let (mut cluster, all) = (Cluster::new(), Vec::from_iter(0..anchors));
     (anchors..3).for_each(|anchor| _ = cluster.change(anchor, AnchorChange::Forget));
     all.iter().for_each(|&anchor| drop(cluster.join_with(anchor, OLD)));
-    let change = ModelChange { from: OLD, to: NEW, same_vocabulary: false };
+    let change = ModelChange { from: OLD, to: NEW, same_vocabulary: false, draft: None };
     cluster.apply(Command::ChangeModel(change, all.iter().copied().map(AnchorId).collect()));
     cluster.run(3 * SECOND, &all);
     assert_eq!(cluster.state.target.model, Some(NEW));
