@@ -18,8 +18,9 @@ const KEYS: [&str; 2] = ["probe_a", "probe_b"];
 const VALUES: [&str; 2] = ["probe x", "4242"];
 const ARGUMENTS: &str = r#"{"probe_a": "probe x", "probe_b": 4242}"#;
 
-/// Why a model is offered its tools in the [fallback format](CallFormat::fallback), and not its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// Why a model is not offered its tools in a format of its own. Unless its template is broken, it gets
+/// the [fallback format](CallFormat::fallback).
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NoCallFormat {
     /// The model was probably never trained to call tools.
     #[error("the model's chat template ignores them")]
@@ -27,20 +28,24 @@ pub enum NoCallFormat {
     /// The template lists tools, so the model may have a format that the template does not show.
     #[error("the model's chat template does not write calls in a form that can be read")]
     Unreadable,
+    /// The template fails on tools without meaning to, so chats that have any are refused.
+    #[error("the model's chat template fails on them: {0}")]
+    Broken(String),
 }
 
 impl ChatTemplate {
     /// Whether the template refuses the ids that this service gives to calls.
-    pub(crate) fn refuses_long_ids(&self) -> Result<bool, Error> {
+    fn refuses_long_ids(&self) -> Result<bool, Error> {
         Ok(self.render_sample(Some(calls(&NAMES[..1], "call_0123456789abcdef")))?.is_none())
     }
 
     /// Works out the model's format for calls, or why it has none. The outer error means that the
-    /// template exceeded the sandbox's limits.
-    pub(crate) fn learn_call_format(&self) -> Result<Result<CallFormat, NoCallFormat>, Error> {
+    /// template failed on a sample.
+    pub(crate) fn learn_call_format(&mut self) -> Result<Result<CallFormat, NoCallFormat>, Error> {
         if !self.render_sample(None)?.is_some_and(|prompt| spell(&prompt).contains(DESCRIPTION)) {
             return Ok(Err(NoCallFormat::ToolsIgnored));
         }
+        self.needs_short_ids = self.refuses_long_ids()?;
         let answer = self.render_sample(Some(Message::new(Role::Assistant, ANSWER)))?;
         let answer = spell(&answer.unwrap_or_default());
         let header = answer.split(ANSWER).next().unwrap_or_default();

@@ -2,18 +2,24 @@
 //!
 //! A template may trim, cut or join a caller's text, so no check of that text can tell what it will
 //! spell in the end. Instead, every control token in the template's own source is put between two
-//! marks, and those two characters are replaced in whatever a caller sends. Only a marked spelling in
-//! the rendered prompt becomes a control token. An unmarked one, such as `<|im_end|>` in a message, is
-//! tokenized like any other text.
+//! marks, which are characters that the chat does not hold. Only a marked spelling in the rendered
+//! prompt becomes a control token. An unmarked one, such as `<|im_end|>` in a message, is tokenized
+//! like any other text.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use model::Token;
+use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
 /// Both marks are code points that Unicode reserves for a program's internal use.
 const START: char = '\u{fdd0}';
 const END: char = '\u{fdd1}';
+/// Planes in which Unicode has no characters. No request is long enough to hold them all.
+const SPARE: Range<char> = '\u{40000}'..'\u{e0000}';
 const ROLES: [&str; 4] = ["system", "user", "assistant", "tool"];
 
 /// How a vocabulary spells the tokens that only a template may write.
@@ -69,7 +75,7 @@ impl Marks {
     pub(crate) fn mark(&self, source: &str) -> String {
         let mut marked = String::new();
         self.unmarked.replace_all_with(
-            &without_marks(source),
+            &source.replace([START, END], "\u{fffd}"),
             &mut marked,
             |_, spelling, marked| {
                 *marked += &format!("{START}{spelling}{END}");
@@ -91,9 +97,12 @@ impl Marks {
     }
 
     /// Cuts what the marked template has rendered into control tokens and the text between them.
-    pub(crate) fn split(&self, rendered: &str) -> Vec<Piece> {
+    pub(crate) fn split(&self, rendered: String, spare: Option<SpareMarks>) -> Vec<Piece> {
+        let swap = |text: String| spare.map(|spare| spare.swap(&text)).unwrap_or(text);
+        let rendered = &swap(rendered);
         let text = |marked: &str| {
-            Some(marked.replace([START, END], "")).filter(|text| !text.is_empty()).map(Piece::Text)
+            let text = swap(marked.replace([START, END], ""));
+            (!text.is_empty()).then_some(Piece::Text(text))
         };
         let (mut pieces, mut done) = (Vec::new(), 0);
         for found in self.marked.find_iter(rendered) {
@@ -115,9 +124,36 @@ impl Marks {
     }
 }
 
-/// A caller's text, as a template may be given it.
-pub(crate) fn without_marks(text: &str) -> String {
-    text.replace([START, END], "\u{fffd}")
+/// The marks for a chat that holds one of the usual two.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SpareMarks([char; 2]);
+
+impl SpareMarks {
+    /// Two characters that are not in `chat`, or `None` if the usual marks will do.
+    pub(crate) fn for_chat(chat: &str) -> Result<Option<Self>, Error> {
+        if !chat.contains([START, END]) {
+            return Ok(None);
+        }
+        let taken: BTreeSet<char> = chat.chars().filter(|it| SPARE.contains(it)).collect();
+        let mut free = SPARE.filter(|it| !taken.contains(it));
+        let (start, end) = free.next().zip(free.next()).ok_or_else(|| {
+            Error::Broken("it holds too many code points that are not characters".into())
+        })?;
+        Ok(Some(Self([start, end])))
+    }
+
+    /// Exchanges these marks and the usual ones.
+    pub(crate) fn swap(self, text: &str) -> String {
+        let Self([start, end]) = self;
+        let swap = |character| match character {
+            START => start,
+            END => end,
+            _ if character == start => START,
+            _ if character == end => END,
+            _ => character,
+        };
+        text.chars().map(swap).collect()
+    }
 }
 
 /// A spelling such as `<|user|>`, as it comes out when a template builds it from a marked role.
@@ -131,5 +167,5 @@ fn finder(spellings: impl IntoIterator<Item: AsRef<[u8]>>) -> Result<AhoCorasick
     // Unlike a DFA, this takes memory in proportion to the spellings, which a model file chooses.
     let mut builder = AhoCorasick::builder();
     builder.kind(Some(AhoCorasickKind::ContiguousNFA)).match_kind(MatchKind::LeftmostLongest);
-    builder.build(spellings).map_err(|error| Error::Refused(error.to_string()))
+    builder.build(spellings).map_err(|error| Error::Broken(error.to_string()))
 }

@@ -1,17 +1,19 @@
 //! Running a template. A template is a program from a model file, and its input comes from a caller,
 //! so it is parsed and rendered only in the sandbox.
 
+use std::error::Error as _;
+use std::iter::successors;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use jiff::civil::Date;
-use minijinja::value::ValueKind;
+use minijinja::syntax::SyntaxConfig;
 use minijinja::{Environment, ErrorKind, Value};
-use model::PromptOptions;
 use regex::Regex;
 use sandbox::{Limits, Pool, Service, Stopped};
 use serde::{Deserialize, Serialize};
 
+use crate::control_tokens::SpareMarks;
 use crate::long_numbers::LongNumbers;
 use crate::{Error, python};
 
@@ -29,12 +31,56 @@ const QUICK_PROMPT_BYTES: usize = 128 << 10;
 const MAX_REASON_BYTES: usize = 200;
 
 /// A template's source, and the values that are the same for every chat.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Program {
     pub(crate) source: String,
     pub(crate) bos_token: String,
     pub(crate) eos_token: String,
 }
+
+/// What a template is to render.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Rendering {
+    /// The template's variables, as JSON.
+    pub(crate) variables: String,
+    pub(crate) numbers: LongNumbers,
+    pub(crate) spare_marks: Option<SpareMarks>,
+    /// What `strftime_now` gives.
+    pub(crate) date: Date,
+}
+
+/// Why a template gave no prompt.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Failure {
+    /// It called `raise_exception`.
+    Refused(String),
+    /// Anything else went wrong.
+    Broken(String),
+}
+
+impl From<minijinja::Error> for Failure {
+    fn from(error: minijinja::Error) -> Self {
+        let mut causes = successors(error.source(), |&cause| cause.source());
+        match causes.find_map(|cause| cause.downcast_ref::<Raised>()) {
+            Some(raised) => Self::Refused(reason(raised)),
+            None => Self::Broken(reason(error)),
+        }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused(reason) => Self::Refused(reason),
+            Failure::Broken(reason) => Self::Broken(reason),
+        }
+    }
+}
+
+/// The cause of an error that a template has raised on purpose.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Raised(String);
 
 /// Renders one [`Program`], in as many worker processes as there are calls at once.
 pub(crate) struct Jinja(Pool<Renderer>);
@@ -45,16 +91,9 @@ impl Jinja {
         Self(Pool::new(program, LIMITS, usize::MAX))
     }
 
-    pub(crate) fn render(
-        &self,
-        variables: &serde_json::Value,
-        numbers: &LongNumbers,
-        options: &PromptOptions,
-    ) -> Result<String, Error> {
-        let is_limited = options.must_be_quick;
+    pub(crate) fn render(&self, rendering: &Rendering, is_limited: bool) -> Result<String, Error> {
         let limits = if is_limited { QUICK_LIMITS } else { LIMITS };
-        let call =
-            || self.0.call(0, (variables.to_string(), numbers.clone(), options.date.0), limits);
+        let call = || self.0.call(0, rendering.clone(), limits);
         // Try once more if the worker was unavailable. It may have been killed while it was idle,
         // and the next call starts a new process.
         let answer = match call() {
@@ -64,62 +103,67 @@ impl Jinja {
         match answer {
             Err(Stopped::OutOfTime | Stopped::OutOfMemory) if is_limited => Err(Error::Slow),
             Ok(Ok(prompt)) if is_limited && prompt.len() > QUICK_PROMPT_BYTES => Err(Error::Slow),
-            answer => answer?.map_err(Error::Refused),
+            answer => Ok(answer??),
         }
     }
 }
 
 /// The service that renders chats. A program that loads models lists it in its call to `sandbox::init`.
 #[derive(Clone)]
-pub struct Renderer(Result<Environment<'static>, String>);
+pub struct Renderer {
+    program: Program,
+    environment: Result<Environment<'static>, Failure>,
+}
 
 impl Service for Renderer {
     const NAME: &str = "chat template";
     type Setup = Program;
-    /// The template's variables as JSON, their long numbers, and the date that `strftime_now` gives.
-    type Request = (String, LongNumbers, Date);
-    type Response = Result<String, String>;
+    type Request = Rendering;
+    type Response = Result<String, Failure>;
 
     fn new(program: &Program) -> Self {
-        Self(environment(program).map_err(reason))
+        Self { program: program.clone(), environment: environment(program) }
     }
 
-    fn handle(&mut self, (variables, numbers, date): Self::Request) -> Self::Response {
-        let environment = self.0.as_mut().map_err(|reason| reason.clone())?;
+    fn handle(&mut self, rendering: Rendering) -> Self::Response {
+        let Rendering { variables, numbers, spare_marks, date } = rendering;
+        let mut with_spare_marks = spare_marks.map(|it| environment(&self.program.marked_by(it)));
+        let environment = with_spare_marks.as_mut().unwrap_or(&mut self.environment);
+        let environment = environment.as_mut().map_err(|failure| failure.clone())?;
         environment.add_function("strftime_now", move |format: &str| {
             jiff::fmt::strtime::format(format, date.at(0, 0, 0, 0)).map_err(invalid)
         });
-        let variables: Value = serde_json::from_str(&variables).map_err(reason)?;
-        let template = environment.get_template(NAME).map_err(reason)?;
-        let prompt = numbers.restore(template.render(variables).map_err(reason)?);
+        let variables: Value = serde_json::from_str(&variables).map_err(invalid)?;
+        let prompt = numbers.restore(environment.get_template(NAME)?.render(variables)?);
         if prompt.len() > MAX_PROMPT_BYTES {
-            return Err(format!("the prompt would be longer than {MAX_PROMPT_BYTES} bytes"));
+            let reason = format!("the prompt would be longer than {MAX_PROMPT_BYTES} bytes");
+            return Err(Failure::Broken(reason));
         }
         Ok(prompt)
     }
 }
 
+impl Program {
+    fn marked_by(&self, spare: SpareMarks) -> Self {
+        let [source, bos_token, eos_token] =
+            [&self.source, &self.bos_token, &self.eos_token].map(|text| spare.swap(text));
+        Self { source, bos_token, eos_token }
+    }
+}
+
 /// Templates are written for the Python library `transformers`, and this imitates its environment.
-fn environment(program: &Program) -> Result<Environment<'static>, minijinja::Error> {
+fn environment(program: &Program) -> Result<Environment<'static>, Failure> {
     let mut environment = Environment::new();
-    environment.set_trim_blocks(true);
-    environment.set_lstrip_blocks(true);
-    environment.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
-    environment.set_formatter(|out, _, value| Ok(out.write_str(&python::str(value))?));
-    environment.add_function("raise_exception", |reason: String| Err::<(), _>(invalid(reason)));
-    environment.add_filter("tojson", python::tojson);
-    environment.add_filter("string", python::str);
-    // Make these tests behave as Jinja's do. minijinja's own take `none` to be iterable, and a
-    // string or a dictionary not to be a sequence.
-    let has_items = |value: &Value| {
-        use ValueKind::{Iterable, Map, Seq, String, Undefined};
-        matches!(value.kind(), Iterable | Map | Seq | String | Undefined)
-    };
-    environment.add_test("iterable", has_items);
-    environment.add_test("sequence", has_items);
-    environment.add_global("bos_token", &program.bos_token);
-    environment.add_global("eos_token", &program.eos_token);
-    environment.add_template_owned(NAME, without_generation_tags(&program.source))?;
+    environment.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
+    python::imitate(&mut environment);
+    environment.add_function("raise_exception", |reason: &Value| {
+        Err::<(), _>(invalid("it raised an exception").with_source(Raised(reason.to_string())))
+    });
+    environment.add_global("bos_token", &*program.bos_token);
+    environment.add_global("eos_token", &*program.eos_token);
+    // Jinja2 reads every kind of line end as a line feed.
+    let source = program.source.replace("\r\n", "\n").replace('\r', "\n");
+    environment.add_template_owned(NAME, without_generation_tags(&source))?;
     Ok(environment)
 }
 

@@ -20,7 +20,6 @@ use crate::control_tokens::Marks;
 pub use crate::control_tokens::{ControlTokens, Piece};
 pub use crate::jinja::Renderer;
 use crate::jinja::{Jinja, Program};
-use crate::long_numbers::LongNumbers;
 
 /// The longest real templates have about 20 kB.
 const MAX_SOURCE_BYTES: usize = 1 << 20;
@@ -28,9 +27,13 @@ const MAX_SOURCE_BYTES: usize = 1 << 20;
 /// Why a template cannot be loaded, or cannot render a chat.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// It has a mistake, or it raised an exception.
+    /// It raised an exception, as templates do for a chat of a shape that their model does not know.
+    /// This is the only failure after which the chat is tried in another shape.
     #[error("{0}")]
     Refused(String),
+    /// It has a mistake, uses something that is not supported, or would pass a limit.
+    #[error("{0}")]
+    Broken(String),
     /// It took too much time or memory.
     #[error(transparent)]
     Stopped(#[from] Stopped),
@@ -61,11 +64,11 @@ pub struct ChatTemplate {
 }
 
 impl ChatTemplate {
-    /// Fails if `source` cannot render a chat of one question, or exceeds the sandbox's limits on
-    /// any sample chat.
+    /// Fails if `source` refuses or ignores a chat of one question, breaks on a sample chat that has
+    /// no tools, or exceeds the sandbox's limits on any sample chat.
     pub fn new(source: &str, controls: &ControlTokens) -> Result<Self, Error> {
         if source.len() > MAX_SOURCE_BYTES {
-            return Err(Error::Refused(format!("it is longer than {MAX_SOURCE_BYTES} bytes")));
+            return Err(Error::Broken(format!("it is longer than {MAX_SOURCE_BYTES} bytes")));
         }
         let mut template = Self::marked(source, controls, false)?;
         if template.unmarked_control_token()?.is_some() {
@@ -73,10 +76,17 @@ impl ChatTemplate {
         }
         if let Some(token) = template.unmarked_control_token()? {
             let reason = format!("it builds the control token {token} from parts; spell it whole");
-            return Err(Error::Refused(reason));
+            return Err(Error::Broken(reason));
         }
-        template.needs_short_ids = template.refuses_long_ids()?;
-        Ok(Self { call_format: template.learn_call_format()?, ..template })
+        if template.ignores_messages()? {
+            return Err(Error::Broken("it does not write the messages into the prompt".into()));
+        }
+        // A mistake in the part for tools must not keep the model from serving other chats.
+        let call_format = match template.learn_call_format() {
+            Err(Error::Broken(reason)) => Err(NoCallFormat::Broken(reason)),
+            learnt => learnt?,
+        };
+        Ok(Self { call_format, ..template })
     }
 
     fn marked(source: &str, controls: &ControlTokens, marks_roles: bool) -> Result<Self, Error> {
@@ -107,9 +117,16 @@ impl ChatTemplate {
         Ok(self.marks.find_unmarked(&pieces).map(String::from))
     }
 
-    /// Why chats with tools get the fallback format, unless they get the model's own.
+    fn ignores_messages(&self) -> Result<bool, Error> {
+        let ask = |question| {
+            self.render_pieces(&[Message::new(Role::User, question)], &Default::default(), true)
+        };
+        Ok(ask("Hello")? == ask("Goodbye")?)
+    }
+
+    /// Why chats with tools do not get the model's own format, unless they do.
     pub fn no_call_format(&self) -> Option<NoCallFormat> {
-        self.call_format.as_ref().err().copied()
+        self.call_format.as_ref().err().cloned()
     }
 
     /// The chat as the model expects it, up to where the reply begins, and the format of that reply.
@@ -138,7 +155,13 @@ impl ChatTemplate {
         messages: &[Message],
         options: &PromptOptions,
     ) -> Result<Option<(Vec<Piece>, CallFormat)>, Error> {
-        let Ok(own) = &self.call_format else { return Ok(None) };
+        let own = match &self.call_format {
+            Ok(own) => own,
+            Err(NoCallFormat::Broken(reason)) if !options.tools.is_empty() => {
+                return Err(Error::Broken(reason.clone()));
+            }
+            Err(_) => return Ok(None),
+        };
         let rendered = match own.for_request(options) {
             Some(format) => self.try_render(messages, options, true)?.zip(Some(format)),
             None => None,
@@ -170,7 +193,7 @@ impl ChatTemplate {
         self.render_pieces(&[Message::new(Role::User, turns.join("\n\n"))], &options, true)
     }
 
-    /// `None` if the template refuses the chat. It is an error if the template has to be stopped.
+    /// `None` if the template refuses the chat. Any other failure is an error.
     fn try_render(
         &self,
         messages: &[Message],
@@ -189,10 +212,9 @@ impl ChatTemplate {
         options: &PromptOptions,
         add_generation_prompt: bool,
     ) -> Result<Vec<Piece>, Error> {
-        variables::check_arguments(messages)?;
-        let mut numbers = LongNumbers::new(messages, options.tools);
-        let variables = self.variables(messages, options, add_generation_prompt, &mut numbers);
-        Ok(self.marks.split(&self.jinja.render(&variables, &numbers, options)?))
+        let rendering = self.rendering(messages, options, add_generation_prompt)?;
+        let prompt = self.jinja.render(&rendering, options.must_be_quick)?;
+        Ok(self.marks.split(prompt, rendering.spare_marks))
     }
 }
 

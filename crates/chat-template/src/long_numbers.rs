@@ -17,7 +17,7 @@ const INDEX_DIGITS: usize = 7;
 
 /// The numbers of one chat that have been replaced by placeholders.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct LongNumbers {
+pub(crate) struct LongNumbers {
     prefix: String,
     /// Each is without its sign, which stays in front of the placeholder.
     texts: Vec<String>,

@@ -3,7 +3,8 @@
 use model::{Message, PromptOptions, Role, Tool, ToolCall};
 use serde_json::{Value, json};
 
-use crate::control_tokens::without_marks;
+use crate::control_tokens::SpareMarks;
+use crate::jinja::Rendering;
 use crate::long_numbers::LongNumbers;
 use crate::{ChatTemplate, Error};
 
@@ -14,17 +15,19 @@ const SHORT_ID_LENGTH: usize = 9;
 const MAX_ARGUMENT_VALUES: usize = 32 << 10;
 
 impl ChatTemplate {
-    /// The variables that `transformers` sets. Nothing in them can become a control token.
-    pub(crate) fn variables(
+    /// A rendering with the variables that `transformers` sets. Nothing in them can become a control
+    /// token.
+    pub(crate) fn rendering(
         &self,
         messages: &[Message],
         options: &PromptOptions,
         add_generation_prompt: bool,
-        numbers: &mut LongNumbers,
-    ) -> Value {
+    ) -> Result<Rendering, Error> {
+        check_arguments(messages)?;
+        let mut numbers = LongNumbers::new(messages, options.tools);
         let tools: Vec<_> = options.tools.iter().map(Tool::to_json).collect();
         let mut variables = json!({
-            "messages": messages.iter().map(|message| self.turn(message, numbers)).collect::<Vec<_>>(),
+            "messages": messages.iter().map(|message| self.turn(message, &mut numbers)).collect::<Vec<_>>(),
             "tools": (!tools.is_empty()).then_some(tools),
             "documents": null,
             "add_generation_prompt": add_generation_prompt,
@@ -33,11 +36,18 @@ impl ChatTemplate {
             variables["reasoning_effort"] = effort.into();
             variables["enable_thinking"] = (effort != "none").into();
         }
-        let mut variables = remove_marks(variables);
+        let spare_marks = SpareMarks::for_chat(&variables.to_string())?;
         for (index, message) in messages.iter().enumerate() {
-            variables["messages"][index]["role"] = self.marks.role(role(message.role)).into();
+            let role = self.marks.role(role(message.role));
+            let role = spare_marks.map(|spare| spare.swap(&role)).unwrap_or(role);
+            variables["messages"][index]["role"] = role.into();
         }
-        variables
+        Ok(Rendering {
+            variables: variables.to_string(),
+            numbers,
+            spare_marks,
+            date: options.date.0,
+        })
     }
 
     /// A message as templates expect it, with a call's arguments as an object.
@@ -70,7 +80,7 @@ impl ChatTemplate {
 }
 
 /// Refuses a chat whose calls' arguments would take too much memory to parse.
-pub(crate) fn check_arguments(messages: &[Message]) -> Result<(), Error> {
+fn check_arguments(messages: &[Message]) -> Result<(), Error> {
     let calls = messages.iter().flat_map(|message| &message.tool_calls);
     if calls.map(|call| count_values(&call.arguments)).sum::<usize>() > MAX_ARGUMENT_VALUES {
         return Err(Error::Refused("the arguments of its calls hold too many values".into()));
@@ -98,17 +108,6 @@ fn role(role: Role) -> &'static str {
         Role::User => "user",
         Role::Assistant => "assistant",
         Role::Tool => "tool",
-    }
-}
-
-fn remove_marks(json: Value) -> Value {
-    match json {
-        Value::String(text) => without_marks(&text).into(),
-        Value::Array(items) => items.into_iter().map(remove_marks).collect(),
-        Value::Object(members) => {
-            members.into_iter().map(|(key, it)| (without_marks(&key), remove_marks(it))).collect()
-        }
-        other => other,
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use chat_template::NoCallFormat;
 use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use model::{BatchDraftModel, DraftModel, Fingerprint, Model};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
@@ -109,12 +110,14 @@ impl Choice {
         Ok((Box::new(model), vocabulary))
     }
 
-    /// A warning for the operator, if a real model's chats with tools get the fallback format.
+    /// A warning for the operator, if a real model's chats with tools do not get its own format.
     pub fn fallback_warning(&self) -> Result<Option<String>> {
         let Some(path) = &self.model else { return Ok(None) };
         let reason = CpuTarget::no_call_format(path, &self.settings()?);
-        let warning =
-            |reason| format!("tools are offered in the fallback format, because {reason}");
+        let warning = |reason| match reason {
+            NoCallFormat::Broken(_) => format!("chats with tools are refused, because {reason}"),
+            _ => format!("tools are offered in the fallback format, because {reason}"),
+        };
         Ok(reason.with_context(|| unusable(path))?.map(warning))
     }
 

@@ -62,3 +62,16 @@ fn no_message_tool_call_or_result_changes_a_prompts_control_tokens() {
         }
     });
 }
+
+#[test]
+fn no_character_of_a_message_is_replaced() {
+    let characters = ["\u{fdd0}", "\u{fdd1}", "\u{40000}", "\u{40001}", "\u{fffd}", "</s>", "a"];
+    let templates = [PLAIN, FROM_ROLES].map(template);
+    proptest!(|(parts in prop::collection::vec(prop::sample::select(characters.to_vec()), 0..8))| {
+        let render = |template, text: &str| prompt(template, &question(text), &Default::default());
+        for template in &templates {
+            let text = parts.concat();
+            prop_assert_eq!(render(template, &text), render(template, "@").replace('@', &text));
+        }
+    });
+}

@@ -15,7 +15,7 @@ fn a_template_that_never_ends_or_fills_memory_does_not_load() {
     let error = |source: &str| ChatTemplate::new(source, &controls()).err().unwrap();
     assert!(matches!(error(SPIN), Error::Stopped(Stopped::OutOfTime)));
     assert!(matches!(error(GROW), Error::Stopped(Stopped::OutOfMemory)));
-    let only_with_tools = format!("{{% if tools %}}{SPIN}{{% endif %}}");
+    let only_with_tools = format!("{{% if tools %}}{SPIN}{{% endif %}}{PLAIN}");
     let recursion = "{% macro again() %}{{ again() }}{% endmacro %}{{ again() }}";
     let deep_syntax = format!("{{{{ 1{} }}}}", "|abs".repeat(200_000));
     for source in

@@ -33,6 +33,22 @@ fn values_are_written_as_python_writes_them() {
     }
 }
 
+/// `scripts/record-jinja` records the table.
+#[test]
+fn methods_filters_and_line_ends_give_what_they_do_in_jinja2() {
+    let mut differences = Vec::new();
+    for line in include_str!("jinja2.jsonl").lines() {
+        let (source, expected): (String, Option<String>) = serde_json::from_str(line).unwrap();
+        let loaded =
+            ChatTemplate::new(&["{{ messages[0].content }}", &source].concat(), &controls());
+        let rendered = loaded.map(|it| prompt(&it, &question(""), &Default::default()));
+        if rendered.as_ref().ok() != expected.as_ref() {
+            differences.push(format!("{source:?} gave {rendered:?}, not {expected:?}"));
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
 #[test]
 fn a_generation_block_renders_its_body() {
     let template =
@@ -53,7 +69,7 @@ fn a_model_with_a_second_template_for_tools_uses_each_as_it_stands() {
 
 #[test]
 fn the_date_is_the_requests_and_never_the_clocks() {
-    let template = template("{{ strftime_now('%d %b %Y, %A %H:%M') }}");
+    let template = template("{{ strftime_now('%d %b %Y, %A %H:%M') }}{{ messages[0].content }}");
     let options =
         PromptOptions { date: PromptDate(jiff::civil::date(2024, 7, 6)), ..Default::default() };
     assert_eq!(prompt(&template, &question(""), &options), "06 Jul 2024, Saturday 00:00");
@@ -71,6 +87,48 @@ fn a_chat_that_the_template_refuses_becomes_one_question() {
     };
     assert_eq!(render(Role::User, " a "), "<s>a<s>b");
     assert_eq!(render(Role::System, "a"), "<s>a\n\nb");
+}
+
+#[test]
+fn an_exception_is_a_refusal_wherever_it_is_raised() {
+    let template = template(&format!(
+        "{{% macro refuse() %}}{{{{ raise_exception('no') }}}}{{% endmacro %}}\
+         {{% if messages | length == 2 %}}{{{{ refuse() }}}}{{% endif %}}{PLAIN}"
+    ));
+    let chat = [Message::new(Role::User, "a"), Message::new(Role::User, "b")];
+    assert_eq!(prompt(&template, &chat, &Default::default()), "<s>user:a\n\nb</s><s>assistant:");
+}
+
+#[test]
+fn a_mistake_in_a_template_is_an_error_that_names_it_and_is_never_worked_around() {
+    let breaking_if =
+        |condition| format!("{{% if {condition} %}}{{{{ ''.shout() }}}}{{% endif %}}{PLAIN}");
+    let two_turns = [Message::new(Role::User, "a"), Message::new(Role::User, "b")];
+    let with_tools = PromptOptions { tools: &find("", "{}"), ..Default::default() };
+    for (condition, options) in
+        [("messages | length == 2", Default::default()), ("tools", with_tools)]
+    {
+        let template = template(&breaking_if(condition));
+        let error = template.render(&two_turns, &options).unwrap_err();
+        assert!(error.to_string().contains("shout"), "{error}");
+        assert_eq!(
+            prompt(&template, &question("a"), &Default::default()),
+            "<s>user:a</s><s>assistant:"
+        );
+    }
+    let error =
+        ChatTemplate::new(&breaking_if("messages | length > 1"), &controls()).err().unwrap();
+    assert!(error.to_string().contains("shout"), "{error}");
+}
+
+#[test]
+fn a_template_that_ignores_the_messages_does_not_load() {
+    for source in
+        ["", "<s>assistant:", "{% for it in messages %}{{ it.role }}{{ it.text }}{% endfor %}"]
+    {
+        let error = ChatTemplate::new(source, &controls()).err().unwrap();
+        assert!(error.to_string().contains("does not write the messages"), "{error}");
+    }
 }
 
 #[test]
