@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use aho_corasick::{AhoCorasick, MatchKind};
+use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use chat_template::{ChatTemplate, ControlTokens, Piece, with_template_for_tools};
 use gguf_rs_lib::format::MetadataValue;
 use kitoken::{Configuration, Fallback, Kitoken, Regex, Split, SplitBehavior};
@@ -24,6 +24,8 @@ pub(crate) struct ChatTokenizer {
     merges: Kitoken,
     /// The tokens that are matched whole in a text before any merging.
     user_defined: Verbatim,
+    /// The same and the control tokens, for a text whose caller may write those.
+    special: Verbatim,
     template: ChatTemplate,
     bos: Token,
     adds_bos: bool,
@@ -50,6 +52,7 @@ impl ChatTokenizer {
             template: read_template(file, &vocabulary, template)?,
             merges: merges(file, &vocabulary, pre)?,
             user_defined: Verbatim::new(&vocabulary, &[Kind::UserDefined]),
+            special: Verbatim::new(&vocabulary, &[Kind::UserDefined, Kind::Control]),
             bos: bos(file, &vocabulary),
             adds_bos: flag("add_bos_token")
                 .unwrap_or(is_sentence_piece || pre.starts_with("llama")),
@@ -58,12 +61,13 @@ impl ChatTokenizer {
         })
     }
 
-    fn encode(&self, pieces: &[Piece]) -> Vec<Token> {
+    /// The only control tokens that a piece of text can yield are those among the `verbatim`.
+    fn encode(&self, pieces: &[Piece], verbatim: &Verbatim) -> Vec<Token> {
         let mut tokens = Vec::new();
         for piece in pieces {
             match piece {
                 Piece::Control(token, _) => tokens.push(*token),
-                Piece::Text(text) => self.encode_plain(text, &mut tokens),
+                Piece::Text(text) => self.encode_piece(text, verbatim, &mut tokens),
             }
         }
         // Add the beginning-of-text token if the text is empty, or if the model expects one and the
@@ -74,12 +78,11 @@ impl ChatTokenizer {
         tokens
     }
 
-    /// Yields no control token, whatever `text` spells.
-    fn encode_plain(&self, text: &str, tokens: &mut Vec<Token>) {
+    fn encode_piece(&self, text: &str, verbatim: &Verbatim, tokens: &mut Vec<Token>) {
         let mut done = 0;
-        for found in self.user_defined.finder.find_iter(text) {
+        for found in verbatim.finder.find_iter(text) {
             self.merge(&text[done..found.start()], tokens);
-            tokens.push(self.user_defined.tokens[found.pattern()]);
+            tokens.push(verbatim.tokens[found.pattern()]);
             done = found.end();
         }
         self.merge(&text[done..], tokens);
@@ -128,11 +131,11 @@ impl Tokenizer for ChatTokenizer {
         options: &PromptOptions,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         let (pieces, format) = self.template.render(messages, options)?;
-        Ok((self.encode(&pieces), format))
+        Ok((self.encode(&pieces, &self.user_defined), format))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
-        self.encode(&[Piece::Text(text.into())])
+        self.encode(&[Piece::Text(text.into())], &self.special)
     }
 
     fn fingerprint(&self) -> Fingerprint {
@@ -171,7 +174,10 @@ fn bos(file: &Gguf, vocabulary: &Vocabulary) -> Token {
 impl Verbatim {
     fn new(vocabulary: &Vocabulary, kinds: &[Kind]) -> Self {
         let (tokens, spellings): (Vec<_>, Vec<_>) = of_kinds(vocabulary, kinds).unzip();
-        let finder = AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest).build(spellings);
+        // Unlike a DFA, this takes memory in proportion to the spellings, which a model file chooses.
+        let mut builder = AhoCorasick::builder();
+        builder.kind(Some(AhoCorasickKind::ContiguousNFA)).match_kind(MatchKind::LeftmostLongest);
+        let finder = builder.build(spellings);
         Self { finder: finder.expect("a vocabulary has few special tokens"), tokens }
     }
 }

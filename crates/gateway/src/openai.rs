@@ -18,3 +18,4 @@ mod spec;
 mod sse;
 pub(crate) mod tokenize;
 mod tools;
+mod unsupported;

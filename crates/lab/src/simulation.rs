@@ -74,7 +74,7 @@ fn run(seed: u64) -> Outcome {
 /// What `draftmesh generate` would say.
 fn generate(body: &Value) -> Reply {
     let mut model = Target::new(Weights::built_in());
-    let (chat, _) = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
+    let (chat, ..) = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
     let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0);
     let reply = model::generate(&mut model, &request.expect("the prompt is short"));
     serde_json::from_value(gateway::describe_reply(&reply, &*model.tokenizer()))

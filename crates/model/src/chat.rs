@@ -15,8 +15,8 @@ pub const DEFAULT_MAX_TOKENS: u32 = 1024;
 pub struct Chat {
     /// The conversation so far.
     pub messages: Vec<Message>,
-    /// Continue the messages' text as it stands, with no chat template.
-    pub raw: bool,
+    /// How the prompt is made.
+    pub form: PromptForm,
     /// See [`Sampling::temperature`].
     pub temperature: f32,
     /// See [`Sampling::top_k`].
@@ -25,7 +25,7 @@ pub struct Chat {
     pub top_p: f32,
     /// Fixes the text. A chat without one is given one.
     pub seed: Option<i64>,
-    /// The longest reply wanted.
+    /// The longest reply wanted. A reply also ends when the context is full.
     pub max_tokens: Option<u32>,
     /// The reply ends before the first of these.
     pub stop: Vec<String>,
@@ -53,12 +53,23 @@ pub struct Chat {
     pub must_be_quick: bool,
 }
 
+/// How a [`Chat`]'s prompt is made.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PromptForm {
+    /// The model's chat template renders the messages. No text in them becomes a control token.
+    Templated,
+    /// The caller has written the whole prompt, control tokens included, as the only message.
+    Text,
+    /// The caller has given the prompt's tokens, and there are no messages.
+    Tokens(Vec<Token>),
+}
+
 impl Chat {
     /// A chat of `messages`, with every setting at its default.
     pub fn new(messages: Vec<Message>) -> Self {
         Self {
             messages,
-            raw: false,
+            form: PromptForm::Templated,
             temperature: 1.0,
             top_k: 0,
             top_p: 1.0,
@@ -130,30 +141,37 @@ impl Chat {
         tokenizer: &dyn Tokenizer,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         grammar::source::check_length(self.json_schema.as_deref(), &self.tools)?;
-        if !self.raw {
-            let options = PromptOptions {
-                tools: &self.tools.offered,
-                must_call: self.tools.choice != ToolChoice::Auto,
-                json: self.json_schema.is_some(),
-                reasoning_effort: self.reasoning_effort.as_deref(),
-                date: self.date,
-                must_be_quick: self.must_be_quick,
-            };
-            return tokenizer.encode_prompt(&self.messages, &options);
-        }
-        let text: String = self.messages.iter().map(|message| &*message.content).collect();
-        match tokenizer.encode_text(&text) {
-            prompt if prompt.is_empty() => {
-                Err(Unservable::new("messages", "This model cannot continue an empty text."))
+        let prompt = match &self.form {
+            PromptForm::Templated if self.messages.is_empty() => {
+                return Err(Unservable::new("messages", "A chat needs at least one message."));
             }
-            prompt => Ok((prompt, ReplyFormat::default())),
+            PromptForm::Templated => {
+                let options = PromptOptions {
+                    tools: &self.tools.offered,
+                    must_call: self.tools.choice != ToolChoice::Auto,
+                    json: self.json_schema.is_some(),
+                    reasoning_effort: self.reasoning_effort.as_deref(),
+                    date: self.date,
+                    must_be_quick: self.must_be_quick,
+                };
+                return tokenizer.encode_prompt(&self.messages, &options);
+            }
+            PromptForm::Text => tokenizer
+                .encode_text(&String::from_iter(self.messages.iter().map(|it| &*it.content))),
+            PromptForm::Tokens(tokens) => tokens.clone(),
+        };
+        let size = tokenizer.vocabulary_size();
+        if prompt.is_empty() {
+            Err(Unservable::new("messages", "This model cannot continue an empty text."))
+        } else if prompt.iter().any(|token| token.0 >= size) {
+            Err(Unservable::new("messages", format!("This model's token ids are below {size}.")))
+        } else {
+            Ok((prompt, ReplyFormat::default()))
         }
     }
 
     fn check_settings(&self, tokenizer: &dyn Tokenizer) -> Result<(), Unservable> {
-        let (field, message) = if self.messages.is_empty() {
-            ("messages", "A chat needs at least one message.")
-        } else if !(self.temperature.is_finite() && self.temperature >= 0.0) {
+        let (field, message) = if !(self.temperature.is_finite() && self.temperature >= 0.0) {
             ("temperature", "temperature must be a number, 0 or more.")
         } else if !(0.0..=1.0).contains(&self.top_p) {
             ("top_p", "top_p must be from 0 to 1.")
@@ -170,23 +188,16 @@ impl Chat {
 
     fn reply_limit(&self, prompt_tokens: usize, context_tokens: usize) -> Result<u32, Unservable> {
         let room = u32::try_from(context_tokens.saturating_sub(prompt_tokens)).unwrap_or(u32::MAX);
+        if room > 0 {
+            return Ok(room.min(self.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)));
+        }
         // Begin the message with OpenAI's words, since client libraries recognise the error by
         // them.
-        let too_long = |field, advice: &str| {
-            let message = format!(
-                "This model's maximum context length is {context_tokens} tokens, and the messages \
-                 take {prompt_tokens}. {advice}"
-            );
-            Err(Unservable { exceeds_context: true, ..Unservable::new(field, message) })
-        };
-        match self.max_tokens {
-            _ if room == 0 => too_long("messages", "Shorten them to leave room for a reply."),
-            Some(wanted) if wanted > room => {
-                too_long("max_tokens", &format!("Set max_tokens to {room} or less."))
-            }
-            Some(wanted) => Ok(wanted),
-            None => Ok(room.min(DEFAULT_MAX_TOKENS)),
-        }
+        let message = format!(
+            "This model's maximum context length is {context_tokens} tokens, and the messages take \
+             {prompt_tokens}. Shorten them to leave room for a reply."
+        );
+        Err(Unservable { exceeds_context: true, ..Unservable::new("messages", message) })
     }
 }
 

@@ -28,7 +28,7 @@ pub use batch_draft::{
 };
 pub use calibration::time_passes;
 pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
-pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
+pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, PromptForm, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
 pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};

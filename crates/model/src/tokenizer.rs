@@ -113,7 +113,8 @@ pub trait Tokenizer: Vocabulary {
     }
 
     /// The tokens of a text that is to be continued as it stands, with no chat template. They begin
-    /// with whatever the model expects at the start of a text.
+    /// with whatever the model expects at the start of a text. A control token's spelling becomes that
+    /// token, so this is only for a caller who writes the whole prompt.
     fn encode_text(&self, text: &str) -> Vec<Token>;
 
     /// Equal for two tokenizers only if their tokens mean the same.

@@ -35,11 +35,10 @@ pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
 /// Answers one request. If it asks for `n` choices, the answer's own fields are the first choice's,
 /// and `choices` lists them all.
 fn answer(model: &mut dyn Model, body: &[u8], date: PromptDate) -> Result<Value, ApiError> {
-    let (chat, names) = parse_chat(body)?;
+    let (chat, names, n) = parse_chat(body)?;
     let seed = chat.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let n = serde_json::from_slice::<Value>(body).ok().and_then(|body| body["n"].as_i64());
     let mut choices = Vec::new();
-    for index in 0..n.unwrap_or(1) {
+    for index in 0..n.into() {
         let request = Chat { seed: Some(seed.wrapping_add(index)), date, ..chat.clone() }
             .prepare(&*model.tokenizer(), model.context_tokens(), 0)
             .map_err(|error| names.error_for(error.field, &error.message, error.exceeds_context))?;

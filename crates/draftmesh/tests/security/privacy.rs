@@ -42,7 +42,7 @@ async fn converse(site: &Site, key: &str, turns: &[(Value, Privacy)]) -> Vec<Exc
         let answer: Value = serde_json::from_str(&answer).unwrap();
         let choice = answer.get("choices").map_or_else(|| panic!("{answer}"), |all| &all[0]);
 
-        let (chat, _) = gateway::parse_chat(body.to_string().as_bytes()).unwrap();
+        let (chat, ..) = gateway::parse_chat(body.to_string().as_bytes()).unwrap();
         let mut text = chat.prepare(&*weights.tokenizer(), 8192, 0).unwrap().prompt;
         text.extend(serde_json::from_value::<Vec<Token>>(choice["token_ids"].clone()).unwrap());
         let reply = choice["message"]["content"].as_str().unwrap().to_owned();

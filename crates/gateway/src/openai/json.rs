@@ -1,12 +1,15 @@
 //! Reading a JSON body with serde, so that every error names the field at fault.
 
+use std::borrow::Cow;
 use std::fmt::{self, Display};
 use std::marker::PhantomData;
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
 use axum::http::StatusCode;
+use regex::bytes::Regex;
 use serde::de::value::SeqAccessDeserializer;
-use serde::de::{DeserializeOwned, SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -21,12 +24,28 @@ pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
         let message = format!("the body must be a JSON object: {error}");
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
     };
+    let body = &*without_lone_surrogates(body);
     json_shape::check(body).map_err(invalid)?;
     let rounded = schema_numbers::round_inward(body)?;
     let mut members: serde_json::Map<_, _> =
         serde_json::from_slice(rounded.as_deref().unwrap_or(body)).map_err(invalid)?;
     members.retain(|_, value| !value.is_null());
     Ok(Value::Object(members))
+}
+
+/// A client that cuts a text in UTF-16, as JavaScript does, can leave half of a character. That half
+/// becomes U+FFFD, as it would if the client had encoded the text itself.
+fn without_lone_surrogates(json: &[u8]) -> Cow<'_, [u8]> {
+    static ESCAPE: LazyLock<Regex> = LazyLock::new(|| {
+        let (pair, half) = (r"\\u(?i:d[89ab]..)\\u(?i:d[c-f]..)", r"\\u(?i:d[89a-f][0-9a-f]{2})");
+        Regex::new(&format!(r"(?-u)\\\\|{pair}|{half}")).expect("it is valid")
+    });
+    const REPLACEMENT: &[u8] = br"\ufffd";
+    let mut mended = Cow::Borrowed(json);
+    for half in ESCAPE.find_iter(json).filter(|found| found.len() == REPLACEMENT.len()) {
+        mended.to_mut()[half.range()].copy_from_slice(REPLACEMENT);
+    }
+    mended
 }
 
 /// The members of `body` that `T` names. One body is read as several types, because serde's
@@ -62,6 +81,21 @@ pub(crate) fn within<T: PartialOrd + Display>(
             Err(must_be(field, format!("from {} to {}", range.start(), range.end())))
         }
         value => Ok(value),
+    }
+}
+
+/// An integer, which a client may also write as `2.0` or `2e3`.
+#[derive(Clone, Copy)]
+pub(crate) struct Whole<T>(pub(crate) T);
+
+impl<'de, T: TryFrom<i128>> Deserialize<'de> for Whole<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let number = serde_json::Number::deserialize(deserializer)?;
+        let float = number.as_f64().unwrap_or(f64::NAN);
+        let whole = number.as_i128().or((float.fract() == 0.0).then_some(float as i128));
+        let whole =
+            whole.ok_or(Error::invalid_type(Unexpected::Float(float), &"a whole number"))?;
+        T::try_from(whole).map(Self).map_err(|_| Error::custom(format!("{number} is out of range")))
     }
 }
 
@@ -115,7 +149,7 @@ impl<'de> Deserialize<'de> for Unsupported {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match Value::deserialize(deserializer)? {
             Value::Array(items) if items.is_empty() => Ok(Self),
-            _ => Err(serde::de::Error::custom("this is not supported; leave it out")),
+            _ => Err(Error::custom("this is not supported; leave it out")),
         }
     }
 }

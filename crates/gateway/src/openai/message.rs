@@ -10,14 +10,17 @@ use super::tools::FunctionKind;
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct InputMessage {
     role: InputRole,
-    /// Only an assistant's message may have no content. Parts are joined by newlines.
+    /// Only the roles `assistant` and `function` may have no content. Parts are joined by newlines.
     content: Option<TextOr<TextPart>>,
     tool_calls: Option<Vec<InputCall>>,
     /// For the role `tool`: the call that this answers.
     tool_call_id: Option<String>,
-    #[schema(ignore, value_type = bool)]
-    #[serde(rename = "function_call")]
-    _function_call: Option<Unsupported>,
+    /// The older form of one call. The message that answers it has the role `function`.
+    function_call: Option<InputFunction>,
+    /// For the role `function`: the function that was called.
+    name: Option<String>,
+    /// What an assistant said in place of `content`.
+    refusal: Option<String>,
     #[schema(ignore, value_type = bool)]
     #[serde(rename = "audio")]
     _audio: Option<Unsupported>,
@@ -31,6 +34,7 @@ pub(crate) enum InputRole {
     User,
     Assistant,
     Tool,
+    Function,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -69,22 +73,22 @@ struct InputFunction {
 impl InputMessage {
     /// Converts the message. If a required member is missing, the error is its name.
     pub(crate) fn read(self) -> Result<Message, &'static str> {
-        let call = |InputCall { id, function: InputFunction { name, arguments }, .. }| ToolCall {
-            id,
-            name,
-            arguments,
+        let call = |id, InputFunction { name, arguments }| ToolCall { id, name, arguments };
+        let calls = self.tool_calls.into_iter().flatten().map(|it| call(it.id, it.function));
+        // The older form has no ids, so the function's name pairs a call with its result.
+        let older_call = self.function_call.map(|it| call(it.name.clone(), it));
+        let tool_call_id = match self.role {
+            InputRole::Tool => Some(self.tool_call_id.ok_or("tool_call_id")?),
+            InputRole::Function => Some(self.name.ok_or("name")?),
+            _ => self.tool_call_id,
         };
-        let tool_calls: Vec<_> = self.tool_calls.into_iter().flatten().map(call).collect();
-        let role = self.role.into();
-        let content = match self.content {
-            Some(content) => content.into_text(),
-            None if role == Role::Assistant => String::new(),
-            None => return Err("content"),
+        let content = match (self.content, &self.role) {
+            (Some(content), _) => content.into_text(),
+            (None, InputRole::Assistant | InputRole::Function) => self.refusal.unwrap_or_default(),
+            (None, _) => return Err("content"),
         };
-        if role == Role::Tool && self.tool_call_id.is_none() {
-            return Err("tool_call_id");
-        }
-        Ok(Message { role, content, tool_calls, tool_call_id: self.tool_call_id })
+        let tool_calls = calls.chain(older_call).collect();
+        Ok(Message { role: self.role.into(), content, tool_calls, tool_call_id })
     }
 }
 
@@ -94,7 +98,7 @@ impl From<InputRole> for Role {
             InputRole::System | InputRole::Developer => Self::System,
             InputRole::User => Self::User,
             InputRole::Assistant => Self::Assistant,
-            InputRole::Tool => Self::Tool,
+            InputRole::Tool | InputRole::Function => Self::Tool,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! From a parsed request to a stream. Every API opens its streams here.
 
-use model::{Chat, Message, Role};
+use model::{Chat, Message, PromptForm, Role};
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, StreamId};
 use tokio::sync::OwnedSemaphorePermit;
@@ -71,7 +71,7 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
     // A chat template writes the tools' descriptions into the system message.
     let has_system_text = chat.messages.iter().any(|message| message.role == Role::System)
         || !chat.tools.offered.is_empty();
-    if has_system_text || chat.raw {
+    if has_system_text || chat.form != PromptForm::Templated {
         let message = "the operator sets the system prompt; send no system message, and no tools";
         return Err(ApiError::invalid("messages", message));
     }

@@ -11,15 +11,21 @@ use super::{chat, json, responses};
 use crate::ApiError;
 use crate::upstream::{PackedPiece, StreamError, finish_reason};
 
-/// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it.
-pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames), ApiError> {
+/// The chat in the body of a request to any of the three APIs, read exactly as a gateway reads it, and
+/// its number of choices.
+pub fn parse_chat(body: &[u8]) -> Result<(Chat, FieldNames, u8), ApiError> {
     let body = json::parse(body)?;
-    let request = match ["messages", "input", "prompt"].map(|name| body.get(name).is_some()) {
-        [false, true, _] => responses::request::read_alone(&body)?,
-        [false, false, true] => chat::request::read_completion(&body)?,
-        _ => chat::request::read_chat(&body)?,
+    let has = |name| body.get(name).is_some();
+    let request = if has("messages") {
+        chat::request::read_chat(&body)?
+    } else if has("input") || has("instructions") {
+        responses::request::read_alone(&body)?
+    } else if has("prompt") {
+        chat::request::read_completion(&body)?
+    } else {
+        return Err(json::missing("messages"));
     };
-    Ok((request.chat, request.names))
+    Ok((request.chat, request.names, request.choices))
 }
 
 /// Reasoning, calls and log probabilities appear only if there are any. A reply that

@@ -1,53 +1,31 @@
 //! What a request for a reply asks, whichever of the three APIs it came through.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 
 use axum::http::StatusCode;
-use model::{Chat, LogitProcessors, Message, Token};
+use model::{Chat, LogitProcessors, MAX_TOP_LOGPROBS, Message, Token};
 use protocol::Privacy;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use super::json::{self, TextOr, must_be, within};
+use super::json::{self, TextOr, Whole, must_be, within};
+use super::unsupported::{IN_ANY_REQUEST, WITH_A_PENALTY, refuse};
 use crate::ApiError;
 
 const MAX_STOP_STRINGS: usize = 16;
 const MAX_STOP_BYTES: usize = 256;
 const MAX_BIASED_TOKENS: usize = 1024;
 
-/// Fields that OpenAI or vLLM support and draftmesh does not, and that would change the reply. Each
-/// is listed with the JSON values at which it changes nothing and is accepted. Any other unknown
-/// field is ignored.
-const UNSUPPORTED: &[(&str, &[&str])] = &[
-    ("best_of", &["1"]),
-    ("use_beam_search", &["false"]),
-    ("functions", &["[]"]),
-    ("function_call", &[r#""none""#, r#""auto""#]),
-    ("web_search_options", &[]),
-    ("prompt_logprobs", &[]),
-    ("min_tokens", &["0"]),
-    ("stop_token_ids", &["[]"]),
-    ("allowed_token_ids", &[]),
-    ("bad_words", &["[]"]),
-    ("include_stop_str_in_output", &["false"]),
-    ("structured_outputs", &[]),
-    ("guided_json", &[]),
-    ("guided_regex", &[]),
-    ("guided_choice", &[]),
-    ("guided_grammar", &[]),
-    ("modalities", &[r#"["text"]"#]),
-    ("audio", &[]),
-    ("echo", &["false"]),
-    ("chat_template", &[]),
-    ("chat_template_kwargs", &["{}"]),
-    ("add_generation_prompt", &["true"]),
-    ("continue_final_message", &["false"]),
-    ("truncate_prompt_tokens", &[]),
-    ("suffix", &[r#""""#]),
-    ("conversation", &[]),
-    ("truncation", &[r#""disabled""#]),
+/// The names under which servers take the reply's greatest length. If a request has several, the
+/// API's own counts, or else the first of these.
+const LENGTH_FIELDS: [&str; 6] = [
+    "max_completion_tokens",
+    "max_tokens",
+    "max_output_tokens",
+    "max_new_tokens",
+    "n_predict",
+    "num_predict",
 ];
 
 /// What all three APIs take. Other fields are refused if they would change the reply, and
@@ -65,7 +43,8 @@ pub(crate) struct CommonParams {
     #[schema(minimum = 0, maximum = 1, default = 1)]
     top_p: Option<f64>,
     /// 0 and -1 mean no limit.
-    top_k: Option<i64>,
+    #[schema(value_type = Option<i64>)]
+    top_k: Option<Whole<i64>>,
     /// Only tokens with at least this fraction of the likeliest token's probability can be drawn.
     #[schema(minimum = 0, maximum = 1, default = 0)]
     min_p: Option<f32>,
@@ -76,12 +55,18 @@ pub(crate) struct CommonParams {
     /// Penalises tokens that have appeared before. As in vLLM, that includes the prompt's.
     #[schema(minimum = 0.01, maximum = 100, default = 1)]
     repetition_penalty: Option<f32>,
+    /// llama.cpp's name for `repetition_penalty`, which overrides it.
+    #[serde(alias = "rep_pen")]
+    #[schema(minimum = 0.01, maximum = 100, default = 1)]
+    repeat_penalty: Option<f32>,
     /// From token ids to what is added to their logits, from -100 to 100.
     #[serde(default)]
     logit_bias: BTreeMap<String, f32>,
-    /// Fixes the text. If absent, one is chosen.
-    seed: Option<i64>,
-    /// The text ends before the first of these: at most 16, each of 1 to 256 bytes.
+    /// Fixes the text. If it is absent or -1, one is chosen.
+    #[schema(value_type = Option<i64>)]
+    seed: Option<Whole<i64>>,
+    /// The answer ends before the first of these: at most 16, each of up to 256 bytes. An empty one is
+    /// ignored.
     stop: Option<TextOr<String>>,
     /// Go on where the model would have ended.
     #[serde(default)]
@@ -109,6 +94,7 @@ pub(crate) enum ReasoningEffort {
     Medium,
     High,
     Xhigh,
+    Max,
 }
 
 /// The names that the client's API uses for the parts of a [`Chat`] that can be too long, for error
@@ -133,28 +119,33 @@ pub(crate) struct ChatRequest {
 }
 
 impl ChatRequest {
-    /// Adds the fields of `body` that all APIs share to those that one API has read.
+    /// Adds the fields of `body` that all APIs share to the `messages` that one API has read.
     pub(crate) fn new(
         body: &Value,
         messages: Vec<Message>,
-        max_tokens: Option<NonZeroU32>,
-        names: FieldNames,
+        mut names: FieldNames,
     ) -> Result<Self, ApiError> {
-        for (name, harmless) in UNSUPPORTED {
-            refuse(body, name, harmless)?;
-        }
+        refuse(body, IN_ANY_REQUEST)?;
         let params: CommonParams = json::read(body)?;
         let processors = params.processors()?;
+        let LogitProcessors { repetition_penalty, frequency_penalty, presence_penalty, .. } =
+            processors;
+        if (repetition_penalty, frequency_penalty, presence_penalty) != (1.0, 0.0, 0.0) {
+            refuse(body, WITH_A_PENALTY)?;
+        }
+        let length_field =
+            [names.max_tokens].into_iter().chain(LENGTH_FIELDS).find(|it| body.get(it).is_some());
+        names.max_tokens = length_field.unwrap_or(names.max_tokens);
         let level = params.privacy.map_or(Ok(Privacy::Open), |level| level.parse());
         let level = level.map_err(|_| must_be("privacy", "open, trusted or private"))?;
-        let top_k = within("top_k", params.top_k, -1..=u32::MAX.into())?;
+        let top_k = within("top_k", params.top_k.map(|it| it.0), -1..=u32::MAX.into())?;
         let chat = Chat {
             temperature: within("temperature", params.temperature, 0.0..=2.0)?.unwrap_or(1.0)
                 as f32,
             top_k: top_k.unwrap_or(0).max(0) as u32,
             top_p: within("top_p", params.top_p, 0.0..=1.0)?.unwrap_or(1.0) as f32,
-            seed: params.seed,
-            max_tokens: max_tokens.map(NonZeroU32::get),
+            seed: params.seed.map(|it| it.0).filter(|&seed| seed != -1),
+            max_tokens: length_field.map(|field| max_tokens(body, field)).transpose()?,
             stop: params.stop.map_or(Ok(Vec::new()), stop_strings)?,
             ignore_eos: params.ignore_eos,
             processors,
@@ -188,15 +179,13 @@ impl CommonParams {
                     ),
                 )
             })?;
+        let repetition = |field, penalty| within(field, penalty, 0.01..=100.0);
         Ok(LogitProcessors {
             grammar: None,
             logit_bias,
-            repetition_penalty: within(
-                "repetition_penalty",
-                self.repetition_penalty,
-                0.01..=100.0,
-            )?
-            .unwrap_or(1.0),
+            repetition_penalty: repetition("repetition_penalty", self.repetition_penalty)?
+                .or(repetition("repeat_penalty", self.repeat_penalty)?)
+                .unwrap_or(1.0),
             frequency_penalty: within("frequency_penalty", self.frequency_penalty, -2.0..=2.0)?
                 .unwrap_or(0.0),
             presence_penalty: within("presence_penalty", self.presence_penalty, -2.0..=2.0)?
@@ -242,22 +231,30 @@ impl FieldNames {
     }
 }
 
-/// Refuses the field at a dotted `path`, unless its JSON is among the `harmless`.
-pub(crate) fn refuse(body: &Value, path: &str, harmless: &[&str]) -> Result<(), ApiError> {
-    let value = path.split('.').fold(body, |value, name| &value[name]);
-    let accepted = value.is_null() || harmless.contains(&value.to_string().as_str());
-    if accepted { Ok(()) } else { Err(ApiError::unsupported(path)) }
+/// How many alternatives `field` asks for at each position.
+pub(crate) fn top_logprobs(field: &str, count: Option<Whole<u8>>) -> Result<Option<u8>, ApiError> {
+    within(field, count.map(|it| it.0), 0..=MAX_TOP_LOGPROBS)
+}
+
+/// The greatest length that `field` gives. As in llama.cpp, -1 and -2 leave only the context's limit.
+fn max_tokens(body: &Value, field: &str) -> Result<u32, ApiError> {
+    match Whole::<i128>::deserialize(&body[field]) {
+        Ok(Whole(-1 | -2)) => Ok(u32::MAX),
+        Ok(Whole(tokens @ 1..)) => Ok(tokens.try_into().unwrap_or(u32::MAX)),
+        _ => Err(must_be(field, "a whole number, 1 or more")),
+    }
 }
 
 fn stop_strings(stop: TextOr<String>) -> Result<Vec<String>, ApiError> {
     let is_list = matches!(stop, TextOr::List(_));
-    let stop = stop.into_list(String::from);
+    let mut stop = stop.into_list(String::from);
     if stop.len() > MAX_STOP_STRINGS {
         return Err(must_be("stop", format!("a string or an array of up to {MAX_STOP_STRINGS}")));
     }
-    if let Some(index) = stop.iter().position(|text| !(1..=MAX_STOP_BYTES).contains(&text.len())) {
+    if let Some(index) = stop.iter().position(|text| text.len() > MAX_STOP_BYTES) {
         let field = if is_list { format!("stop[{index}]") } else { "stop".to_owned() };
-        return Err(must_be(&field, format!("1 to {MAX_STOP_BYTES} bytes long")));
+        return Err(must_be(&field, format!("at most {MAX_STOP_BYTES} bytes long")));
     }
+    stop.retain(|text| !text.is_empty());
     Ok(stop)
 }

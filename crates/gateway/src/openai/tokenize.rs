@@ -6,13 +6,13 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use model::{Chat, Message, Role, Token};
+use model::{Chat, Message, PromptForm, Role, Token};
 use protocol::serving::{Refusal, Tokenized, TokenizerTask};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::chat::request::read_chat;
-use super::json::{self, missing};
+use super::json::{self, Whole, missing};
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
@@ -47,7 +47,7 @@ pub(crate) struct Tokens {
 pub(crate) struct DetokenizeRequest {
     model: Option<String>,
     #[schema(value_type = Vec<u32>)]
-    tokens: Vec<Token>,
+    tokens: Vec<Whole<u32>>,
 }
 
 /// The answer of `/detokenize`. It gives the same text under vLLM's name and llama.cpp's. Control
@@ -68,7 +68,9 @@ pub(crate) async fn tokenize(
     let body = json::parse(&body::read(body, &caller.permit).await?)?;
     let TokenizeRequest { model, prompt } = json::read(&body)?;
     let chat = match prompt {
-        Some(text) => Chat { raw: true, ..Chat::new(vec![Message::new(Role::User, text)]) },
+        Some(text) => {
+            Chat { form: PromptForm::Text, ..Chat::new(vec![Message::new(Role::User, text)]) }
+        }
         None if body.get("messages").is_some() => read_chat(&body)?.chat,
         None => return Err(missing("prompt")),
     };
@@ -88,6 +90,7 @@ pub(crate) async fn detokenize(
 ) -> Result<Json<Text>, ApiError> {
     let DetokenizeRequest { model, tokens } =
         json::read(&json::parse(&body::read(body, &caller.permit).await?)?)?;
+    let tokens = tokens.into_iter().map(|id| Token(id.0)).collect();
     let Tokenized { text, .. } =
         run(&gateway, &caller, model, TokenizerTask::Decode(tokens)).await?;
     Ok(Json(Text { prompt: text.clone(), content: text }))

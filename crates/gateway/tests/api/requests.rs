@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::{Chat, LogitProcessors, Message, Role, Token};
+use model::{Chat, LogitProcessors, Message, PromptForm, Role, Token};
 use protocol::Privacy;
 use protocol::serving::Refusal;
 use serde_json::{Value, json};
@@ -61,6 +61,16 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("response_format", json!({"type": "json_schema"}), ""),
         ("modalities", json!(["audio"]), ""),
         ("chat_template_kwargs", json!({"enable_thinking": false}), ""),
+        ("grammar", json!("root ::= \"yes\""), ""),
+        ("json_schema", json!({"type": "boolean"}), ""),
+        ("regex", json!("yes|no"), ""),
+        ("mirostat", json!(2), ""),
+        ("typical_p", json!(0.9), ""),
+        ("options", json!({"temperature": 0}), ""),
+        ("instructions", json!("Be brief"), ""),
+        ("n_predict", json!(0), ""),
+        ("repeat_penalty", json!(0), ""),
+        ("n", json!(1.5), ""),
         ("temperature", json!(-1), ""),
         ("top_p", json!("high"), ""),
         ("top_k", json!(-2), ""),
@@ -69,7 +79,7 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("max_completion_tokens", json!(1.5), ""),
         ("private", json!("yes"), ""),
         ("privacy", json!("secret"), ""),
-        ("stop", json!(["fine", ""]), "[1]"),
+        ("stop", json!(["fine", "x".repeat(257)]), "[1]"),
         ("stop", json!(vec!["x"; 17]), ""),
         ("stream_options", json!(true), ""),
         ("stream_options", json!({"include_usage": 1}), ".include_usage"),
@@ -145,12 +155,91 @@ async fn a_completion_continues_its_bare_prompt_and_errors_name_the_prompt() {
     let response = send(&rig, json!({"model": "default", "prompt": ["Once"]}));
     let asked = rig.hear_open().await;
     let chat = &asked.opening.chat;
-    assert_eq!((chat.raw, &*chat.messages[0].content, chat.max_tokens), (true, "Once", Some(16)));
+    assert_eq!((&chat.form, &*chat.messages[0].content), (&PromptForm::Text, "Once"));
+    assert_eq!(chat.max_tokens, Some(16));
     rig.answer(&asked, Err(Refusal::Invalid { field: "messages".into(), message: "long".into() }));
     assert_eq!(response.await.unwrap().error_param().await, (400, json!("prompt")));
 
-    for prompt in [json!(["one", "two"]), json!([1]), Value::Null] {
+    for prompt in [json!(["one", "two"]), json!([[1], [2]]), json!([]), json!([-1]), Value::Null] {
         let response = send(&rig, json!({"prompt": prompt})).await.unwrap();
         assert_eq!(response.error_param().await, (400, json!("prompt")));
+    }
+}
+
+/// The chat that a gateway reads from `body`, which gets a question unless it has a prompt.
+fn read(mut body: Value) -> Result<Chat, String> {
+    if ["messages", "prompt", "input", "instructions"].iter().all(|name| body.get(name).is_none()) {
+        body["messages"] = json!([{"role": "user", "content": "Hi"}]);
+    }
+    let parsed = draftmesh_gateway::parse_chat(body.to_string().as_bytes());
+    parsed.map(|(chat, ..)| chat).map_err(|error| json!(error.body())["error"]["param"].to_string())
+}
+
+#[test]
+fn a_request_means_the_same_however_a_client_spells_it() {
+    let turns = |call: Value, result: Value| json!({"messages": [call, result]});
+    let function = json!({"name": "f", "arguments": "{}"});
+    for (spelling, plain) in [
+        (
+            json!({"max_tokens": 2e3, "top_k": 40.0, "seed": 7.0, "n": 1.0, "best_of": 1.0}),
+            json!({"max_tokens": 2000, "top_k": 40, "seed": 7}),
+        ),
+        (
+            json!({"logprobs": true, "top_logprobs": 2.0}),
+            json!({"logprobs": true, "top_logprobs": 2}),
+        ),
+        (json!({"seed": -1, "stop": ""}), json!({})),
+        (json!({"stop": ["", "a"]}), json!({"stop": "a"})),
+        (json!({"n_predict": 5}), json!({"max_tokens": 5})),
+        (json!({"max_new_tokens": 9, "max_tokens": 5}), json!({"max_tokens": 5})),
+        (json!({"max_tokens": -1}), json!({"max_tokens": 1e30})),
+        (json!({"repeat_penalty": 1.5}), json!({"repetition_penalty": 1.5})),
+        (json!({"grammar": "", "mirostat": 0, "typical_p": 1.0, "repeat_last_n": 64}), json!({})),
+        (json!({"input": "Hi", "max_tokens": 5.0, "truncation": "auto"}), json!({"max_tokens": 5})),
+        (json!({"instructions": "Hi"}), json!({"messages": [{"role": "system", "content": "Hi"}]})),
+        (json!({"prompt": [[5.0, 6]]}), json!({"prompt": [5, 6]})),
+        (
+            json!({"messages": [{"role": "assistant", "content": null, "refusal": "No"}]}),
+            json!({"messages": [{"role": "assistant", "content": "No"}]}),
+        ),
+        (
+            turns(
+                json!({"role": "assistant", "function_call": function}),
+                json!({"role": "function", "name": "f", "content": null}),
+            ),
+            turns(
+                json!({"role": "assistant", "tool_calls": [{"id": "f", "function": function}]}),
+                json!({"role": "tool", "tool_call_id": "f", "content": ""}),
+            ),
+        ),
+    ] {
+        assert_eq!(read(spelling.clone()), Ok(read(plain).unwrap()), "{spelling}");
+    }
+    assert_eq!(read(json!({"reasoning_effort": "max"})).unwrap().reasoning_effort.unwrap(), "max");
+    assert_eq!(read(json!({"prompt": [5]})).unwrap().form, PromptForm::Tokens(vec![Token(5)]));
+}
+
+#[test]
+fn a_field_of_another_api_or_a_penaltys_window_is_refused() {
+    for (body, field) in [
+        (json!({"input": "Hi", "response_format": {"type": "json_object"}}), "response_format"),
+        (json!({"input": "Hi", "reasoning_effort": "none"}), "reasoning_effort"),
+        (json!({"prompt": "Hi", "add_special_tokens": false}), "add_special_tokens"),
+        (json!({"repeat_penalty": 1.1, "repeat_last_n": 64}), "repeat_last_n"),
+    ] {
+        assert_eq!(read(body), Err(json!(field).to_string()));
+    }
+}
+
+#[test]
+fn half_of_a_character_becomes_the_replacement_character() {
+    for (escaped, text) in [
+        (r"a\ud83d", "a\u{fffd}"),
+        (r"\uDCDA\ud83d\uD83D\uDCDA\ud83d\n", "\u{fffd}\u{fffd}📚\u{fffd}\n"),
+        (r"\\ud83d\\\ud83d", "\\ud83d\\\u{fffd}"),
+    ] {
+        let body = format!(r#"{{"prompt": "{escaped}"}}"#);
+        let (chat, ..) = draftmesh_gateway::parse_chat(body.as_bytes()).unwrap();
+        assert_eq!(chat.messages[0].content, text);
     }
 }

@@ -1,19 +1,21 @@
 //! The bodies of Chat Completions and Completions requests.
 
-use std::num::NonZeroU32;
-
-use model::{MAX_TOP_LOGPROBS, Message, Role};
+use model::{Message, PromptForm, Role, Token};
 use protocol::StreamId;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use utoipa::ToSchema;
 
 use crate::ApiError;
-use crate::openai::json::{self, TextOr, missing, must_be, within};
+use crate::openai::json::{self, Whole, missing, must_be, within};
 use crate::openai::message::InputMessage;
-use crate::openai::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, refuse};
+use crate::openai::request::{
+    ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs,
+};
 use crate::openai::spec::all_of;
 use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
+use crate::openai::unsupported::{IN_COMPLETIONS, refuse};
 
 /// The default `max_tokens` of the Completions API, as at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;
@@ -32,31 +34,34 @@ pub(crate) struct ChatParams {
     #[serde(default)]
     logprobs: bool,
     /// Also give the log probabilities of this many of the likeliest tokens at each position.
-    #[schema(maximum = 20)]
-    top_logprobs: Option<u8>,
+    #[schema(value_type = Option<u8>, maximum = 20)]
+    top_logprobs: Option<Whole<u8>>,
 }
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct CompletionParams {
-    /// One text, continued as it stands.
-    prompt: TextOr<String>,
+    /// One text or one array of token ids, continued as it stands. A text may spell control tokens.
+    prompt: Value,
     response_format: Option<ResponseFormat>,
     /// Give each token's log probability, and those of this many of the likeliest in its place.
-    #[schema(maximum = 20)]
-    logprobs: Option<u8>,
+    #[schema(value_type = Option<u8>, maximum = 20)]
+    logprobs: Option<Whole<u8>>,
 }
 
 /// How many choices a completion has, how long they may be, and what they hold besides the text.
 #[derive(Clone, Copy, Deserialize, ToSchema)]
 pub(crate) struct OutputParams {
     /// Choice `i` is the reply to the same request with `seed + i`.
-    #[schema(minimum = 1, maximum = 16, default = 1)]
-    n: Option<u8>,
+    #[schema(value_type = Option<u8>, minimum = 1, maximum = 16, default = 1)]
+    n: Option<Whole<u8>>,
+    /// The reply ends with `length` after this many tokens, or when the context is full.
     #[schema(value_type = Option<u32>, minimum = 1)]
-    max_tokens: Option<NonZeroU32>,
+    #[serde(rename = "max_tokens")]
+    _max_tokens: Option<IgnoredAny>,
     /// Overrides `max_tokens`.
     #[schema(value_type = Option<u32>, minimum = 1)]
-    max_completion_tokens: Option<NonZeroU32>,
+    #[serde(rename = "max_completion_tokens")]
+    _max_completion_tokens: Option<IgnoredAny>,
     /// Adds `token_ids` to each choice.
     #[serde(default)]
     pub(super) return_token_ids: bool,
@@ -76,6 +81,7 @@ pub(super) struct StreamParams {
 }
 
 pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
+    refuse(body, &[("prompt", &[])])?;
     let params: ChatParams = json::read(body)?;
     let messages = params.messages.into_iter().enumerate().map(|(index, message)| {
         message.read().map_err(|member| missing(&format!("messages[{index}].{member}")))
@@ -83,10 +89,11 @@ pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
     let mut request =
         read(body, "messages", messages.collect::<Result<_, _>>()?, params.response_format)?;
     let chat = &mut request.chat;
+    request.names.require_some(&chat.messages)?;
     let functions = params.tools.into_iter().map(|tool| tool.function).collect();
     chat.tools = json::read::<ToolParams>(body)?.apply(functions)?;
     chat.reasoning_effort = params.reasoning_effort.map(ReasoningEffort::name);
-    let top = within("top_logprobs", params.top_logprobs, 0..=MAX_TOP_LOGPROBS)?.unwrap_or(0);
+    let top = top_logprobs("top_logprobs", params.top_logprobs)?.unwrap_or(0);
     if top > 0 && !params.logprobs {
         return Err(must_be("logprobs", "true if `top_logprobs` is set"));
     }
@@ -95,20 +102,29 @@ pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
 }
 
 pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
-    refuse(body, "tools", &["[]"])?;
-    let is_text =
-        |prompt: &Value| prompt.is_string() || prompt[0].is_string() && prompt.get(1).is_none();
-    if !is_text(&body["prompt"]) {
-        return Err(must_be("prompt", "one string"));
-    }
+    refuse(body, &[("tools messages", &["[]"]), ("add_special_tokens add_bos_token", &["true"])])?;
     let params: CompletionParams = json::read(body)?;
-    let messages = vec![Message::new(Role::User, params.prompt.into_list(String::from).concat())];
+    let (form, messages) = prompt(&params.prompt)
+        .ok_or_else(|| must_be("prompt", "one string, or one array of token ids"))?;
     let mut request = read(body, "prompt", messages, params.response_format)?;
     let chat = &mut request.chat;
-    chat.raw = true;
+    chat.form = form;
     chat.max_tokens = chat.max_tokens.or(Some(DEFAULT_COMPLETION_TOKENS));
-    chat.logprobs = within("logprobs", params.logprobs, 0..=MAX_TOP_LOGPROBS)?;
+    chat.logprobs = top_logprobs("logprobs", params.logprobs)?;
     Ok(request)
+}
+
+/// A completion's prompt, which may also come as a batch of one.
+fn prompt(given: &Value) -> Option<(PromptForm, Vec<Message>)> {
+    let one = match given.as_array().map(Vec::as_slice) {
+        Some([only]) if !only.is_number() => only,
+        _ => given,
+    };
+    if let Some(text) = one.as_str() {
+        return Some((PromptForm::Text, vec![Message::new(Role::User, text)]));
+    }
+    let ids = Vec::<Whole<u32>>::deserialize(one).ok().filter(|ids| !ids.is_empty())?;
+    Some((PromptForm::Tokens(ids.into_iter().map(|id| Token(id.0)).collect()), Vec::new()))
 }
 
 fn read(
@@ -117,14 +133,11 @@ fn read(
     messages: Vec<Message>,
     format: Option<ResponseFormat>,
 ) -> Result<ChatRequest, ApiError> {
-    refuse(body, "previous_response_id", &[])?;
-    let OutputParams { n, max_tokens, max_completion_tokens: newer, return_token_origins, .. } =
-        json::read(body)?;
-    let length_field = if newer.is_some() { "max_completion_tokens" } else { "max_tokens" };
-    let names = FieldNames { messages: field, max_tokens: length_field };
-    names.require_some(&messages)?;
-    let mut request = ChatRequest::new(body, messages, newer.or(max_tokens), names)?;
-    request.choices = within("n", n, 1..=StreamId::MAX_CHOICES)?.unwrap_or(1);
+    refuse(body, IN_COMPLETIONS)?;
+    let OutputParams { n, return_token_origins, .. } = json::read(body)?;
+    let names = FieldNames { messages: field, max_tokens: "max_completion_tokens" };
+    let mut request = ChatRequest::new(body, messages, names)?;
+    request.choices = within("n", n.map(|it| it.0), 1..=StreamId::MAX_CHOICES)?.unwrap_or(1);
     request.chat.origins = return_token_origins;
     request.chat.json_schema = format.map_or(Ok(None), |it| it.json_schema("response_format"))?;
     Ok(request)

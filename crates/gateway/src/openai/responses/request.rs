@@ -1,39 +1,44 @@
 //! The body of a request for a response.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 
-use model::{MAX_TOP_LOGPROBS, Message, Role, ToolCall};
+use model::{Message, Role, ToolCall};
 use protocol::Privacy;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::stored::StoredSettings;
 use crate::ApiError;
-use crate::openai::json::{self, TextOr, missing, must_be, within};
+use crate::openai::json::{self, TextOr, Whole, missing, must_be};
 use crate::openai::memory_estimate::ReplySize;
 use crate::openai::message::{InputRole, TextPart};
-use crate::openai::request::{ChatRequest, CommonParams, FieldNames, ReasoningEffort, refuse};
+use crate::openai::request::{
+    ChatRequest, CommonParams, FieldNames, ReasoningEffort, top_logprobs,
+};
 use crate::openai::spec::all_of;
 use crate::openai::tools::{Function, ResponseFormat, ToolParams};
+use crate::openai::unsupported::{IN_RESPONSES, refuse};
 
 const NAMES: FieldNames = FieldNames { messages: "input", max_tokens: "max_output_tokens" };
 /// The most pairs in `metadata`, as at OpenAI.
 const MAX_METADATA: usize = 16;
-const MAX_METADATA_BYTES: usize = 64 + 512;
+const MAX_METADATA_CHARACTERS: usize = 64 + 512;
 
 all_of!(ResponseRequest: CommonParams, ToolParams, ResponseParams);
 
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct ResponseParams {
-    input: TextOr<InputItem>,
+    /// It may be left out if there are `instructions` or a `previous_response_id`.
+    input: Option<TextOr<InputItem>>,
     /// A system message, put first. A later turn does not inherit it.
     instructions: Option<String>,
     /// Puts that response's input and output before this input.
     previous_response_id: Option<String>,
     #[schema(value_type = Option<u32>, minimum = 1)]
-    max_output_tokens: Option<NonZeroU32>,
+    #[serde(rename = "max_output_tokens")]
+    _max_output_tokens: Option<IgnoredAny>,
     #[serde(default)]
     tools: Vec<Function>,
     text: Option<TextParams>,
@@ -41,9 +46,9 @@ pub(crate) struct ResponseParams {
     /// `message.output_text.logprobs` asks for log probabilities. Other entries are ignored.
     #[serde(default)]
     include: Vec<String>,
-    #[schema(maximum = 20)]
-    top_logprobs: Option<u8>,
-    /// Run to the end whether or not anyone reads.
+    #[schema(value_type = Option<u8>, maximum = 20)]
+    top_logprobs: Option<Whole<u8>>,
+    /// Answer at once, and leave the response to be fetched.
     #[serde(default)]
     background: bool,
     /// If false, the response is erased once it has been sent.
@@ -136,13 +141,12 @@ pub(super) fn add_conversation(
     messages: Vec<Message>,
     privacy: Privacy,
 ) -> Result<(), ApiError> {
-    NAMES.require_some(&messages)?;
     if settings.store {
         settings.input = messages.clone();
     }
     request.chat.messages.extend(messages);
     request.privacy = request.privacy.max(privacy);
-    Ok(())
+    NAMES.require_some(&request.chat.messages)
 }
 
 /// Adds a message to the conversation. The Responses API lists tool calls as separate items, but
@@ -163,17 +167,14 @@ pub(super) fn call_message(call: ToolCall) -> Message {
 impl ResponseParams {
     /// The settings, and the input that the caller must turn into messages.
     fn read(body: &Value) -> Result<(Self, Vec<Input>), ApiError> {
-        refuse(body, "prompt", &[])?;
-        refuse(body, "n", &["1"])?;
-        refuse(body, "max_tool_calls", &[])?;
+        refuse(body, IN_RESPONSES)?;
         let mut params: Self = json::read(body)?;
         let question = |text| InputItem {
             role: Some(InputRole::User),
             content: Some(TextOr::Text(text)),
             ..InputItem::default()
         };
-        let items =
-            std::mem::replace(&mut params.input, TextOr::List(Vec::new())).into_list(question);
+        let items = params.input.take().map(|input| input.into_list(question)).unwrap_or_default();
         let mut inputs =
             Vec::from_iter(params.previous_response_id.clone().map(Input::PreviousResponse));
         for (index, item) in items.into_iter().enumerate() {
@@ -193,23 +194,26 @@ impl ResponseParams {
         if background && !store {
             return Err(must_be("store", "true for a background response"));
         }
-        let is_long =
-            |(key, value): (&String, &String)| key.len() + value.len() > MAX_METADATA_BYTES;
+        let is_long = |(key, value): (&String, &String)| {
+            key.chars().chain(value.chars()).count() > MAX_METADATA_CHARACTERS
+        };
         if self.metadata.len() > MAX_METADATA || self.metadata.iter().any(is_long) {
             return Err(must_be(
                 "metadata",
-                format!("at most {MAX_METADATA} pairs, of {MAX_METADATA_BYTES} bytes each"),
+                format!(
+                    "at most {MAX_METADATA} pairs, of {MAX_METADATA_CHARACTERS} characters each"
+                ),
             ));
         }
         let system =
             self.instructions.iter().map(|text| Message::new(Role::System, text)).collect();
-        let mut request = ChatRequest::new(body, system, self.max_output_tokens, NAMES)?;
+        let mut request = ChatRequest::new(body, system, NAMES)?;
         let (echo, chat) = (self.echo(body).to_string(), &mut request.chat);
         chat.tools = json::read::<ToolParams>(body)?.apply(self.tools)?;
         let format = self.text.and_then(|text| text.format);
         chat.json_schema = format.map_or(Ok(None), |format| format.json_schema("text.format"))?;
         chat.reasoning_effort = self.reasoning.and_then(|it| it.effort).map(ReasoningEffort::name);
-        let top = within("top_logprobs", self.top_logprobs, 0..=MAX_TOP_LOGPROBS)?.unwrap_or(0);
+        let top = top_logprobs("top_logprobs", self.top_logprobs)?.unwrap_or(0);
         let included = self.include.iter().any(|it| it == "message.output_text.logprobs");
         chat.logprobs = (included || top > 0).then_some(top);
         let (stop, privacy) = (chat.stop.clone(), request.privacy);
@@ -260,7 +264,7 @@ impl InputItem {
                 arguments: self.arguments.ok_or("arguments")?,
             }),
             ItemKind::FunctionCallOutput => Message {
-                tool_call_id: Some(self.call_id.ok_or("call_id")?),
+                tool_call_id: Some(self.call_id.or(self.name).ok_or("call_id")?),
                 ..Message::new(Role::Tool, self.output.ok_or("output")?.into_text())
             },
             ItemKind::Reasoning => return Ok(None),

@@ -1,0 +1,91 @@
+//! The fields of other servers' requests that would change the reply, and that draftmesh does not
+//! honour. Any other unknown field is ignored.
+
+use serde_json::Value;
+
+use crate::ApiError;
+
+/// Fields' names, and the JSON values at which those fields change nothing and are accepted.
+pub(super) type Fields = &'static [(&'static str, &'static [&'static str])];
+
+const NEVER: &[&str] = &[];
+const EMPTY: &[&str] = &[r#""""#, "[]", "{}"];
+const FALSE: &[&str] = &["false"];
+const TRUE: &[&str] = &["true"];
+const ZERO: &[&str] = &["0"];
+const ONE: &[&str] = &["1"];
+const NO_LIMIT: &[&str] = &["0", "-1"];
+
+/// They come from OpenAI, vLLM, llama.cpp, SGLang, TGI, Ollama, OpenRouter and KoboldCpp. A setting
+/// that only tunes one of these, as `mirostat_tau` does, changes nothing by itself and is left out.
+pub(super) const IN_ANY_REQUEST: Fields = &[
+    // Constraints on the reply.
+    ("grammar ebnf regex json_schema structural_tag structured_outputs format", EMPTY),
+    ("guided_json guided_regex guided_choice guided_grammar guided_whitespace_pattern", EMPTY),
+    ("allowed_token_ids bad_words banned_tokens banned_strings custom_token_bans", EMPTY),
+    // Sampling.
+    ("best_of num_beams length_penalty guidance_scale", ONE),
+    ("typical_p typical tfs_z tfs encoder_repetition_penalty", ONE),
+    ("mirostat mirostat_mode dynatemp_range dry_multiplier xtc_probability", ZERO),
+    ("top_a smoothing_factor no_repeat_ngram_size epsilon_cutoff eta_cutoff penalty_alpha", ZERO),
+    ("min_keep", &["0", "1"]),
+    ("top_n_sigma nsigma adaptive_target", NO_LIMIT),
+    ("use_beam_search dynamic_temperature watermark ban_eos_token", FALSE),
+    ("do_sample", TRUE),
+    ("samplers sampler_order logits_processors custom_logit_processor", EMPTY),
+    ("options sampling_params parameters vllm_xargs lora lora_path", EMPTY),
+    // The reply's length and end.
+    ("min_tokens min_new_tokens min_length n_indent", ZERO),
+    ("t_max_predict_ms", NO_LIMIT),
+    ("stop_token_ids stop_sequences stop_sequence stopping_strings stop_regex", EMPTY),
+    ("include_stop_str_in_output no_stop_trim", FALSE),
+    // The prompt.
+    ("chat_template chat_template_kwargs template system system_prompt documents", EMPTY),
+    ("add_generation_prompt", TRUE),
+    ("continue_final_message raw", FALSE),
+    ("truncate_prompt_tokens truncate prompt_embeds conversation", NEVER),
+    ("suffix input_prefix input_suffix images image_data", EMPTY),
+    // Reasoning.
+    (
+        "think thinking enable_thinking thinking_budget thinking_token_budget reasoning_budget",
+        NEVER,
+    ),
+    // What the reply holds.
+    ("echo return_tokens_as_token_ids post_sampling_probs", FALSE),
+    ("skip_special_tokens", TRUE),
+    ("prompt_logprobs", NEVER),
+    ("n_probs", ZERO),
+    ("modalities", &[r#"["text"]"#, "[]"]),
+    ("audio web_search_options moderation", NEVER),
+    ("functions", EMPTY),
+    ("function_call", &[r#""none""#, r#""auto""#]),
+];
+
+/// What only the Responses API has.
+pub(super) const IN_COMPLETIONS: Fields =
+    &[("previous_response_id instructions input text reasoning", EMPTY)];
+
+/// What only the other two APIs have, and OpenAI's stored prompts.
+pub(super) const IN_RESPONSES: Fields = &[
+    ("messages prompt reasoning_effort", NEVER),
+    ("response_format", &[r#"{"type": "text"}"#]),
+    ("logprobs", FALSE),
+    ("n", ONE),
+];
+
+/// The window of a penalty. Here it is always the whole text.
+pub(super) const WITH_A_PENALTY: Fields =
+    &[("repeat_last_n", &["-1"]), ("repetition_penalty_range rep_pen_range", ZERO)];
+
+/// Refuses the first of `fields` that `body` gives a value that is not harmless.
+pub(super) fn refuse(body: &Value, fields: Fields) -> Result<(), ApiError> {
+    for (names, harmless) in fields {
+        for (name, value) in names.split(' ').filter_map(|name| Some((name, body.get(name)?))) {
+            let mut harmless = harmless.iter().filter_map(|json| json.parse::<Value>().ok());
+            if !harmless.any(|it| it == *value || it.is_number() && it.as_f64() == value.as_f64()) {
+                return Err(ApiError::unsupported(name));
+            }
+        }
+    }
+    Ok(())
+}
