@@ -19,7 +19,8 @@ fn generate(template: &str, flags: &[&str], questions: &[&str]) -> Output {
     let child = command.spawn().unwrap();
     for question in questions {
         let messages = serde_json::json!([{"role": "user", "content": question}]);
-        let body = serde_json::json!({"messages": messages, "max_tokens": 1});
+        let body =
+            serde_json::json!({"messages": messages, "max_tokens": 1, "seed": 1, "logprobs": true});
         writeln!(child.stdin.as_ref().unwrap(), "{body}").unwrap();
     }
     child.wait_with_output().unwrap()
@@ -37,7 +38,8 @@ fn a_template_that_never_ends_is_an_error_at_start_up() {
 #[test]
 fn a_chat_is_rendered_with_todays_date_unless_another_is_given() {
     // The error that the template raises is the only way to see the prompt from outside.
-    let template = "{{ raise_exception(strftime_now('%F')) if messages[0].content == 'When?' }}Hi";
+    let template = "{{ raise_exception(strftime_now('%F')) if messages[0].content == 'When?' }}\
+                    {{ messages[0].content }}";
     let error = |flags: &[&str]| {
         let reply: Value =
             serde_json::from_slice(&generate(template, flags, &["When?"]).stdout).unwrap();
@@ -47,4 +49,17 @@ fn a_chat_is_rendered_with_todays_date_unless_another_is_given() {
     let today = || model::PromptDate::today().0.to_string();
     let (before, message, after) = (today(), error(&[]), today());
     assert!(message.contains(&before) || message.contains(&after), "{message}");
+}
+
+#[test]
+fn a_template_that_notepad_has_saved_gives_the_same_prompt() {
+    let template = "{% for it in messages %}\n<|im_start|>{{ it.role }}\n{{ it.content }}<|im_end|>\n\
+                    {% endfor %}\n<|im_start|>assistant\n\n";
+    let reply = |template: &str| {
+        let output = generate(template, &[], &["Name a fruit."]);
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["logprobs"].take()
+    };
+    let plain = reply(template);
+    assert!(plain.is_object());
+    assert_eq!(reply(&format!("\u{feff}{}", template.replace('\n', "\r\n"))), plain);
 }

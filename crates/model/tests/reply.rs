@@ -23,7 +23,7 @@ fn a_reply_may_fill_the_context_but_not_overflow_it() {
     assert_eq!(limit(None, 5), Ok(1));
     assert_eq!(limit(None, 4), Err("messages"));
     assert_eq!(limit(Some(6), 10), Ok(6));
-    assert_eq!(limit(Some(7), 10), Err("max_tokens"));
+    assert_eq!(limit(Some(7), 10), Ok(6));
     assert_eq!(limit(Some(0), 10), Err("max_tokens"));
 }
 

@@ -92,7 +92,10 @@ fn a_file_with_no_chat_template_drafts_as_it_is_and_serves_with_one_that_is_give
     let model = with("Q: {{ messages[0].content }}").unwrap();
     let (tokenizer, chat) = (model.tokenizer(), Chat::new(vec![Message::new(Role::User, "the")]));
     assert_eq!(tokenizer.encode_chat(&chat.messages), tokenizer.encode_text("Q: the"));
-    assert_ne!(model.weights_fingerprint(), with("A").unwrap().weights_fingerprint());
+    assert_ne!(
+        model.weights_fingerprint(),
+        with("A: {{ messages[0].content }}").unwrap().weights_fingerprint()
+    );
 }
 
 #[test]

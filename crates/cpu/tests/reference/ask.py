@@ -33,20 +33,20 @@ def digests(model, texts, chats):
         size = llama_cpp.llama_token_to_piece(vocabulary, token, buffer, 1024, 0, with_controls)
         return buffer.raw[:size]
 
-    def tokens(text, with_controls):
+    def tokens(text):
         # A text has at least one token, even for a model that does not open each with BOS.
-        found = model.tokenize(text.encode(), special=with_controls) or [model.token_bos()]
+        found = model.tokenize(text.encode(), special=True) or [model.token_bos()]
         return np.array(found, "<u4").tobytes()
 
     pieces = (piece(token) for token in range(model.n_vocab()))
     yield blake3(b"".join(len(it).to_bytes(4, "little") + it for it in pieces)).digest()
     for text in texts:
-        yield blake3(tokens(text, with_controls=False)).digest()
+        yield blake3(tokens(text)).digest()
     template = Template(model.metadata["tokenizer.chat_template"])
     eos = piece(model.token_eos(), with_controls=True).decode()
     for messages in chats:
         text = template.render(messages=messages, eos_token=eos, add_generation_prompt=True)
-        yield blake3(tokens(text, with_controls=True)).digest()
+        yield blake3(tokens(text)).digest()
 
 
 def main():

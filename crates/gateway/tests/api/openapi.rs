@@ -148,7 +148,7 @@ impl SpecChecker {
                       else { json!({"type": "function", "name": name, "parameters": object}) }],
             "response_format": {"type": "json_schema", "json_schema": {"name": name, "schema": object}},
             "text": {"format": {"type": "json_object"}}, "reasoning_effort": "low",
-            "reasoning": {"effort": "low"}, "previous_response_id": null,
+            "reasoning": {"effort": "low"}, "previous_response_id": null, "repeat_penalty": 1.1,
         });
         let parts = self.document["components"]["schemas"][schema]["allOf"].as_array().unwrap();
         let fields = parts.iter().flat_map(|part| part["properties"].as_object().unwrap().keys());

@@ -1,6 +1,7 @@
 //! A report as one web page, which needs no other file and no network. The layout is in
 //! `page.html`, and this file chooses what its charts show.
 
+use minijinja::value::Serde;
 use minijinja::{Environment, UndefinedBehavior, context};
 
 use super::chart::{Figure, Line, LineChart, bars};
@@ -28,16 +29,16 @@ impl Report {
         let section = |comparison: &Comparison| {
             let charts = [spread, time_spent, throughput, windows].map(|draw| draw(comparison));
             context! {
-                point => comparison,
+                point => Serde(comparison),
                 about => comparison.point.to_string(),
                 verdict => comparison.verdict(),
                 text => comparison.to_string(),
-                charts,
+                charts => Serde(charts),
             }
         };
         let values = context! {
             style => include_str!("page.css"),
-            sweeps => sweeps(&self.points),
+            sweeps => Serde(sweeps(&self.points)),
             sections => self.points.iter().map(section).collect::<Vec<_>>(),
         };
         let mut templates = Environment::new();
