@@ -146,7 +146,7 @@ struct File {
 impl File {
     /// Checks the names in every table, so that a typo shows on the first machine to read it.
     fn read(path: &Path, program: &Command) -> Result<Self> {
-        let text = crate::read_text(path).with_context(|| {
+        let text = text_file::read(path).with_context(|| {
             format!("cannot read {}; check --config or DRAFTMESH_CONFIG", path.display())
         })?;
         let tables = toml::from_str(&text).with_context(|| {

@@ -6,7 +6,6 @@ pub mod models;
 pub mod scraping;
 pub mod shared_memory;
 pub mod stop;
-mod text;
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::path::PathBuf;
@@ -17,7 +16,6 @@ use clap::Parser;
 use sandbox::Entry;
 
 use crate::config::Config;
-pub use crate::text::read_text;
 
 /// The exit code for settings that cannot be read, which is the one that clap uses. It tells a
 /// supervisor that restarting will not help.

@@ -1,6 +1,5 @@
 //! Which model a subcommand runs, the stand-in or a real one.
 
-use std::fs::read_to_string;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -124,7 +123,7 @@ impl Choice {
     /// The text of the chat template that replaces the model's own, if there is one.
     pub fn read_template(&self) -> Result<Option<String>> {
         let read = |file: &PathBuf| {
-            read_to_string(file)
+            text_file::read(file)
                 .with_context(|| format!("cannot read --chat-template {}", file.display()))
         };
         let known = self.template_text.clone().map(Ok);
@@ -162,8 +161,8 @@ fn instructions(name: &str) -> Result<InstructionSet, String> {
 /// The stand-in model that `--corpus` describes, or else the built-in one.
 pub fn weights(corpus: Option<&Path>) -> Result<Arc<Weights>> {
     let Some(path) = corpus else { return Ok(Weights::built_in()) };
-    let corpus =
-        read_to_string(path).with_context(|| format!("cannot read --corpus {}", path.display()))?;
+    let corpus = text_file::read(path)
+        .with_context(|| format!("cannot read --corpus {}", path.display()))?;
     Weights::from_corpus(&corpus).map_err(|error| anyhow!("cannot use --corpus: {error}"))
 }
 

@@ -45,10 +45,10 @@ impl Cost {
         if let Some(cost) = Self::named(name) {
             return Ok(cost);
         }
-        let profile = std::fs::read_to_string(name).with_context(|| {
+        let profile = text_file::read(name).with_context(|| {
             format!("--cost {name} is not reference, fast, compute-bound, free or a file")
         })?;
-        serde_json::from_str(&profile).with_context(|| format!("cannot use --cost {name}"))
+        text_file::parse_json(&profile).with_context(|| format!("cannot use --cost {name}"))
     }
 
     /// Whether it charges nothing.

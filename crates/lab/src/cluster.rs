@@ -88,7 +88,7 @@ impl Cluster {
     /// A cluster that is already running, here or elsewhere. It can be read, but not stopped.
     pub fn attach(manifest_path: &Path) -> Result<Self> {
         cli::raise_file_limit();
-        let manifest = serde_json::from_str(&fs::read_to_string(manifest_path)?)?;
+        let manifest = serde_json::from_str(&text_file::read(manifest_path)?)?;
         Ok(Self {
             manifest,
             manifest_path: manifest_path.into(),

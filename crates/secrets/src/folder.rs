@@ -322,7 +322,7 @@ impl Folder {
 
     fn read(&self, name: &str) -> Result<String, Error> {
         let path = self.0.join(name);
-        fs::read_to_string(&path).map_err(|reason| Error::Read(path, reason))
+        text_file::read(&path).map_err(|reason| Error::Read(path, reason))
     }
 
     /// A gateway runs as another user than the anchor, so that it cannot read the anchor's key. It
@@ -353,7 +353,7 @@ impl Authority {
     /// Reads what [`save`](Self::save) wrote.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text =
-            fs::read_to_string(path).map_err(|reason| Error::NoAuthority(path.into(), reason))?;
+            text_file::read(path).map_err(|reason| Error::NoAuthority(path.into(), reason))?;
         serde_json::from_str(&text)
             .map_err(|reason| Error::Damaged(path.into(), reason.to_string()))
     }

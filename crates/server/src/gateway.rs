@@ -1,6 +1,5 @@
 //! `draftmesh gateway`: the OpenAI API, in front of the anchors.
 
-use std::fs::read_to_string;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
@@ -137,7 +136,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
 impl Flags {
     fn certificate(&self, clusters: Acceptor) -> Result<Option<Acceptor>> {
         let files = self.certificate.iter().chain(&self.certificate_key).map(|path| {
-            read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+            text_file::read(path).with_context(|| format!("cannot read {}", path.display()))
         });
         let pem = files.collect::<Result<Vec<_>>>().context("cannot use --certificate")?.join("\n");
         let acceptor = self.certificate.is_some().then(|| clusters.preferring(&pem)).transpose();

@@ -19,13 +19,18 @@ pub(crate) struct Flags {
     date: Option<jiff::civil::Date>,
 }
 
-/// Answers each request's body on standard input with one line: its reply, or an error.
+/// Answers each request's body on standard input with one line: its reply, or an error. Blank lines
+/// are skipped.
 pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
     let mut model = flags.choice.load(None)?.model;
     let mut output = io::stdout().lock();
-    for body in io::stdin().lock().split(b'\n') {
+    for body in text_file::decode(io::stdin().lock()).split(b'\n') {
+        let body = body?;
+        if body.trim_ascii().is_empty() {
+            continue;
+        }
         let date = flags.date.map_or_else(PromptDate::today, PromptDate);
-        let line = answer(&mut *model, &body?, date).unwrap_or_else(|error| json!(error.body()));
+        let line = answer(&mut *model, &body, date).unwrap_or_else(|error| json!(error.body()));
         writeln!(output, "{line}")?;
         output.flush()?;
     }

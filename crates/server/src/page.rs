@@ -32,7 +32,7 @@ impl Flags {
         let language = |path: &PathBuf| {
             let tag = path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
             let text =
-                cli::read_text(path).with_context(|| format!("cannot read {}", path.display()))?;
+                text_file::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             let texts = serde_json::from_str(&text);
             Ok((
                 tag,

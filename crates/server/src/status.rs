@@ -45,7 +45,7 @@ impl Flags {
     fn url_and_key(&self) -> Result<(String, String)> {
         let (url, key) = if let Some(file) = &self.operator_key_file {
             let unreadable = || format!("--operator-key-file: cannot read {}", file.display());
-            (USUAL_URL.into(), fs::read_to_string(file).with_context(unreadable)?)
+            (USUAL_URL.into(), text_file::read(file).with_context(unreadable)?)
         } else if let Some(key) = &self.operator_key {
             (USUAL_URL.into(), key.clone())
         } else {

@@ -78,7 +78,7 @@ impl Scenario {
 
     fn fleet(self, options: &Options) -> Result<Value> {
         if let Some(path) = &options.fleet {
-            let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+            let read = || anyhow::Ok(text_file::read(path)?.parse()?);
             return read().with_context(|| format!("--fleet: cannot use {path}"));
         }
         let fleet = match self {

@@ -41,7 +41,7 @@ impl Flags {
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let mut report = Report::default();
     for path in &flags.from {
-        let read = || anyhow::Ok(serde_json::from_str(&fs::read_to_string(path)?)?);
+        let read = || anyhow::Ok(serde_json::from_str(&text_file::read(path)?)?);
         report.merge(read().with_context(|| format!("--from: cannot read {}", path.display()))?);
     }
     // The files are opened now, so that a wrong path is reported before a long run and not after

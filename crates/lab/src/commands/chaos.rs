@@ -140,7 +140,7 @@ impl Local {
         let used = data.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!used, "--data: {} is not empty; remove it, or choose another", data.display());
         eprintln!("Seed {seed}, in {}", data.display());
-        let fleet = self.fleet.map_or(Ok(cluster::FLEET_600.into()), fs::read_to_string);
+        let fleet = self.fleet.map_or(Ok(cluster::FLEET_600.into()), text_file::read);
         let kinds = if self.faults.is_empty() { Kind::value_variants() } else { &self.faults };
         let mut cluster = cluster::Settings {
             seed,
@@ -171,7 +171,7 @@ impl Local {
 async fn send_load(remote: Remote) -> Result<()> {
     let Remote { urls, api_keys, history, duration, load, seed, anchors, grace, retention, .. } =
         remote;
-    let authority = remote.authority.map(fs::read_to_string).transpose();
+    let authority = remote.authority.map(text_file::read).transpose();
     let authority = authority.context("--authority")?;
     let tls = authority.as_deref().map(Connector::new).transpose().context("--authority")?;
     let scheme = if tls.is_some() { "https://" } else { "http://" };
@@ -179,7 +179,7 @@ async fn send_load(remote: Remote) -> Result<()> {
         urls.iter().all(|url| url.starts_with(scheme)),
         "--urls: begin each with https:// and give --authority, or each with http://"
     );
-    let api_keys = fs::read_to_string(api_keys).context("--api-keys")?;
+    let api_keys = text_file::read(api_keys).context("--api-keys")?;
     let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
     ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
     let (grace, retention) = (grace.as_millis() as u64, retention.as_millis() as u64);

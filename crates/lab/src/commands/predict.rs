@@ -130,7 +130,7 @@ impl Flags {
 
     fn questions(&self) -> Result<Vec<String>> {
         let Some(path) = &self.questions else { return Ok(prediction::usual_questions()) };
-        let text = cli::read_text(path).context("cannot read --questions")?;
+        let text = text_file::read(path).context("cannot read --questions")?;
         let lines = text.lines().filter(|line| !line.trim().is_empty());
         let questions: Vec<_> = lines.take(MOST_QUESTIONS).map(String::from).collect();
         ensure!(!questions.is_empty(), "--questions is empty");

@@ -80,8 +80,7 @@ impl Flags {
                  --draft-model, and real peers are started"
             ),
             Some(path) => Some(
-                std::fs::read_to_string(path)
-                    .with_context(|| format!("--fleet: cannot read {path}"))?,
+                text_file::read(path).with_context(|| format!("--fleet: cannot read {path}"))?,
             ),
         };
         let has_real_peers = self.draft_model.is_some() && self.fleet.is_none();

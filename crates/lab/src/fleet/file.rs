@@ -121,13 +121,13 @@ pub enum Cover {
 impl Fleet {
     /// Reads and checks a fleet file.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let read = || Self::parse(&std::fs::read_to_string(path)?);
+        let read = || Self::parse(&text_file::read(path)?);
         read().with_context(|| format!("cannot use the fleet file {}", path.display()))
     }
 
     /// Parses and checks the text of a fleet file.
     pub fn parse(json: &str) -> anyhow::Result<Self> {
-        let fleet: Self = serde_json::from_str(json)?;
+        let fleet: Self = text_file::parse_json(json)?;
         ensure!(fleet.churn_per_minute >= 0.0, "churn_per_minute must not be negative");
         for class in &fleet.peers {
             class.check().with_context(|| format!("in the class {:?}", class.name))?;

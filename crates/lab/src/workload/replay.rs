@@ -4,7 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use csv::{Position, ReaderBuilder, StringRecord, Trim};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -28,21 +29,34 @@ pub(super) struct Row {
 pub struct Replay(Arc<[Row]>);
 
 impl Replay {
-    /// Reads a CSV file with a heading and three columns: arrival time (a date or seconds), prompt
-    /// tokens and reply tokens. The `seed` picks the row to start from.
+    /// Reads a CSV file with three columns: arrival time (a date or seconds), prompt tokens and reply
+    /// tokens. It may have a heading. The `seed` picks the row to start from.
     ///
     /// A real service's rate drifts over an hour. So the time is scaled by the mean rate of the
     /// `requests` that a run will use, and not by that of the whole file.
     pub fn read(path: &Path, seed: u64, requests: usize) -> Result<Self> {
-        let read = || Self::parse(&std::fs::read_to_string(path)?, seed, requests);
+        let read = || Self::parse(&text_file::read(path)?, seed, requests);
         read().with_context(|| format!("cannot replay {}", path.display()))
     }
 
     fn parse(csv: &str, seed: u64, requests: usize) -> Result<Self> {
         let (mut rows, mut previous) = (Vec::new(), None);
-        for (number, line) in (1..).zip(csv.lines()).skip(1) {
+        let mut reader = ReaderBuilder::new();
+        reader.has_headers(false).flexible(true).trim(Trim::All);
+        let mut may_be_heading = true;
+        for record in reader.from_reader(csv.as_bytes()).into_records() {
+            let record = record?;
+            if record.iter().all(str::is_empty) {
+                continue;
+            }
+            let number = record.position().map_or(0, Position::line);
+            let cells = cells(&record).with_context(|| format!("line {number}"))?;
+            let is_name = |cell: &&str| cell.starts_with(char::is_alphabetic);
+            if std::mem::take(&mut may_be_heading) && cells.iter().all(is_name) {
+                continue;
+            }
             let (arrival, prompt, reply) =
-                fields(line).with_context(|| format!("line {number}"))?;
+                fields(cells).with_context(|| format!("line {number}"))?;
             let gap = arrival - previous.replace(arrival).unwrap_or(arrival);
             ensure!(gap >= 0.0, "line {number} is earlier than the line before it");
             rows.push(Row {
@@ -65,14 +79,30 @@ impl Replay {
     }
 }
 
-fn fields(line: &str) -> Result<(f64, usize, usize)> {
-    let fields: Vec<_> = line.split(',').map(str::trim).collect();
-    let [arrival, prompt, reply] = fields[..] else { anyhow::bail!("it needs three columns") };
-    let seconds = match arrival.parse() {
-        Ok(seconds) => seconds,
-        Err(_) => humantime::parse_rfc3339_weak(arrival)?.duration_since(UNIX_EPOCH)?.as_secs_f64(),
+/// A row's three cells. A spreadsheet may write empty ones after them.
+fn cells(record: &StringRecord) -> Result<[&str; 3]> {
+    match &Vec::from_iter(record)[..] {
+        [arrival, prompt, reply, rest @ ..] if rest.concat().is_empty() => {
+            Ok([arrival, prompt, reply])
+        }
+        _ => {
+            bail!("it needs three columns, separated by commas: time, prompt tokens, reply tokens")
+        }
+    }
+}
+
+fn fields([arrival, prompt, reply]: [&str; 3]) -> Result<(f64, usize, usize)> {
+    let date = || humantime::parse_rfc3339_weak(arrival).ok()?.duration_since(UNIX_EPOCH).ok();
+    let seconds = arrival.parse().ok().filter(|seconds: &f64| seconds.is_finite());
+    let seconds = seconds.or_else(|| Some(date()?.as_secs_f64())).with_context(|| {
+        format!("{arrival:?} is neither seconds nor a time such as 2024-01-31 10:00:00.5")
+    })?;
+    // Some programs write a count as 100.0. Any other point may be one that groups thousands.
+    let tokens = |cell: &str| {
+        let digits = cell.strip_suffix(".0").unwrap_or(cell);
+        digits.parse().ok().with_context(|| format!("{cell:?} is not a whole number of tokens"))
     };
-    Ok((seconds, prompt.parse()?, reply.parse()?))
+    Ok((seconds, tokens(prompt)?, tokens(reply)?))
 }
 
 #[cfg(test)]
@@ -98,5 +128,30 @@ mod tests {
         let second = workload.request(first + 1);
         assert_eq!(second.chat.max_tokens, Some(20));
         assert!(second.prompt_tokens.abs_diff(LONGEST_PROMPT) <= 2);
+    }
+
+    #[test]
+    fn a_trace_gives_the_same_rows_however_a_spreadsheet_has_saved_it() {
+        let rows = |csv| Replay::parse(csv, 1, 2).unwrap().0;
+        for csv in [
+            "0,100,10\n1,200,20",
+            "\"time\",\"prompt, in tokens\",\"reply\"\n\"0\",\"100\",\"10\"\n\"1\",\"200\",\"20\"\n",
+            "\ntime, prompt, reply,\n,,,\n0, 100.0, 10,\n\n1, 200, 20,\n,,,\n",
+        ] {
+            assert_eq!(rows(csv), rows("time,prompt,reply\n0,100,10\n1,200,20\n"), "{csv}");
+        }
+    }
+
+    #[test]
+    fn a_row_that_cannot_be_read_is_named_with_its_cause() {
+        for (csv, expected) in [
+            ("time;prompt;reply\n0;100;10", "line 1: it needs three columns, separated by commas"),
+            ("0,100,10\n1,1.200,20", "line 2: \"1.200\" is not a whole number"),
+            ("0,100,ten\n1,200,20", "line 1: \"ten\" is not a whole number"),
+            ("01/02/2024,100,10", "line 1: \"01/02/2024\" is neither seconds nor a time"),
+        ] {
+            let error = format!("{:#}", Replay::parse(csv, 1, 2).unwrap_err());
+            assert!(error.starts_with(expected), "{error}");
+        }
     }
 }

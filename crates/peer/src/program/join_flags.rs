@@ -40,7 +40,7 @@ impl JoinFlags {
     /// The join token, from wherever it was given.
     pub fn token(&self) -> anyhow::Result<String> {
         let token = match &self.join_token_file {
-            Some(path) => cli::read_text(path)
+            Some(path) => text_file::read(path)
                 .with_context(|| format!("cannot read --join-token-file {}", path.display()))?,
             None => self.join_token.clone().context(
                 "no join token: pass --join-token or --join-token-file, or set DRAFTMESH_JOIN_TOKEN",

@@ -106,7 +106,7 @@ impl Installation {
     }
 
     pub(super) fn read_settings(&self) -> Result<Table> {
-        let text = cli::read_text(&self.file(SETTINGS));
+        let text = text_file::read(self.file(SETTINGS));
         Ok(text.context("this server is not set up; `draftmesh init` founds a cluster")?.parse()?)
     }
 
