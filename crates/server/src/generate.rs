@@ -19,13 +19,18 @@ pub(crate) struct Flags {
     date: Option<jiff::civil::Date>,
 }
 
-/// Answers each request's body on standard input with one line: its reply, or an error.
+/// Answers each request's body on standard input with one line: its reply, or an error. Blank lines
+/// are skipped.
 pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
     let mut model = flags.choice.load(None)?.model;
     let mut output = io::stdout().lock();
-    for body in io::stdin().lock().split(b'\n') {
+    for body in text_file::decode(io::stdin().lock()).split(b'\n') {
+        let body = body?;
+        if body.trim_ascii().is_empty() {
+            continue;
+        }
         let date = flags.date.map_or_else(PromptDate::today, PromptDate);
-        let line = answer(&mut *model, &body?, date).unwrap_or_else(|error| json!(error.body()));
+        let line = answer(&mut *model, &body, date).unwrap_or_else(|error| json!(error.body()));
         writeln!(output, "{line}")?;
         output.flush()?;
     }
@@ -35,11 +40,10 @@ pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
 /// Answers one request. If it asks for `n` choices, the answer's own fields are the first choice's,
 /// and `choices` lists them all.
 fn answer(model: &mut dyn Model, body: &[u8], date: PromptDate) -> Result<Value, ApiError> {
-    let (chat, names) = parse_chat(body)?;
+    let (chat, names, n) = parse_chat(body)?;
     let seed = chat.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let n = serde_json::from_slice::<Value>(body).ok().and_then(|body| body["n"].as_i64());
     let mut choices = Vec::new();
-    for index in 0..n.unwrap_or(1) {
+    for index in 0..n.into() {
         let request = Chat { seed: Some(seed.wrapping_add(index)), date, ..chat.clone() }
             .prepare(&*model.tokenizer(), model.context_tokens(), 0)
             .map_err(|error| names.error_for(error.field, &error.message, error.exceeds_context))?;
