@@ -1,7 +1,6 @@
 //! The ids of anchors, streams, callers and jobs, and other small typed numbers.
 
 use std::fmt;
-use std::num::NonZeroU32;
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
@@ -24,11 +23,6 @@ macro_rules! id {
 id! {
     /// An anchor, as the operator numbered it.
     AnchorId(u32), "anchor-{}"
-}
-
-id! {
-    /// One run of one gateway, from its start until it exits.
-    GatewayId(u64), "{:016x}"
 }
 
 id! {
@@ -69,11 +63,6 @@ id! {
 }
 
 id! {
-    /// One client connection's reading of a stream.
-    ReaderId(u64), "{:016x}"
-}
-
-id! {
     /// One peer's work on one text. It means nothing beyond that peer's connection.
     JobId(u64), "{}"
 }
@@ -81,18 +70,6 @@ id! {
 id! {
     /// A place in a sequence of tokens: the number of tokens before it.
     Position(u32), "{}"
-}
-
-impl GatewayId {
-    /// `machine` is a digest of the running kernel that holds the gateway's lock, and `run` is random.
-    pub fn new(machine: Option<NonZeroU32>, run: u32) -> Self {
-        Self(u64::from(machine.map_or(0, NonZeroU32::get)) << 32 | u64::from(run))
-    }
-
-    /// Where it can be seen whether this gateway has exited. `None` if it holds no lock.
-    pub fn machine(self) -> Option<NonZeroU32> {
-        NonZeroU32::new((self.0 >> 32) as u32)
-    }
 }
 
 impl StreamId {

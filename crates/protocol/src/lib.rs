@@ -20,8 +20,8 @@ pub mod serving;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
-    AccountId, Address, AnchorId, CallerId, ChatId, ClusterId, Epoch, GatewayId, JobId,
-    JoinTokenId, Position, ReaderId, StreamId,
+    AccountId, Address, AnchorId, CallerId, ChatId, ClusterId, Epoch, JobId, JoinTokenId, Position,
+    StreamId,
 };
 pub use load::{LoadReport, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream, StandbyStream};

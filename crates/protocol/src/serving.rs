@@ -4,6 +4,7 @@
 //! any anchor. Each message can be repeated without harm.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -16,15 +17,14 @@ use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
-use crate::{
-    AccountId, Address, AnchorId, CallerId, Epoch, GatewayId, Position, Privacy, ReaderId, StreamId,
-};
+use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a box would only add an allocation to each `Open`")]
 pub enum FromGateway {
-    /// Start a stream, or find it if it has been started. Answered by [`ToGateway::Answer`].
+    /// Start every choice of a completion, or find them if they have been started. Answered by
+    /// [`ToGateway::Opened`].
     Open {
         /// Comes back with the answer.
         request_id: u64,
@@ -37,18 +37,12 @@ pub enum FromGateway {
         stream: StreamId,
         /// The first token wanted, counted from the start of the reply.
         from: Position,
+        /// As in its [`Opened`].
+        key: Option<SealKey>,
     },
-    /// As `Follow`, but if the stream has been [abandoned](End::Abandoned), run it again. A gateway
-    /// sends this only for a client that has been connected since before the stream was abandoned.
-    Revive {
-        /// The stream.
-        stream: StreamId,
-        /// The first token wanted, counted from the start of the reply.
-        from: Position,
-    },
-    /// Stop sending a stream's tokens. If no one follows it for a while, it is abandoned.
+    /// Stop sending a stream's tokens. The stream runs on.
     Unfollow(StreamId),
-    /// End a stream that no client can come back to.
+    /// End a stream that no client can come back to. There is no answer.
     Cancel(StreamId),
     /// Finds, cancels or erases a stream, and never starts one. The [`ToGateway::Answer`] says what
     /// the ledger holds once that is committed: [`Refusal::Erased`] if it holds nothing.
@@ -62,9 +56,8 @@ pub enum FromGateway {
         stream: StreamId,
         /// What to do.
         action: StreamAction,
-        /// Who asks, so that the ledger can refuse a revoked key. `None` if the gateway acts for
-        /// itself, to erase a stream that was not to be stored.
-        caller: Option<CallerId>,
+        /// Who asks, so that the ledger can refuse a revoked key.
+        caller: CallerId,
     },
     /// Run the tokenizer. Answered by [`ToGateway::Tokenized`].
     Tokenize {
@@ -115,6 +108,8 @@ pub enum FromGateway {
         stream: StreamId,
         /// The first token wanted, counted from the start of the reply.
         from: Position,
+        /// As in its [`Opened`].
+        key: Option<SealKey>,
     },
     /// Undo a `Backup`.
     EndBackup(StreamId),
@@ -125,34 +120,6 @@ pub enum FromGateway {
         /// How long it needed for the last of them.
         took: Duration,
     },
-    /// The first message on every link. It names the holder of the streams that are opened and
-    /// followed through that link. It is sent again if the gateway takes a new id.
-    Hello {
-        /// The gateway's id.
-        gateway: GatewayId,
-        /// Which of its connections this link is for. Each has one link at a time.
-        connection: usize,
-        /// As in [`Ticks`](Self::Ticks).
-        ticks: u64,
-    },
-    /// The part of a [`ToGateway::Abandoned`] that no client of this gateway waits for.
-    Release(Vec<(StreamId, Epoch)>),
-    /// The part of a [`ToGateway::Neighbours`] whose processes have ended.
-    Exited(Vec<Exit>),
-    /// A count that grows while the gateway is linked, and is sent on every link whenever it does.
-    /// It shows an anchor that a copy of this process has fallen behind, or runs beside it.
-    Ticks(u64),
-}
-
-/// What a node on its machine can see of a gateway whose process has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Exit {
-    /// The gateway whose lock is free.
-    pub gateway: GatewayId,
-    /// Whether it is known to have had a link to a serving anchor when it last ran.
-    pub was_linked: bool,
-    /// The last count that it reached, as in [`FromGateway::Ticks`], if that is known.
-    pub ticks: Option<u64>,
 }
 
 /// Work for an anchor's tokenizer.
@@ -185,44 +152,32 @@ pub enum StreamAction {
     /// End it and forget it, with the other [choices](StreamId::choice) of its completion. An `Open`
     /// that is still on its way will not start any of them.
     Erase,
-    /// Note that it is not to be stored, and that it must be kept while this reader is present.
-    Attach(ReaderId),
-    /// Note that a reader of an unstored stream is done. Its `Attach` is ignored if it comes later.
-    Detach {
-        /// As in the `Attach`.
-        reader: ReaderId,
-        /// How far it got.
-        sent: Sent,
-    },
-    /// Note that a client of this gateway is about to read its tokens. If it is unfinished, it is then not
-    /// given up before that gateway has been asked. The reader is as in [`OpenStream::reader`].
-    Hold(GatewayId, Option<ReaderId>),
 }
 
-/// What a reader of an unstored stream had been sent when it was done.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sent {
-    /// Its client left, or was refused, before the [`StreamAction::Attach`] had been answered. So it may be
-    /// older than any other reader.
-    Nothing,
-    /// Its client was still there when it had been attached, and has the grace period to return.
-    Part,
-    /// The whole reply, so the stream can be erased.
-    Everything,
+/// A secret that a sealed reply cannot be read without.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealKey(pub [u8; 32]);
+
+impl fmt::Debug for SealKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SealKey(..)")
+    }
 }
 
-/// A caller's request for a stream.
+/// A caller's request for a completion, which has one stream for each choice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct OpenStream {
-    /// Derived from the caller and its idempotency key if it gave one; otherwise random.
+    /// The first [choice](StreamId::choice). It is derived from the caller and its idempotency key if
+    /// it gave one, and is otherwise random.
     pub stream: StreamId,
     /// Who asks.
     pub caller: CallerId,
     /// The account whose fair share the stream uses.
     pub account: AccountId,
-    /// The most streams that the account may have running, this one included.
+    /// The most streams that the account may have running, these included.
     pub at_once: Option<NonZeroU32>,
-    /// How many [choices](StreamId::choice) its completion has, this one included.
+    /// How many choices to make. All of them are admitted, or none. Each has the seed of the one
+    /// before it, plus one.
     pub choices: u8,
     /// The name of the model that they ask for, unless any model will do.
     pub model: Option<String>,
@@ -237,11 +192,9 @@ pub struct OpenStream {
     /// Only find the stream, and never start it. Set if the caller has already seen part of the
     /// reply, or is over its quota for new streams.
     pub resuming: bool,
-    /// Run it to its end even if no one follows it.
-    pub background: bool,
-    /// The reader that will be [attached](StreamAction::Attach), if the stream is not to be stored and its
-    /// client can come back for it.
-    pub reader: Option<ReaderId>,
+    /// Set if the reply is not to be stored. The ledger mixes this with a digest of the request to make
+    /// the [key](Opened::key), seals the reply with that when it ends, and then forgets both.
+    pub seal: Option<SealKey>,
     /// Data that a gateway will need to describe the stream later. The ledger stores it without
     /// reading it.
     pub label: Bytes,
@@ -262,8 +215,7 @@ impl OpenStream {
             operator_prompt: false,
             privacy: Privacy::Open,
             resuming: false,
-            background: false,
-            reader: None,
+            seal: None,
             label: Bytes::new(),
         }
     }
@@ -274,7 +226,14 @@ impl OpenStream {
 pub enum ToGateway {
     /// The anchor's status. It is the first message, and is sent again whenever it changes.
     Status(Status),
-    /// The answer to an `Open` or an `Act`.
+    /// The answer to an `Open`.
+    Opened {
+        /// As in the request.
+        request_id: u64,
+        /// Every choice, in order.
+        outcome: Result<Vec<Opened>, Refusal>,
+    },
+    /// The answer to an `Act`, or the refusal of any request by an anchor that is too busy for it.
     Answer {
         /// As in the request.
         request_id: u64,
@@ -293,7 +252,7 @@ pub enum ToGateway {
         /// What the tokenizer made of it.
         outcome: Result<Tokenized, Refusal>,
     },
-    /// A followed stream is not in the ledger: it has been erased.
+    /// A followed stream has been erased or has expired, or the follower does not have its key.
     Gone(StreamId),
     /// The answer to a `GetReport`.
     Report {
@@ -335,29 +294,6 @@ pub enum ToGateway {
         /// What the ledger said, if it could be reached.
         outcome: Result<ChangeCount, Refusal>,
     },
-    /// Abandoned streams that this gateway has opened or followed, with their last epochs. This is
-    /// repeated until the gateway has released each of them, or had it revived.
-    Abandoned(Vec<(StreamId, Epoch)>),
-    /// Other gateways on this gateway's machine that have not been seen to exit.
-    Neighbours(Vec<GatewayId>),
-    /// Another process has this gateway's id, since a virtual machine was copied while it ran.
-    /// The gateway is to take a new one.
-    Copied {
-        /// The id that both have.
-        gateway: GatewayId,
-        /// A number that the other process is not told.
-        nonce: u64,
-    },
-    /// What the ledger has heard under this gateway's id. If that is more than the gateway has said,
-    /// another process has said it, and this is to be taken as [`Copied`](Self::Copied).
-    Heard {
-        /// The id.
-        gateway: GatewayId,
-        /// The highest count of [`FromGateway::Ticks`] on each connection.
-        ticks: BTreeMap<usize, u64>,
-        /// A number that no other process is told.
-        nonce: u64,
-    },
 }
 
 /// How an anchor is doing.
@@ -367,8 +303,6 @@ pub struct Status {
     pub anchor: AnchorId,
     /// A random number that changes whenever it restarts.
     pub boot_id: u64,
-    /// How long it lets a stream run with no reader.
-    pub grace: Duration,
     /// The name of the model that it serves.
     pub model: String,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.
@@ -400,17 +334,17 @@ pub struct Opened {
     pub committed: Position,
     /// The stream has ended, so no more tokens will be committed.
     pub ended: bool,
-    /// It has been [abandoned](End::Abandoned) and may yet be revived, so it has not ended.
-    pub abandoned: bool,
-    /// It is abandoned, and the gateway whose `Open` or `Hold` this answers had asked for it before that.
-    pub held_by_asker: bool,
     /// The level that the ledger applied. It is stricter than the request's if an earlier turn of
     /// the chat was.
     pub privacy: Privacy,
     /// How to find reasoning and tool calls in its text.
     pub format: ReplyFormat,
-    /// As in the [`OpenStream`].
+    /// As in the [`OpenStream`]. In the answer to an `Act`, it is empty if the stream is sealed.
     pub label: Bytes,
+    /// The reply is not stored, and only a repeat of its request can read it.
+    pub sealed: bool,
+    /// What a `Follow` of a sealed stream must supply. Only the answer to an `Open` has it.
+    pub key: Option<SealKey>,
 }
 
 /// Why there is no stream.
@@ -524,14 +458,11 @@ pub struct PieceLogprobs {
 pub enum End {
     /// The reply is complete.
     Finished(Finish, DraftCounts),
-    /// It was cancelled, and the reply is not complete.
+    /// It was cancelled, or no anchor could give it a token for a whole retention period. The reply is
+    /// not complete.
     Cancelled,
     /// Every anchor that ran it crashed, so it is not run again.
     Deadly,
-    /// No gateway followed it for the grace period, and the reply is not complete. This is the only
-    /// end that can be undone, by [`FromGateway::Revive`]. It becomes `Cancelled` once no gateway can
-    /// have a client for it.
-    Abandoned,
 }
 
 /// Statistics of a stream's drafts, counted only on the anchor that finished it.
