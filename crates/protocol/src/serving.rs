@@ -58,6 +58,8 @@ pub enum FromGateway {
         action: StreamAction,
         /// Who asks, so that the ledger can refuse a revoked key.
         caller: CallerId,
+        /// As in the [`OpenStream`], if the caller may be repeating the request of a sealed stream.
+        seal: Option<SealKey>,
     },
     /// Run the tokenizer. Answered by [`ToGateway::Tokenized`].
     Tokenize {
@@ -192,8 +194,8 @@ pub struct OpenStream {
     /// Only find the stream, and never start it. Set if the caller has already seen part of the
     /// reply, or is over its quota for new streams.
     pub resuming: bool,
-    /// Set if the reply is not to be stored. The ledger mixes this with a digest of the request to make
-    /// the [key](Opened::key), seals the reply with that when it ends, and then forgets both.
+    /// Set if the reply is not to be stored. The ledger seals the reply with this key when it ends, and
+    /// then forgets the key.
     pub seal: Option<SealKey>,
     /// Data that a gateway will need to describe the stream later. The ledger stores it without
     /// reading it.
@@ -305,6 +307,8 @@ pub struct Status {
     pub boot_id: u64,
     /// The name of the model that it serves.
     pub model: String,
+    /// The length of that model's context.
+    pub context_tokens: u32,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.
     pub serving: bool,
     /// No anchor has room for even a short request from a caller who has nothing running.
@@ -339,11 +343,11 @@ pub struct Opened {
     pub privacy: Privacy,
     /// How to find reasoning and tool calls in its text.
     pub format: ReplyFormat,
-    /// As in the [`OpenStream`]. In the answer to an `Act`, it is empty if the stream is sealed.
+    /// As in the [`OpenStream`]. It is empty if the stream is sealed, and the asker lacks its key.
     pub label: Bytes,
     /// The reply is not stored, and only a repeat of its request can read it.
     pub sealed: bool,
-    /// What a `Follow` of a sealed stream must supply. Only the answer to an `Open` has it.
+    /// What a `Follow` of a sealed stream must supply. It is set only for an asker that has shown it.
     pub key: Option<SealKey>,
 }
 
