@@ -1,6 +1,5 @@
 //! Serves gateways: opens their streams, and delivers what has been committed.
 
-mod copies;
 mod fair_queue;
 mod request_tokenizer;
 mod window;
@@ -10,22 +9,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use ledger::{Committed, Follower, Ledger, LinkEnd, Lookup, StreamRequest, Updates};
-use link::{Link, Links, Sender};
-use model::Tokenizer;
+use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
+use link::{Link, Sender};
+use protocol::AnchorId;
 use protocol::cluster::Membership;
 use protocol::integrity::Checked;
 use protocol::keys::Grants;
 use protocol::page::Page;
 use protocol::report::Report;
-use protocol::serving::{Delivery, FromGateway, Piece, Refusal, Status, ToGateway};
-use protocol::{AnchorId, GatewayId};
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-pub use self::copies::GatewayLinks;
-use self::copies::ListedLink;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
 use crate::main_loop::StatusClient;
@@ -35,10 +31,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a gateway is told that its request is still in the tokenizer. It is well within the
 /// time after which a gateway would ask a second anchor.
 const SAY_WORKING_EVERY: Duration = Duration::from_millis(100);
-/// How often the ledger's record of what a gateway holds is brought up to date.
-const REVIEW_HOLDS_EVERY: Duration = Duration::from_millis(250);
-/// The most abandoned streams that a gateway is asked about at once.
-const MAX_ABANDONED: usize = 4096;
+/// How often a lone anchor looks for a change of its membership.
+const REVIEW_MEMBERSHIP_EVERY: Duration = Duration::from_millis(250);
 /// The most requests of one gateway that may await their answers.
 const MAX_UNANSWERED: usize = 2048;
 /// The most streams that one gateway may follow. It is far more than can run at once.
@@ -54,6 +48,8 @@ pub struct GatewayService {
     pub anchor: AnchorId,
     /// The name of the model that it serves.
     pub model_name: String,
+    /// The length of that model's context.
+    pub context_tokens: u32,
     /// The SIMD instructions that a real model runs with, for the operator.
     pub instructions: Option<String>,
     /// Its replica of the ledger.
@@ -62,10 +58,6 @@ pub struct GatewayService {
     pub tokenizer: Arc<RequestTokenizer>,
     /// Asks the pass loop what it is doing.
     pub status_client: StatusClient,
-    /// For watching the gateways on this machine.
-    pub links: Links,
-    /// For noticing a gateway that has been copied.
-    pub gateway_links: GatewayLinks,
 }
 
 /// Why a gateway's link ended.
@@ -84,11 +76,9 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
     let mut connection = Connection {
-        listed: service.gateway_links.list(),
         service,
         sender,
-        gateway: GatewayId::default(),
-        review_holds: Instant::now(),
+        review_membership: Instant::now(),
         said_membership: None,
         follower,
         backups,
@@ -100,23 +90,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
         reports: JoinSet::new(),
     };
     let Err(reason) = connection.run(receiver).await;
-    let end = match reason {
-        CloseReason::Link(link::Error::Closed | link::Error::Io(_)) => LinkEnd::Closed,
-        _ => LinkEnd::TimedOut,
-    };
-    connection.service.ledger.report_link_end(connection.gateway, end);
     tracing::info!(%reason, "a gateway's link ended");
-}
-
-/// A dead gateway releases nothing itself, so an anchor on its machine reports its exit. This must not
-/// wait for another gateway to link, since an operator may have stopped them all.
-pub(crate) async fn report_exits(ledger: Ledger, links: Links) {
-    let mut serving = ledger.serving();
-    while serving.wait_for(|&is_serving| is_serving).await.is_ok() {
-        let exits = ledger.watched_gateways().into_iter().filter_map(|it| links.exit_of(it));
-        exits.for_each(|exit| ledger.report_exit(exit));
-        sleep(REVIEW_HOLDS_EVERY).await;
-    }
 }
 
 /// One gateway's link. No tokens are queued for it: while the gateway is slow, its positions in its
@@ -124,10 +98,7 @@ pub(crate) async fn report_exits(ledger: Ledger, links: Links) {
 struct Connection {
     service: Arc<GatewayService>,
     sender: Sender<ToGateway>,
-    /// As in its `Hello`.
-    gateway: GatewayId,
-    listed: ListedLink,
-    review_holds: Instant,
+    review_membership: Instant,
     /// As in the last status.
     said_membership: Option<Membership>,
     follower: Follower,
@@ -164,72 +135,71 @@ impl Connection {
             let (is_open, next_probe) = (self.window.is_open(), self.window.next_probe());
             let deadline = next_probe.unwrap_or(self.window.last_change() + SEND_TIMEOUT);
             tokio::select! {
-                biased;
-                Ok(()) = grants.changed() => self.send_grants(&mut grants).await?,
-                Ok(()) = page.changed() => self.send_page(&mut page).await?,
-                Ok(()) = serving.changed() => {
-                    is_serving = *serving.borrow_and_update();
-                    self.send_status(is_serving).await?;
-                }
-                Ok(()) = awaited.changed() => self.send_status(is_serving).await?,
-                Ok(()) = full.changed() => self.send_status(is_serving).await?,
-                // Pass on the list of anchors only while serving. Otherwise this replica's list may
-                // be out of date.
-                Ok(()) = listings.changed(), if is_serving => {
-                    let listings = listings.borrow_and_update().clone();
-                    self.correct_membership().await?;
-                    let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
-                    self.send(ToGateway::Anchors(anchors.collect())).await?;
-                }
-                () = sleep_until(self.review_holds), if is_serving => {
-                    self.correct_membership().await?;
-                    self.review_holds().await?;
-                }
-                Some(answer) = next_result(&mut self.answers) => {
-                    if let ToGateway::Tokenized { request_id, .. } = &answer {
-                        self.working.remove(request_id);
-                    }
-                    // An answer never overtakes a change that was applied before it was made.
-                    if grants.has_changed().unwrap_or(false) {
-                        self.send_grants(&mut grants).await?;
-                    }
-                    if page.has_changed().unwrap_or(false) {
-                        self.send_page(&mut page).await?;
-                    }
-                    // Tokens go first, or a flood of answers would pause every reply on this link.
-                    if is_open && let Some(updates) = self.follower.next().now_or_never()
-                    {
-                        self.deliver(updates).await?;
-                    }
-                    self.send(answer).await?;
-                }
-                Some((request_id, lookup, request)) = next_result(&mut self.preparing) => {
-                    self.working.remove(&request_id);
-                    let request = request.map(|request| request.sent_by(self.gateway));
-                    self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
-                }
-                () = sleep_until(self.say_working), if !self.working.is_empty() => {
-                    self.say_working = Instant::now() + SAY_WORKING_EVERY;
-                    self.send(ToGateway::Working(self.working.iter().copied().collect())).await?;
-                }
-                Some(report) = next_result(&mut self.reports) => {
-                    if let Some(report) = report {
-                        self.send(report).await?;
-                    }
-                }
-                message = receiver.recv() => self.on_message(message?).await?,
-                updates = self.follower.next(), if is_open => {
-                    self.deliver(updates).await?;
-                    // Otherwise one account that fills the window would stop everyone's backups.
-                    if let Some(Updates { committed, .. }) = self.backups.next().now_or_never() {
-                        self.send_tokens(&committed).await?;
-                    }
-                }
-                updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
-                () = sleep_until(deadline), if !is_open => {
-                    next_probe.ok_or(CloseReason::NotReading)?;
-                }
-            }
+                            biased;
+                            Ok(()) = grants.changed() => self.send_grants(&mut grants).await?,
+                            Ok(()) = page.changed() => self.send_page(&mut page).await?,
+                            Ok(()) = serving.changed() => {
+                                is_serving = *serving.borrow_and_update();
+                                self.send_status(is_serving).await?;
+                            }
+                            Ok(()) = awaited.changed() => self.send_status(is_serving).await?,
+                            Ok(()) = full.changed() => self.send_status(is_serving).await?,
+                            // Pass on the list of anchors only while serving. Otherwise this replica's list may
+                            // be out of date.
+                            Ok(()) = listings.changed(), if is_serving => {
+                                let listings = listings.borrow_and_update().clone();
+                                self.correct_membership().await?;
+                                let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
+                                self.send(ToGateway::Anchors(anchors.collect())).await?;
+                            }
+                            () = sleep_until(self.review_membership), if is_serving => {
+            self.review_membership = Instant::now() + REVIEW_MEMBERSHIP_EVERY;
+            self.correct_membership().await?;
+                            }
+                            Some(answer) = next_result(&mut self.answers) => {
+                                if let ToGateway::Tokenized { request_id, .. } = &answer {
+                                    self.working.remove(request_id);
+                                }
+                                // An answer never overtakes a change that was applied before it was made.
+                                if grants.has_changed().unwrap_or(false) {
+                                    self.send_grants(&mut grants).await?;
+                                }
+                                if page.has_changed().unwrap_or(false) {
+                                    self.send_page(&mut page).await?;
+                                }
+                                // Tokens go first, or a flood of answers would pause every reply on this link.
+                                if is_open && let Some(updates) = self.follower.next().now_or_never()
+                                {
+                                    self.deliver(updates).await?;
+                                }
+                                self.send(answer).await?;
+                            }
+                            Some((request_id, lookup, request)) = next_result(&mut self.preparing) => {
+                                self.working.remove(&request_id);
+                                self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
+                            }
+                            () = sleep_until(self.say_working), if !self.working.is_empty() => {
+                                self.say_working = Instant::now() + SAY_WORKING_EVERY;
+                                self.send(ToGateway::Working(self.working.iter().copied().collect())).await?;
+                            }
+                            Some(report) = next_result(&mut self.reports) => {
+                                if let Some(report) = report {
+                                    self.send(report).await?;
+                                }
+                            }
+                            message = receiver.recv() => self.on_message(message?).await?,
+                            updates = self.follower.next(), if is_open => {
+                                self.deliver(updates).await?;
+                                // Otherwise one account that fills the window would stop everyone's backups.
+                                if let Some(Updates { committed, .. }) = self.backups.next().now_or_never() {
+                                    self.send_tokens(&committed).await?;
+                                }
+                            }
+                            updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
+                            () = sleep_until(deadline), if !is_open => {
+                                next_probe.ok_or(CloseReason::NotReading)?;
+                            }
+                        }
         }
     }
 
@@ -250,25 +220,25 @@ impl Connection {
             FromGateway::Open { request_id, opening }
                 if opening.resuming || self.service.ledger.holds(opening.stream) =>
             {
-                let (ledger, gateway) = (self.service.ledger.clone(), self.gateway);
+                let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    let found = ledger.find(Lookup::of(&opening, gateway)).await;
+                    let found = ledger.find(Lookup::of(&opening)).await;
                     // If the ledger has just forgotten the stream, the gateway's retry starts it anew.
                     let outcome = found.and_then(|found| found.ok_or(Refusal::Unavailable));
-                    ToGateway::Answer { request_id, outcome }
+                    ToGateway::Opened { request_id, outcome }
                 });
             }
             FromGateway::Open { request_id, opening } => {
-                let (service, gateway) = (self.begin_work(request_id), self.gateway);
+                let service = self.begin_work(request_id);
                 self.preparing.spawn(async move {
-                    let lookup = Lookup::of(&opening, gateway);
+                    let lookup = Lookup::of(&opening);
                     (request_id, lookup, service.tokenizer.prepare(opening).await)
                 });
             }
-            FromGateway::Act { request_id, stream, action, caller } => {
+            FromGateway::Act { request_id, stream, action, caller, seal } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    let outcome = ledger.act(stream, action, caller.map(Into::into)).await;
+                    let outcome = ledger.act(stream, action, caller.into(), seal).await;
                     ToGateway::Answer { request_id, outcome }
                 });
             }
@@ -281,18 +251,12 @@ impl Connection {
                     }
                 });
             }
-            FromGateway::Follow { .. }
-            | FromGateway::Revive { .. }
-            | FromGateway::Backup { .. }
+            FromGateway::Follow { .. } | FromGateway::Backup { .. }
                 if self.follower.following().max(self.backups.following()) >= MAX_FOLLOWS =>
             {
                 return Err(CloseReason::TooManyFollows);
             }
-            FromGateway::Follow { stream, from } => {
-                self.service.ledger.note_holder(self.gateway, [stream]);
-                self.follower.follow(stream, from);
-            }
-            FromGateway::Revive { stream, from } => self.follower.revive(stream, from),
+            FromGateway::Follow { stream, from, key } => self.follower.follow(stream, from, key),
             FromGateway::GetReport { request_id, named } => {
                 self.reports.spawn(report(self.service.clone(), request_id, named));
             }
@@ -323,85 +287,12 @@ impl Connection {
                 });
             }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
-            FromGateway::Backup { stream, from } => self.backups.follow(stream, from),
+            FromGateway::Backup { stream, from, key } => self.backups.follow(stream, from, key),
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
             FromGateway::Acknowledge { messages, took } => self.window.acknowledge(messages, took),
             FromGateway::Cancel(stream) => self.service.ledger.cancel(stream),
-            FromGateway::Hello { gateway, connection, ticks } => {
-                if let Some(shared) = self.listed.gateway().filter(|&it| it != gateway) {
-                    self.service.ledger.report_copy(shared);
-                }
-                self.gateway = gateway;
-                self.listed.greet(gateway, connection, ticks);
-                self.service.links.watch_for_exit(gateway);
-                if self.service.links.exit_of(gateway).is_some() {
-                    self.service.ledger.report_copy(gateway);
-                }
-                self.send_ticks().await?;
-            }
-            FromGateway::Ticks(ticks) => {
-                if let Some(connection) = self.listed.note(ticks) {
-                    self.service.ledger.report_ticks(self.gateway, connection, ticks);
-                }
-            }
-            FromGateway::Exited(exits) => {
-                exits.into_iter().for_each(|it| self.service.ledger.report_exit(it))
-            }
-            FromGateway::Release(streams) => {
-                for (stream, epoch) in streams {
-                    self.service.ledger.release(self.gateway, stream, epoch);
-                }
-            }
         }
         Ok(())
-    }
-
-    /// Has the gateway hold the running streams that it follows, and asks it about the abandoned ones.
-    async fn review_holds(&mut self) -> Result<(), CloseReason> {
-        self.review_holds = Instant::now() + REVIEW_HOLDS_EVERY;
-        self.service.ledger.report_link(self.gateway);
-        self.service.ledger.note_holder(self.gateway, self.follower.streams());
-        if self.listed.shares_its_id() {
-            return self.part_from_copy().await;
-        }
-        let abandoned = self.service.ledger.abandoned_by(self.gateway, MAX_ABANDONED);
-        // The counts are read last and sent first, so that a copy takes its new id before it answers.
-        self.send_ticks().await?;
-        if !abandoned.is_empty() {
-            self.send(ToGateway::Abandoned(abandoned)).await?;
-        }
-        self.ask_about_neighbours().await
-    }
-
-    /// Has the gateway take a new id in place of one that another process has, since each could end the
-    /// other's streams.
-    async fn part_from_copy(&mut self) -> Result<(), CloseReason> {
-        self.service.ledger.report_copy(self.gateway);
-        self.send(ToGateway::Copied { gateway: self.gateway, nonce: self.nonce() }).await
-    }
-
-    /// Lets the gateway find out whether another process has been heard under its id, by any anchor.
-    async fn send_ticks(&mut self) -> Result<(), CloseReason> {
-        let (gateway, ticks) = (self.gateway, self.service.ledger.ticks_of(self.gateway));
-        if !ticks.is_empty() {
-            self.send(ToGateway::Heard { gateway, ticks, nonce: self.nonce() }).await?;
-        }
-        Ok(())
-    }
-
-    fn nonce(&self) -> u64 {
-        self.service.ledger.boot_id().wrapping_add(self.listed.number)
-    }
-
-    /// This gateway can see whether another on its machine has exited.
-    async fn ask_about_neighbours(&mut self) -> Result<(), CloseReason> {
-        let mut neighbours = self.service.ledger.watched_gateways();
-        neighbours.retain(|&it| it != self.gateway && it.machine() == self.gateway.machine());
-        if neighbours.is_empty() {
-            Ok(())
-        } else {
-            self.send(ToGateway::Neighbours(neighbours)).await
-        }
     }
 
     /// Notes that a request is going to the tokenizer, and returns what its task needs.
@@ -429,8 +320,7 @@ impl Connection {
             return Ok(());
         }
         self.window.add(committed.iter().map(Committed::weight).sum());
-        let tokenizer = self.service.tokenizer.vocabulary();
-        let deliveries = committed.iter().map(|committed| to_delivery(committed, tokenizer));
+        let deliveries = committed.iter().map(Committed::to_delivery);
         self.send(ToGateway::Deliveries(deliveries.collect())).await
     }
 
@@ -472,9 +362,19 @@ impl Connection {
         let full = *self.service.ledger.full().borrow();
         let membership = self.membership();
         self.said_membership = membership;
-        let (boot_id, grace) = (self.service.ledger.boot_id(), self.service.ledger.grace());
-        let status =
-            Status { anchor, boot_id, grace, model, serving, full, ledger, membership, awaited };
+        let (boot_id, context_tokens) =
+            (self.service.ledger.boot_id(), self.service.context_tokens);
+        let status = Status {
+            anchor,
+            boot_id,
+            model,
+            context_tokens,
+            serving,
+            full,
+            ledger,
+            membership,
+            awaited,
+        };
         self.send(ToGateway::Status(status)).await
     }
 
@@ -496,7 +396,7 @@ async fn open(
         // This replica may have been behind, and the request a repeat after all.
         Err(refusal) => ledger.find(lookup).await.and_then(|found| found.ok_or(refusal)),
     };
-    ToGateway::Answer { request_id, outcome }
+    ToGateway::Opened { request_id, outcome }
 }
 
 /// Never returns if a task has been cancelled, since only the end of the runtime does that. The
@@ -514,20 +414,6 @@ async fn report(service: Arc<GatewayService>, request_id: u64, named: String) ->
     let (ledger, instructions) = (service.ledger.report(), service.instructions.clone());
     let report = Report { anchor: service.anchor, serving, ledger, instructions, ..report };
     Some(ToGateway::Report { request_id, report: Box::new(report) })
-}
-
-/// The only place where a [`Delivery`] is made.
-fn to_delivery(committed: &Committed, tokenizer: &dyn Tokenizer) -> Delivery {
-    let piece = |(at, &token)| Piece {
-        origin: committed.origins().get(at).copied(),
-        ..Piece::new(token, committed.logprobs().get(at), tokenizer)
-    };
-    Delivery {
-        stream: committed.stream(),
-        from: committed.from(),
-        pieces: committed.tokens().iter().enumerate().map(piece).collect(),
-        end: committed.end(),
-    }
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use ledger::{Ledger, ModelRefusal};
+use ledger::{Ledger, ModelRefusal, TokenTable};
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
@@ -141,9 +141,8 @@ pub enum Error {
     /// The anchors were restarted with another model's file while replies were running.
     #[error(
         "the previous model has replies to finish ({streams}), so nothing was changed; start every \
-         anchor with that model, and the gateways, let them finish, and then change it. A reply \
-         with no client ends after --grace, or after --retention if its gateway's machine has been \
-         lost or rebooted. To give them up instead, add --cancel-replies-of {model}"
+         anchor with that model, let them finish, and then change it. \
+         To give them up instead, add --cancel-replies-of {model}"
     )]
     UnfinishedReplies {
         /// How many.
@@ -215,6 +214,7 @@ impl Anchor {
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
             vocabulary: model.tokenizer().fingerprint(),
+            token_table: TokenTable::of(&*model.tokenizer()),
             block_tokens,
             cache_tokens,
             kept_copies,
@@ -254,12 +254,11 @@ impl Anchor {
         let service = GatewayService {
             anchor: id,
             model_name,
+            context_tokens: model.context_tokens() as u32,
             instructions,
             ledger: ledger.clone(),
             tokenizer,
             status_client,
-            links: links.clone(),
-            gateway_links: Default::default(),
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
         let join_rules = JoinRules {
@@ -275,8 +274,6 @@ impl Anchor {
 
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
-        let reporting = gateways::report_exits(ledger.clone(), links);
-        parts.spawn(reporting.then(|()| std::future::pending()));
         parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             let watching = pins::watch(folder.clone(), ledger.clone(), network);

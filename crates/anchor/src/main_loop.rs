@@ -316,7 +316,7 @@ impl MainLoop {
     fn maintain(&mut self) {
         self.engine.tidy(now());
         // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
-        let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds(stream);
+        let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds_text(stream);
         self.engine.kv_cache().erase(is_erased, now());
         self.stand_by();
         self.kv_transfer.observe(self.engine.kv_cache());

@@ -1,6 +1,6 @@
 //! Settings from a file and from the environment. Flags on the command line override both.
 //!
-//! `grace = "10s"` under `[anchor]`, `DRAFTMESH_ANCHOR_GRACE=10s` and `anchor --grace 10s` all say
+//! `retention = "5m"` under `[anchor]`, `DRAFTMESH_ANCHOR_RETENTION=5m` and `anchor --retention 5m` all say
 //! the same. The first two are turned into the third before it is parsed, so a subcommand knows
 //! only of flags, and every flag is a setting.
 

@@ -11,29 +11,25 @@ use protocol::keys::{Grant, KeyChange, KeyRefusal, Voters};
 use protocol::maintenance::{ModelChange, Survivors};
 use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
-use protocol::serving::{Exit, Opened, Refusal, StreamAction};
+use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{
-    AccountId, Address, AnchorId, Append, Epoch, GatewayId, JoinTokenId, LoadReport, PeerSupply,
-    ReaderId, StreamId,
+    AccountId, Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::StreamRequest;
 use crate::decision::Decisions;
+use crate::{StreamRequest, TokenTable};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Join(Join),
     Heartbeat(Heartbeat),
-    /// Finds the request's stream if it exists. Otherwise queues the request for the leader to
+    /// Finds the request's streams if they exist. Otherwise queues the request for the leader to
     /// admit or refuse.
     Submit(StreamRequest),
-    /// Finds a stream whose request has been repeated, and notes that it is still wanted, and by
-    /// which gateway and reader.
-    Resume(StreamId, AccountId, GatewayId, Option<ReaderId>),
     Decide(Decisions),
     /// Cancels or erases a stream, unless the account that asks has had its key revoked.
-    Act(StreamId, StreamAction, Option<AccountId>),
+    Act(StreamId, StreamAction, AccountId),
     ChangeAnchor(AnchorId, AnchorChange),
     /// Adds and revokes the keys and join tokens that a node has found in its secrets folder.
     RecordGrants(Vec<Grant>, Voters),
@@ -64,7 +60,6 @@ impl Command {
     pub(crate) fn is_from_client(&self) -> bool {
         match self {
             Self::Submit(_)
-            | Self::Resume(..)
             | Self::Act(..)
             | Self::ChangeKeys(..)
             | Self::ChangeModel(..)
@@ -94,6 +89,8 @@ pub(crate) enum Outcome {
     SessionEnded,
     /// The submission awaits the leader's decision.
     Pending,
+    /// The choices that the submission repeats, or why it is refused at once.
+    Found(Result<Vec<Opened>, Refusal>),
     Answer(Result<Opened, Refusal>),
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
@@ -106,6 +103,8 @@ pub(crate) enum Outcome {
     ModelOrdered(bool),
     /// The proposer may not join with its model.
     OtherModel(ModelRefusal),
+    /// The proposer is to join again, with its [table](Join::table).
+    TableWanted,
 }
 
 /// Why an anchor may not join with the model that it has loaded.
@@ -150,6 +149,8 @@ pub(crate) struct Join {
     pub model: Option<LoadedModel>,
     /// See [`Settings::cancel_replies_of`](crate::Settings::cancel_replies_of).
     pub cancel_replies_of: Option<Fingerprint>,
+    /// Its model's tokens. These take megabytes, so they are sent only if the ledger lacks them.
+    pub table: Option<TokenTable>,
 }
 
 /// The model that an anchor has loaded.
@@ -180,35 +181,8 @@ pub(crate) struct Heartbeat {
     pub appends: Vec<Append>,
     /// Streams whose KV cache has now been copied, each with the standby that has the copy.
     pub mirrored: Vec<(StreamId, AnchorId)>,
-    /// Streams that a gateway has read through this anchor since the last such report. A stream
-    /// that no one reads is eventually abandoned.
-    pub followed: Vec<StreamId>,
+    /// Streams whose clients have hung up, and cannot come back.
     pub cancelled: Vec<StreamId>,
-    /// Abandoned streams whose gateways have returned, and still hold their clients' connections.
-    pub to_revive: Vec<StreamId>,
-    /// Streams that have been resumed or read through a gateway which did not hold them yet.
-    pub held: Vec<(StreamId, GatewayId)>,
-    /// Streams that were abandoned in these epochs, and for which these gateways have no client.
-    pub released: Vec<(StreamId, Epoch, GatewayId)>,
-    /// Gateways that have had a link to this anchor since the last such report.
-    pub linked: Vec<GatewayId>,
-    /// The counts that gateways have said to this anchor since then, each with its connection.
-    pub ticks: Vec<((GatewayId, usize), u64)>,
-    /// Gateways whose links to this anchor have ended, and how.
-    pub unlinked: Vec<(GatewayId, LinkEnd)>,
-    /// Gateways whose locks a node on their machine has found free.
-    pub exited: Vec<Exit>,
-    /// Gateways that made a link although their locks were already free, or that run as two processes.
-    pub copied: Vec<GatewayId>,
-}
-
-/// How a gateway's link to an anchor ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum LinkEnd {
-    /// It was closed or reset while the gateway was still heard. A crash does that, as can a firewall.
-    Closed,
-    /// The anchor gave it up. The gateway may hang, or be cut off.
-    TimedOut,
 }
 
 /// An anchor's load, as its scheduler reported it. The report includes only the streams that the

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use model::{Logprobs, Token};
-use protocol::serving::{End, Origin};
+use model::Token;
+use protocol::serving::{Delivery, End, Piece, SealKey};
 use protocol::{AccountId, AnchorId, Epoch, Position, StreamId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::TokenTable;
 use crate::command::Session;
 use crate::local::{Local, Replica};
-use crate::state::State;
+use crate::state::{State, Stream};
+use crate::text::Excerpt;
 
 /// The [weight](Committed::weight) at which a batch of updates is full, so that the state is locked
 /// only briefly.
@@ -26,44 +28,48 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 pub struct Committed {
     stream: StreamId,
     from: Position,
-    tokens: Vec<Token>,
-    logprobs: Vec<Logprobs>,
-    origins: Vec<Origin>,
+    excerpt: Excerpt,
+    table: TokenTable,
     end: Option<End>,
 }
 
 impl Committed {
-    /// Reads a stream's tokens until their weight fills `room`. The `end` comes with the last.
-    /// Returns `None` if they have gone bad in this replica's memory.
+    /// Reads a stream's tokens until their weight fills `room`. Its end comes with the last.
+    /// Returns `None` if they have gone bad in this replica's memory, or cannot be read with `key`.
     pub(crate) fn read(
         state: &State,
         stream: StreamId,
+        key: Option<SealKey>,
         from: Position,
         room: usize,
-        end: Option<End>,
     ) -> Option<Self> {
-        let (reply, _) = state.reply(stream).expect("the ledger holds it");
-        let from = from.min(Position::after(reply));
-        let all_logprobs = state.logprobs(stream);
-        let (mut range, mut weight) = (from.index()..from.index(), 0);
-        while range.end < reply.len() && weight < room {
-            weight +=
-                1 + all_logprobs.and_then(|all| all.get(range.end)).map_or(0, |it| it.top.len());
-            range.end += 1;
-        }
-        state.is_intact(stream, range.clone()).then(|| Self {
-            stream,
-            from,
-            tokens: reply[range.clone()].to_vec(),
-            logprobs: range.clone().map_while(|at| all_logprobs?.get(at).cloned()).collect(),
-            origins: state.origins(stream).get(range.clone()).unwrap_or_default().to_vec(),
-            end: end.filter(|_| range.end == reply.len()),
-        })
+        let found = state.streams().get(stream)?;
+        let ((length, end), (_, vocabulary)) =
+            found.progress().zip(found.account_and_vocabulary())?;
+        let table = state.streams().vocabularies().table(vocabulary)?.clone();
+        let (from, excerpt) = (from.min(length), found.read(key, from, room)?);
+        let end = end.filter(|_| from + excerpt.tokens.len() == length);
+        Some(Self { stream, from, excerpt, table, end })
     }
 
     /// The work of passing these on: one for each token, and one for each of its alternatives.
     pub fn weight(&self) -> usize {
-        self.tokens.len() + self.logprobs.iter().map(|it| it.top.len()).sum::<usize>()
+        (0..self.tokens().len()).map(|at| self.excerpt.weight_of(at)).sum()
+    }
+
+    /// The tokens with their bytes, for a gateway. This is the only place where a [`Delivery`] is made.
+    pub fn to_delivery(&self) -> Delivery {
+        let Self { stream, from, ref excerpt, ref table, end } = *self;
+        let piece = |(at, &token)| Piece {
+            origin: excerpt.origins.get(at).copied(),
+            ..Piece::with_bytes(token, excerpt.logprobs.get(at), |token| table.bytes(token))
+        };
+        Delivery {
+            stream,
+            from,
+            pieces: excerpt.tokens.iter().enumerate().map(piece).collect(),
+            end,
+        }
     }
 
     /// The stream that the tokens belong to.
@@ -78,17 +84,7 @@ impl Committed {
 
     /// The tokens, in order.
     pub fn tokens(&self) -> &[Token] {
-        &self.tokens
-    }
-
-    /// Each token's log probabilities. Empty unless the request asked for them.
-    pub fn logprobs(&self) -> &[Logprobs] {
-        &self.logprobs
-    }
-
-    /// Each token's anchor and drafter. Empty unless the request asked for them.
-    pub fn origins(&self) -> &[Origin] {
-        &self.origins
+        &self.excerpt.tokens
     }
 
     /// Set if no token will follow these.
@@ -105,14 +101,12 @@ pub struct Updates {
     pub committed: Vec<Committed>,
     /// Streams that have migrated, each with its new epoch and owner.
     pub migrated: Vec<(StreamId, Epoch, AnchorId)>,
-    /// Streams that the ledger does not hold.
+    /// Streams that the ledger does not hold, or that are sealed with another key.
     pub gone: Vec<StreamId>,
 }
 
 /// One reader's position in each stream that it follows. No tokens are queued for the reader, so a
 /// slow one takes no more memory than a fast one.
-///
-/// A stream is not abandoned while it is followed on any anchor.
 pub struct Follower {
     local: Arc<Local>,
     replica: Replica,
@@ -130,17 +124,9 @@ struct Cursor {
     /// replica yet. So it is reported as gone only once the count of catch-ups with the leader
     /// reaches this number, which takes one that began after the follow did.
     certain_after: u64,
-    /// If the stream has been abandoned, it is to be revived, and that end is not delivered.
-    revives: bool,
+    key: Option<SealKey>,
     /// The number of the last batch that had any of the stream.
     last_read: Option<u64>,
-}
-
-/// A followed stream of which some tokens, or the end, have not been read.
-struct Unread {
-    stream: StreamId,
-    last_read: Option<u64>,
-    end: Option<End>,
 }
 
 impl Follower {
@@ -154,35 +140,18 @@ impl Follower {
         self.cursors.len()
     }
 
-    /// The streams that it follows.
-    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
-        self.cursors.keys().copied()
-    }
-
-    /// Follows a stream from a position in its reply, in place of any earlier follow.
-    pub fn follow(&mut self, stream: StreamId, from: Position) {
-        self.add_cursor(stream, from, false);
-    }
-
-    /// Follows a stream, and has it revived if it has been abandoned.
-    pub fn revive(&mut self, stream: StreamId, from: Position) {
-        self.add_cursor(stream, from, true);
-    }
-
-    fn add_cursor(&mut self, stream: StreamId, from: Position, revives: bool) {
+    /// Follows a stream from a position in its reply, in place of any earlier follow. A sealed stream
+    /// needs its `key`.
+    pub fn follow(&mut self, stream: StreamId, from: Position, key: Option<SealKey>) {
         let certain_after = self.catch_ups_done + u64::from(self.catching_up.is_some()) + 1;
         let cursor =
-            Cursor { next: from, epoch: Epoch::default(), certain_after, revives, last_read: None };
-        if self.cursors.insert(stream, cursor).is_none() {
-            self.local.outbox.follow(stream);
-        }
+            Cursor { next: from, epoch: Epoch::default(), certain_after, key, last_read: None };
+        self.cursors.insert(stream, cursor);
     }
 
     /// Stops following a stream.
     pub fn unfollow(&mut self, stream: StreamId) {
-        if self.cursors.remove(&stream).is_some() {
-            self.local.outbox.unfollow(stream, true);
-        }
+        self.cursors.remove(&stream);
     }
 
     /// Waits for updates. Cancelling the wait loses no update.
@@ -208,33 +177,21 @@ impl Follower {
         let (mut updates, mut in_doubt) = (Updates::default(), false);
         let mut by_account = BTreeMap::<_, Vec<_>>::new();
         let state = self.local.state();
-        // After a change of model, deliver nothing more. This anchor is about to restart, and its
-        // old tokenizer would decode the new model's tokens wrongly.
-        if state.target.model != Some(self.local.model.fingerprint) {
-            return updates;
-        }
         for (&stream, cursor) in &mut self.cursors {
-            let running = state.running().get(&stream);
-            if let Some(running) = running.filter(|it| it.epoch > cursor.epoch) {
+            let found = state.streams().get(stream).filter(|it| !it.is_closed_to(cursor.key));
+            if let Some(Stream::Running(running)) = found
+                && running.epoch > cursor.epoch
+            {
                 cursor.epoch = running.epoch;
                 updates.migrated.push((stream, running.epoch, running.placement.owner));
             }
-            let mut reply = running.map(|it| (&*it.reply, None)).or_else(|| state.reply(stream));
-            if let Some((_, end @ Some(End::Abandoned))) = &mut reply
-                && cursor.revives
-            {
-                *end = None;
-                if !state.awaits_revival(stream) {
-                    self.local.outbox.revive(stream);
-                }
-            }
-            match reply {
+            match found.and_then(Stream::progress) {
                 None if cursor.certain_after <= self.catch_ups_done => updates.gone.push(stream),
                 None => in_doubt = true,
-                Some((reply, None)) if reply.len() <= cursor.next.index() => {}
-                Some((_, end)) => {
-                    let unread = Unread { last_read: cursor.last_read, stream, end };
-                    by_account.entry(state.account(stream)).or_default().push(unread);
+                Some((length, None)) if length <= cursor.next => {}
+                Some(_) => {
+                    let account = found.and_then(Stream::account_and_vocabulary).map(|it| it.0);
+                    by_account.entry(account).or_default().push(stream);
                 }
             }
         }
@@ -244,7 +201,6 @@ impl Follower {
         let ended = updates.committed.iter().filter(|committed| committed.end.is_some());
         for stream in ended.map(Committed::stream).chain(updates.gone.iter().copied()) {
             self.cursors.remove(&stream);
-            self.local.outbox.unfollow(stream, false);
         }
         if in_doubt && self.catching_up.is_none() {
             self.catching_up = Some(catch_up(self.replica.clone()).boxed());
@@ -259,21 +215,22 @@ impl Follower {
 fn share_batch(
     state: &State,
     cursors: &mut BTreeMap<StreamId, Cursor>,
-    by_account: BTreeMap<Option<AccountId>, Vec<Unread>>,
+    by_account: BTreeMap<Option<AccountId>, Vec<StreamId>>,
     batch: u64,
 ) -> Vec<Committed> {
     let share = TOKENS_AT_ONCE.div_ceil(by_account.len().max(1));
     let mut all = Vec::new();
     for mut streams in by_account.into_values() {
-        streams.sort_by_key(|unread| unread.last_read);
+        streams.sort_by_key(|stream| cursors[stream].last_read);
         let mut room = share;
-        for Unread { stream, end, .. } in streams {
+        for stream in streams {
             let cursor = cursors.get_mut(&stream).expect("it is followed");
-            let Some(committed) = Committed::read(state, stream, cursor.next, room, end) else {
+            let Some(committed) = Committed::read(state, stream, cursor.key, cursor.next, room)
+            else {
                 continue;
             };
             (cursor.next, cursor.last_read) =
-                (committed.from + committed.tokens.len(), Some(batch));
+                (committed.from + committed.tokens().len(), Some(batch));
             room = room.saturating_sub(committed.weight());
             all.push(committed);
             if room == 0 {
@@ -282,12 +239,6 @@ fn share_batch(
         }
     }
     all
-}
-
-impl Drop for Follower {
-    fn drop(&mut self) {
-        self.cursors.keys().for_each(|&stream| self.local.outbox.unfollow(stream, true));
-    }
 }
 
 async fn catch_up(replica: Replica) {

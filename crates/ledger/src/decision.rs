@@ -8,16 +8,9 @@
 use std::time::Duration;
 
 use model::Fingerprint;
-use protocol::serving::{End, Refusal};
-use protocol::{AccountId, AnchorId, Epoch, GatewayId, StreamId};
+use protocol::serving::Refusal;
+use protocol::{AccountId, AnchorId, Epoch, StreamId};
 use serde::{Deserialize, Serialize};
-
-use crate::Placement;
-use crate::state::Trial;
-
-/// An anchor stops serving when nothing has been committed for this long. The rest of a longer round
-/// may therefore have been an outage.
-pub(crate) const LONGEST_ROUND: Duration = Duration::from_secs(3);
 
 /// One round of the leader's planner.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,19 +20,17 @@ pub(crate) struct Decisions {
     pub term: u64,
     /// Moves the ledger's clock, before the decisions are applied.
     pub elapsed: Duration,
-    /// The rest of a slow round's time, which moves only the retention clock.
+    /// The rest of a slow round's time, which moves only the expiry clock.
     pub overrun: Duration,
-    /// The leader's grace period, which says how far back the state must keep its notes of the time.
-    pub grace: Duration,
     pub decisions: Vec<Decision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Decision {
-    /// Starts a pending stream, unless another request has taken its id since `submission`.
-    Admit { stream: StreamId, submission: u64, to: Destination },
-    /// Turns a pending stream away, on the same condition.
-    Refuse { stream: StreamId, submission: u64, refusal: Refusal },
+    /// Starts the choices of the request with this number, one at each destination, if it is still pending.
+    Admit { submission: u64, to: Vec<Destination> },
+    /// Turns a pending request away.
+    Refuse { submission: u64, refusal: Refusal },
     /// Gives the stream to a new owner in the next epoch, if it is still in `epoch`.
     Migrate { stream: StreamId, epoch: Epoch, to: Destination },
     /// Names the anchor that a stream's KV cache is mirrored to.
@@ -47,27 +38,41 @@ pub(crate) enum Decision {
     /// Declares an anchor dead and ends its session. Skipped if the anchor's count of heartbeats
     /// has passed `heartbeats`, since it was then alive after all.
     Evict { anchor: AnchorId, heartbeats: u64 },
-    /// Stops a stream that no gateway follows, unless one has followed it since the time
-    /// `followed`.
-    Abandon { stream: StreamId, followed: Duration },
-    /// Runs an abandoned stream again, if it still awaits that.
-    Revive { stream: StreamId, to: Destination },
-    /// Erases an unstored stream whose readers have left, unless it has been wanted since
-    /// `last_wanted`.
-    Erase { stream: StreamId, last_wanted: Duration },
-    /// Ends a stream that no anchor can run, unless it has migrated since `epoch`.
-    Abort { stream: StreamId, epoch: Epoch, end: End },
+    /// Ends a stream that crashes its owners, unless it has migrated since `epoch`.
+    Abort { stream: StreamId, epoch: Epoch },
+    /// Ends a stream that no anchor has been able to run, unless it has had a token since `last_token`.
+    TimeOut { stream: StreamId, last_token: Duration },
     /// Forgets some records of one kind.
     Expire { records: Records, expired: Expired },
     /// Has the cluster serve the model that the operator ordered, unless a stream is running.
     CompleteModelChange { to: Fingerprint },
     /// Lists an orphan that no anchor can run under `at`, so that its last owner can be drained.
     Park { stream: StreamId, epoch: Epoch, at: AnchorId },
-    /// Ends the grace period that a gateway's exit began. Its streams are released, and its clients
-    /// are no longer awaited.
-    EndGrace { gateway: GatewayId },
     /// Has the old model admit streams although a change of model has been ordered, or ends that.
     PostponeModelChange { is_postponed: bool },
+}
+
+impl Decision {
+    /// The running stream that it is about, if any.
+    pub(crate) fn running_stream(&self) -> Option<StreamId> {
+        match *self {
+            Self::Migrate { stream, .. }
+            | Self::SetStandby { stream, .. }
+            | Self::Abort { stream, .. }
+            | Self::TimeOut { stream, .. }
+            | Self::Park { stream, .. } => Some(stream),
+            _ => None,
+        }
+    }
+}
+
+/// Which anchor runs a stream, and which would take it over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The anchor that runs it.
+    pub owner: AnchorId,
+    /// The anchor that its KV cache is mirrored to.
+    pub standby: Option<AnchorId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +87,18 @@ pub(crate) struct Destination {
     pub trial: Option<Trial>,
 }
 
+/// The conditions under which the leader has placed a stream that it had been holding back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Trial {
+    /// The cluster had stayed up while the stream was held back.
+    pub after_calm: bool,
+    /// Its owner runs no other suspect, and no anchor has been lost for an unknown cause since it began.
+    /// For a trial that did not follow a calm, only the loss of that same anchor counts.
+    pub is_isolated: bool,
+    /// If the stream makes tokens for this long, it is cleared of all its losses.
+    pub length: Duration,
+}
+
 /// The kinds of record that the ledger keeps for a limited time.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Records {
@@ -92,7 +109,7 @@ pub(crate) enum Records {
     PrivateChats,
 }
 
-/// Which records to forget. The times are those of the retention clock.
+/// Which records to forget. The times are those of the expiry clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Expired {
     /// All that were written up to this time.

@@ -1,7 +1,6 @@
 //! [`Ledger`], the handle through which the rest of an anchor uses the ledger.
 
 mod admin;
-mod gateways;
 mod keys;
 mod roster;
 mod streams;
@@ -23,7 +22,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-pub(crate) use self::gateways::ExitWaits;
 use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;
@@ -196,8 +194,8 @@ impl Ledger {
             term,
             awaited: self.awaited().borrow().clone(),
             anchors: listings.into_iter().map(listed).collect(),
-            running_streams: state.running().len() as u32,
-            kept_streams: state.ended().len() as u32,
+            running_streams: state.streams().running().len() as u32,
+            kept_streams: state.streams().ended().len() as u32,
             reserved_tokens,
             capacity_tokens,
         }

@@ -37,7 +37,6 @@ pub(crate) struct Heartbeater {
     status: watch::Receiver<Status>,
     departure: watch::Sender<Departure>,
     last_heartbeat: Instant,
-    last_report_of_followed: Instant,
 }
 
 impl Heartbeater {
@@ -47,17 +46,8 @@ impl Heartbeater {
         replica: Replica,
         departure: watch::Sender<Departure>,
     ) -> Self {
-        let (status, now) = (replica.status(), Instant::now());
-        let (last_heartbeat, last_report_of_followed) = (now, now);
-        Self {
-            settings,
-            local,
-            replica,
-            status,
-            departure,
-            last_heartbeat,
-            last_report_of_followed,
-        }
+        let (status, last_heartbeat) = (replica.status(), Instant::now());
+        Self { settings, local, replica, status, departure, last_heartbeat }
     }
 
     pub(crate) async fn run(mut self) {
@@ -107,7 +97,12 @@ impl Heartbeater {
 
     async fn join(&mut self) -> Result<Outcome, Unavailable> {
         self.replica.catch_up().await?;
-        self.replica.propose(Command::Join(self.introduction())).await
+        let outcome = self.replica.propose(Command::Join(self.introduction())).await?;
+        if outcome != Outcome::TableWanted {
+            return Ok(outcome);
+        }
+        let table = Some(self.settings.token_table.clone());
+        self.replica.propose(Command::Join(Join { table, ..self.introduction() })).await
     }
 
     /// Has the ledger check this anchor's model whenever its vote depends on that. Resolves only if
@@ -138,6 +133,7 @@ impl Heartbeater {
             kept_copies,
             model: Some(self.local.model.clone()),
             cancel_replies_of: self.settings.cancel_replies_of,
+            table: None,
         }
     }
 
@@ -153,18 +149,10 @@ impl Heartbeater {
     }
 
     fn next_heartbeat(&mut self, session: Session) -> Heartbeat {
-        let Settings { id: anchor, grace, .. } = self.settings;
-        let now = Instant::now();
-        self.last_heartbeat = now;
-        // Report followed streams at least once a second, in case the leader's grace period is
-        // shorter than this anchor's.
-        let report_every = (grace / 4).min(Duration::from_secs(1));
-        let with_followed = now - self.last_report_of_followed >= report_every;
-        if with_followed {
-            self.last_report_of_followed = now;
-        }
+        self.last_heartbeat = Instant::now();
+        let anchor = self.settings.id;
         let (intent, is_stalled) = (self.intent(), self.is_stalled());
-        Heartbeat { anchor, session, intent, is_stalled, ..self.local.outbox.take(with_followed) }
+        Heartbeat { anchor, session, intent, is_stalled, ..self.local.outbox.take() }
     }
 
     async fn rest(&mut self) {

@@ -14,7 +14,6 @@
 mod command;
 mod committed_tokens;
 mod controller;
-mod dated_notes;
 mod decision;
 mod handle;
 mod heartbeat;
@@ -30,10 +29,13 @@ mod settings;
 mod state;
 #[cfg(test)]
 mod tests;
+mod text;
+mod token_table;
 mod unreplicated;
 
-pub use command::{LinkEnd, ModelRefusal, TerminalClaim, TerminalCounts};
+pub use command::{ModelRefusal, TerminalClaim, TerminalCounts};
 pub use committed_tokens::{Committed, Follower, Updates};
+pub use decision::Placement;
 pub use handle::Ledger;
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
@@ -41,7 +43,8 @@ pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::Settings;
-pub use state::{Member, Placement};
+pub use state::Member;
+pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas

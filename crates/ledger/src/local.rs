@@ -12,7 +12,6 @@ use tokio::sync::{Notify, watch};
 
 use crate::Settings;
 use crate::command::{Command, LoadedModel, ModelRefusal, Outcome, Session};
-use crate::handle::ExitWaits;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::placement::Planner;
@@ -28,7 +27,6 @@ pub(crate) struct Local {
     /// See [`Ledger::report_stall`](crate::Ledger::report_stall).
     pub is_stalled: AtomicBool,
     pub outbox: Outbox,
-    pub exit_waits: ExitWaits,
     pub metrics: Metrics,
     pub draining: watch::Sender<bool>,
     /// See [`Ledger::full`](crate::Ledger::full).
@@ -66,7 +64,6 @@ impl Local {
             other_model: watch::Sender::default(),
             is_stalled: AtomicBool::new(false),
             outbox,
-            exit_waits: ExitWaits::default(),
             metrics,
             draining,
             full: watch::Sender::default(),
@@ -101,7 +98,7 @@ impl Local {
     /// Replicas with different models may share a ledger if the model is changeable. An anchor with
     /// the wrong one would exit as soon as it had the vote, so its model is checked first.
     pub(crate) fn may_vote(&self, anchor: AnchorId) -> bool {
-        !self.model.is_changeable || self.state().target.holders.contains(&anchor)
+        !self.model.is_changeable || self.state().settings().target().holders.contains(&anchor)
     }
 
     pub(crate) fn begin_session(&self, session: Session) {
@@ -120,13 +117,14 @@ impl Local {
         let (anchors, anchor) = (state.anchors(), self.anchor);
         announce(&self.draining, anchors.is_draining(anchor));
         announce(&self.revision, (anchors.session(anchor), anchors.revision(anchor)));
+        let (grants, page) = (state.settings().grants(), state.settings().page());
         // Comparing pointers is enough: the channel holds a reference to the grants, so the state
         // has to copy them before it can change them.
-        if !Arc::ptr_eq(&self.grants.borrow(), &state.grants) {
-            self.grants.send_replace(state.grants.clone());
+        if !Arc::ptr_eq(&self.grants.borrow(), grants) {
+            self.grants.send_replace(grants.clone());
         }
-        if self.page.borrow().revision != state.page.revision {
-            self.page.send_replace(state.page.clone());
+        if self.page.borrow().revision != page.revision {
+            self.page.send_replace(page.clone());
         }
         drop(state);
         self.session.send_modify(|_| {});
@@ -140,7 +138,9 @@ impl Local {
             Event::Left(anchor) => tracing::info!(%anchor, "left"),
             Event::Evicted(anchor) => tracing::warn!(%anchor, "evicted, as dead or silent"),
             Event::Moved(stream) => tracing::debug!(%stream, "migrated"),
-            Event::Abandoned(stream) => tracing::debug!(%stream, "abandoned"),
+            Event::TimedOut(stream) => {
+                tracing::warn!(%stream, "ended, since no anchor has been able to run it for a long time");
+            }
             Event::Aborted(stream) => {
                 tracing::error!(%stream, "ended, since it crashes its owners; please report this");
             }
@@ -188,7 +188,7 @@ impl replication::Machine for Applier {
     }
 
     fn has_own_model(&self) -> bool {
-        self.0.state().target.model == Some(self.0.model.fingerprint)
+        self.0.state().settings().target().model == Some(self.0.model.fingerprint)
     }
 
     fn snapshot(&self) -> State {
@@ -196,7 +196,7 @@ impl replication::Machine for Applier {
     }
 
     fn restore(&mut self, snapshot: State) {
-        let block_tokens = self.0.state().totals().block_tokens;
+        let block_tokens = self.0.state().streams().totals().block_tokens;
         let snapshot = snapshot.counted_in_blocks(block_tokens);
         // Freeing the old state takes a while, and readers need not wait for that.
         drop(self.0.change(|state| std::mem::replace(state, snapshot)));
@@ -213,7 +213,7 @@ pub(crate) struct Replay(pub State);
 impl Replay {
     /// It counts in the same blocks as `state`, since that decides which streams are stranded.
     fn empty_like(state: &State) -> Self {
-        Self(State::default().counted_in_blocks(state.totals().block_tokens))
+        Self(State::default().counted_in_blocks(state.streams().totals().block_tokens))
     }
 }
 
@@ -231,7 +231,7 @@ impl replication::Machine for Replay {
     }
 
     fn restore(&mut self, snapshot: State) {
-        self.0 = snapshot.counted_in_blocks(self.0.totals().block_tokens);
+        self.0 = snapshot.counted_in_blocks(self.0.streams().totals().block_tokens);
     }
 
     fn twin(&self) -> impl replication::Machine<Command = Command, Snapshot = State> {

@@ -23,7 +23,6 @@ pub(crate) struct Metrics {
     live_anchors: Gauge,
     evictions: Counter,
     moved_streams: Counter,
-    abandoned_streams: Counter,
     aborted_streams: Counter,
     alarms: Counter,
     refusals: Labelled<Counter>,
@@ -48,7 +47,6 @@ impl Metrics {
             live_anchors: add(registry, "live_anchors", "Anchors that may be given streams"),
             evictions: add(registry, "evictions", "Anchors evicted as dead"),
             moved_streams: add(registry, "moved_streams", "Streams given to another anchor"),
-            abandoned_streams: add(registry, "abandoned_streams", "Streams that no one followed"),
             aborted_streams: add(registry, "aborted_streams", "Streams that no anchor could run"),
             alarms: add(registry, "alarms", "Appends that only a faulty anchor could have made"),
             refusals: add(registry, "refusals", "Requests that this anchor refused"),
@@ -56,12 +54,14 @@ impl Metrics {
     }
 
     pub(crate) fn observe(&self, state: &State, usage: Usage) {
-        self.running_streams.set(state.running().len() as i64);
-        self.ended_streams.set(state.ended().len() as i64);
-        self.stored_bytes
-            .set((state.running_charges().total() + state.ended().charges().total()) as i64);
+        self.running_streams.set(state.streams().running().len() as i64);
+        self.ended_streams.set(state.streams().ended().len() as i64);
+        self.stored_bytes.set(
+            (state.streams().running_charges().total() + state.streams().ended().charges().total())
+                as i64,
+        );
         self.reserved_tokens.set(usage.reserved_tokens as i64);
-        self.mirrored_streams.set(state.totals().mirrored_streams as i64);
+        self.mirrored_streams.set(state.streams().totals().mirrored_streams as i64);
         self.live_anchors
             .set(state.anchors().members().filter(|member| member.alive).count() as i64);
     }
@@ -71,8 +71,7 @@ impl Metrics {
             Event::Joined(_) | Event::Left(_) => return,
             Event::Evicted(_) => &self.evictions,
             Event::Moved(_) => &self.moved_streams,
-            Event::Abandoned(_) => &self.abandoned_streams,
-            Event::Aborted(..) => &self.aborted_streams,
+            Event::Aborted(_) | Event::TimedOut(_) => &self.aborted_streams,
             Event::Alarm(..) => &self.alarms,
         };
         counter.inc();

@@ -2,18 +2,16 @@
 //! merged into one entry, however long they wait. Clients never read from here: they get only
 //! committed tokens, through a [`Follower`](crate::Follower).
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::{Mutex, MutexGuard};
 
 use model::MAX_TOP_LOGPROBS;
-use protocol::serving::Exit;
-use protocol::{AnchorId, Append, Epoch, GatewayId, LoadReport, PeerSupply, StreamId};
+use protocol::{AnchorId, Append, LoadReport, PeerSupply, StreamId};
 use tokio::sync::Notify;
 
-use crate::command::{Heartbeat, LinkEnd, Load};
-use crate::request::reply_bytes;
+use crate::command::{Heartbeat, Load};
+use crate::text::reply_bytes;
 
 /// How far an anchor may run ahead of the ledger: about 260,000 tokens, or 5,000 with log
 /// probabilities. While commits keep up, the outbox holds the tokens of one pass at most.
@@ -21,9 +19,8 @@ const MOST_WAITING_BYTES: u64 = 1 << 20;
 /// The most bytes of tokens in one heartbeat, which is one entry of the log. The rest wait for the
 /// next heartbeat.
 const MOST_BYTES_PER_HEARTBEAT: u64 = 2 * MOST_WAITING_BYTES;
-/// The most cancellations, or reports of followed streams, that wait here. Further ones are
-/// dropped, and a stream whose cancellation is dropped runs until its grace period ends.
-const MOST_NOTES: usize = 65_536;
+/// The most cancellations that wait here. Further ones are dropped, which costs only compute.
+const MOST_CANCELLATIONS: usize = 65_536;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -35,18 +32,6 @@ pub(crate) struct Outbox {
 struct Contents {
     appends: BTreeMap<StreamId, Append>,
     cancelled: BTreeSet<StreamId>,
-    to_revive: BTreeSet<StreamId>,
-    held: BTreeSet<(StreamId, GatewayId)>,
-    released: BTreeSet<(StreamId, Epoch, GatewayId)>,
-    linked: BTreeSet<GatewayId>,
-    ticks: BTreeMap<(GatewayId, usize), u64>,
-    unlinked: BTreeSet<(GatewayId, LinkEnd)>,
-    exited: BTreeSet<Exit>,
-    copied: BTreeSet<GatewayId>,
-    /// How many gateways follow each stream through this anchor.
-    followers: BTreeMap<StreamId, usize>,
-    /// Followed at some time since the last report, though perhaps no longer.
-    lately_followed: BTreeSet<StreamId>,
     peers: PeerSupply,
     load: Load,
     /// The ledger's revision of this anchor's streams that the scheduler has been told of so far.
@@ -68,42 +53,7 @@ impl Outbox {
     }
 
     pub(crate) fn cancel(&self, stream: StreamId) {
-        note(&mut self.contents().cancelled, stream);
-    }
-
-    /// Asks for an abandoned stream to run again. The request is not repeated if it is lost.
-    pub(crate) fn revive(&self, stream: StreamId) {
-        note(&mut self.contents().to_revive, stream);
-    }
-
-    pub(crate) fn hold(&self, stream: StreamId, gateway: GatewayId) {
-        note(&mut self.contents().held, (stream, gateway));
-    }
-
-    /// If a release is lost, the gateway is asked again.
-    pub(crate) fn release(&self, stream: StreamId, epoch: Epoch, gateway: GatewayId) {
-        note(&mut self.contents().released, (stream, epoch, gateway));
-    }
-
-    pub(crate) fn report_link(&self, gateway: GatewayId) {
-        note(&mut self.contents().linked, gateway);
-    }
-
-    pub(crate) fn report_ticks(&self, gateway: GatewayId, connection: usize, ticks: u64) {
-        self.contents().note_ticks((gateway, connection), ticks);
-    }
-
-    pub(crate) fn report_link_end(&self, gateway: GatewayId, end: LinkEnd) {
-        note(&mut self.contents().unlinked, (gateway, end));
-    }
-
-    /// If the report is lost, the gateway is still watched, and its exit is seen again.
-    pub(crate) fn report_exit(&self, exit: Exit) {
-        note(&mut self.contents().exited, exit);
-    }
-
-    pub(crate) fn report_copy(&self, gateway: GatewayId) {
-        note(&mut self.contents().copied, gateway);
+        self.contents().cancel(stream);
     }
 
     pub(crate) fn report_peers(&self, peers: PeerSupply) {
@@ -123,25 +73,6 @@ impl Outbox {
         self.contents().mirrored.insert(stream, standby);
     }
 
-    pub(crate) fn follow(&self, stream: StreamId) {
-        *self.contents().followers.entry(stream).or_default() += 1;
-    }
-
-    /// Notes that a gateway has stopped following a stream. `running` is false if the stream has
-    /// ended, in which case no grace period needs to start.
-    pub(crate) fn unfollow(&self, stream: StreamId, running: bool) {
-        let mut contents = self.contents();
-        if let Entry::Occupied(mut followers) = contents.followers.entry(stream) {
-            *followers.get_mut() -= 1;
-            if *followers.get() == 0 {
-                followers.remove();
-            }
-        }
-        if running {
-            note(&mut contents.lately_followed, stream);
-        }
-    }
-
     /// Resolves when there are tokens to commit.
     pub(crate) async fn urgent(&self) {
         self.urgent.notified().await;
@@ -149,13 +80,8 @@ impl Outbox {
 
     /// Moves as much as fits into a new heartbeat. The caller fills in the anchor, session and
     /// intent.
-    pub(crate) fn take(&self, with_followed: bool) -> Heartbeat {
+    pub(crate) fn take(&self) -> Heartbeat {
         let mut contents = self.contents();
-        let mut followed = BTreeSet::new();
-        if with_followed {
-            followed = take(&mut contents.lately_followed);
-            followed.extend(contents.followers.keys());
-        }
         let appends = contents.take_appends();
         if !contents.appends.is_empty() {
             self.urgent.notify_one();
@@ -166,15 +92,6 @@ impl Outbox {
             mirrored: take(&mut contents.mirrored).into_iter().collect(),
             appends,
             cancelled: take(&mut contents.cancelled).into_iter().collect(),
-            to_revive: take(&mut contents.to_revive).into_iter().collect(),
-            held: take(&mut contents.held).into_iter().collect(),
-            released: take(&mut contents.released).into_iter().collect(),
-            linked: take(&mut contents.linked).into_iter().collect(),
-            ticks: take(&mut contents.ticks).into_iter().collect(),
-            unlinked: take(&mut contents.unlinked).into_iter().collect(),
-            exited: take(&mut contents.exited).into_iter().collect(),
-            copied: take(&mut contents.copied).into_iter().collect(),
-            followed: followed.into_iter().collect(),
             ..Heartbeat::default()
         }
     }
@@ -188,15 +105,7 @@ impl Outbox {
         for (stream, standby) in heartbeat.mirrored {
             contents.mirrored.entry(stream).or_insert(standby);
         }
-        heartbeat.cancelled.into_iter().for_each(|stream| note(&mut contents.cancelled, stream));
-        heartbeat.held.into_iter().for_each(|hold| note(&mut contents.held, hold));
-        heartbeat.ticks.into_iter().for_each(|(link, ticks)| contents.note_ticks(link, ticks));
-        heartbeat.unlinked.into_iter().for_each(|end| note(&mut contents.unlinked, end));
-        heartbeat.copied.into_iter().for_each(|gateway| note(&mut contents.copied, gateway));
-        heartbeat
-            .followed
-            .into_iter()
-            .for_each(|stream| note(&mut contents.lately_followed, stream));
+        heartbeat.cancelled.into_iter().for_each(|stream| contents.cancel(stream));
     }
 
     fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -205,10 +114,9 @@ impl Outbox {
 }
 
 impl Contents {
-    fn note_ticks(&mut self, link: (GatewayId, usize), ticks: u64) {
-        if self.ticks.len() < MOST_NOTES {
-            let highest = self.ticks.entry(link).or_default();
-            *highest = ticks.max(*highest);
+    fn cancel(&mut self, stream: StreamId) {
+        if self.cancelled.len() < MOST_CANCELLATIONS {
+            self.cancelled.insert(stream);
         }
     }
 
@@ -261,12 +169,6 @@ fn split_front(append: &mut Append, count: usize) -> Append {
     Append { stream, epoch, from, tokens, logprobs, drafted_by, finish: None }
 }
 
-fn note<T: Ord>(notes: &mut BTreeSet<T>, note: T) {
-    if notes.len() < MOST_NOTES {
-        notes.insert(note);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use model::Token;
@@ -291,11 +193,11 @@ mod tests {
     fn a_failed_heartbeat_is_sent_again_ahead_of_newer_tokens() {
         let outbox = Outbox::default();
         outbox.append(append(0, 0..2));
-        let failed = outbox.take(false);
+        let failed = outbox.take();
         outbox.append(append(0, 2..3));
         outbox.append(append(0, 3..5));
         outbox.put_back(failed);
-        assert_eq!(outbox.take(false).appends, append(0, 0..5));
+        assert_eq!(outbox.take().appends, append(0, 0..5));
     }
 
     #[test]
@@ -308,7 +210,7 @@ mod tests {
         outbox.append(vec![whole.clone()]);
         assert!(outbox.is_backlogged());
         let received = Outbox::default();
-        while let heartbeat = outbox.take(false)
+        while let heartbeat = outbox.take()
             && let [part] = &heartbeat.appends[..]
         {
             assert!(protocol::encode(&heartbeat).len() < 2 << 20);
@@ -323,23 +225,10 @@ mod tests {
     fn a_newer_epoch_replaces_the_tokens_of_an_older_one() {
         let outbox = Outbox::default();
         outbox.append(append(0, 0..4));
-        let failed = outbox.take(false);
+        let failed = outbox.take();
         outbox.append(append(1, 2..3));
         outbox.put_back(failed);
         outbox.append(append(0, 4..5));
-        assert_eq!(outbox.take(false).appends, append(1, 2..3));
-    }
-
-    #[test]
-    fn a_stream_is_reported_once_more_after_its_last_follower_goes() {
-        let (outbox, stream) = (Outbox::default(), StreamId(1));
-        outbox.follow(stream);
-        outbox.follow(stream);
-        outbox.unfollow(stream, true);
-        assert_eq!(outbox.take(true).followed, [stream]);
-        assert_eq!(outbox.take(true).followed, [stream]);
-        outbox.unfollow(stream, true);
-        assert_eq!(outbox.take(true).followed, [stream]);
-        assert_eq!(outbox.take(true).followed, []);
+        assert_eq!(outbox.take().appends, append(1, 2..3));
     }
 }

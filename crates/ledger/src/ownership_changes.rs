@@ -91,7 +91,7 @@ impl OwnershipChanges {
         let alive = session.is_some() && session == state.anchors().session(anchor);
         let ours = |stream: &Running| alive && stream.placement.owner == anchor && !stream.orphaned;
         self.held.retain(|&id, _| {
-            let stream = state.running().get(&id);
+            let stream = state.streams().running().get(&id);
             let kept = stream.is_some_and(ours);
             if !kept {
                 let new_owner = stream.map(|it| it.placement.owner).filter(|&it| it != anchor);
@@ -103,7 +103,7 @@ impl OwnershipChanges {
             let (epoch, standby) = (stream.epoch, stream.placement.standby);
             // Tokens that followed a damaged reply would be committed as if they were sound.
             let is_new = self.held.get(&id).is_none_or(|(held, _)| *held != epoch);
-            if is_new && !state.is_intact(id, 0..stream.reply.len()) {
+            if is_new && !stream.is_intact() {
                 continue;
             }
             let request = if is_new { stream.request.verified() } else { &stream.request };

@@ -18,11 +18,9 @@ mod policy_panics;
 mod prefix_index;
 mod private_chats;
 mod private_streams;
-mod retention_backstop;
-mod retention_clock;
-mod revival;
+mod round_timer;
 mod standbys;
-mod storage_quota;
+pub(crate) mod storage_quota;
 mod tombstones;
 mod tpot_estimate;
 mod waiting_for_room;
@@ -40,7 +38,7 @@ use self::migration::{Departures, Drains};
 use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
 use self::private_chats::PrivateChats;
-use self::retention_backstop::RetentionBackstop;
+use self::round_timer::{LONGEST_TICK, RoundTimer};
 use self::storage_quota::Storage;
 pub(crate) use self::tombstones::Tombstones;
 use self::tpot_estimate::Gains;
@@ -48,11 +46,6 @@ use self::waiting_for_room::Waits;
 use crate::decision::{Decision, Decisions};
 use crate::state::State;
 use crate::{Settings, StreamRequest};
-
-/// The most that one round advances the ledger's clock. A paused leader, an election or a lost
-/// quorum therefore passes almost no time on that clock, and does not make anchors look dead or
-/// streams look abandoned.
-pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(100);
 
 /// How often the policies that look at every stream are run. Rounds are more frequent than this,
 /// since each new stream triggers one.
@@ -128,7 +121,7 @@ pub(crate) struct Planner {
     detector: FailureDetector,
     drains: Drains,
     model_change: ModelChangeTimer,
-    retention_backstop: RetentionBackstop,
+    round_timer: RoundTimer,
     last_upkeep: Duration,
     departures: Departures,
     waits: Waits,
@@ -158,7 +151,7 @@ impl Planner {
             detector: FailureDetector::default(),
             drains: Drains::default(),
             model_change: ModelChangeTimer::default(),
-            retention_backstop: RetentionBackstop::default(),
+            round_timer: RoundTimer::default(),
             last_upkeep: Duration::ZERO,
             departures: Departures::default(),
             waits: Waits::default(),
@@ -167,7 +160,7 @@ impl Planner {
 
     /// Keeps time. An anchor that does not lead calls this in place of [`Self::plan`].
     pub(crate) fn observe(&mut self, state: &State, elapsed: Duration) {
-        self.retention_backstop.observe(state, elapsed, self.settings.retention);
+        self.round_timer.observe(state, elapsed);
     }
 
     /// The decisions that this anchor, as the leader, should log now.
@@ -175,7 +168,7 @@ impl Planner {
         self.observe(state, round.elapsed);
         let (leader, elapsed) = (self.settings.id, round.elapsed.min(LONGEST_TICK));
         let now = state.now() + elapsed;
-        let overrun = retention_clock::overrun(state, round);
+        let overrun = self.round_timer.take_overrun(round.term);
         let mut decisions = self.detector.evictions(state, leader, now, round);
         let upkeep =
             now.abs_diff(self.last_upkeep) >= UPKEEP_INTERVAL || self.has_departures(state);
@@ -190,25 +183,19 @@ impl Planner {
         }
         if upkeep {
             self.last_upkeep = now;
-            let retention_now = retention_clock::now(state, self.settings.retention) + elapsed;
-            decisions.extend(expiry::abandonments(state, now, &self.settings));
-            decisions.extend(expiry::expiries(state, retention_now, &self.settings));
-            decisions.extend(self.retention_backstop.expiry(state, self.settings.retention));
-            decisions.extend(self.model_change.due(
-                state,
-                round.can_all_restart,
-                self.settings.grace,
-            ));
+            let expiry_now = state.clocks().expiry_at_least(self.settings.retention) + elapsed;
+            decisions.extend(expiry::time_outs(state, expiry_now, &self.settings));
+            decisions.extend(expiry::expiries(state, expiry_now, &self.settings));
+            decisions.extend(self.model_change.due(state, round.can_all_restart));
         }
         state.verify_grounds(&decisions);
-        Decisions {
-            leader,
-            term: round.term,
-            elapsed,
-            overrun,
-            grace: self.settings.grace,
-            decisions,
-        }
+        Decisions { leader, term: round.term, elapsed, overrun, decisions }
+    }
+
+    /// Lets a test change the time that this anchor has counted, as faulty memory would.
+    #[cfg(test)]
+    pub(crate) fn damage_watched_time(&mut self) -> &mut Duration {
+        self.round_timer.damage()
     }
 
     /// Whether a stream that is waiting to move has had tokens since the last round.
@@ -220,7 +207,7 @@ impl Planner {
     pub(crate) fn check(&mut self, state: &State, request: &StreamRequest) -> Result<(), Refusal> {
         let check = |planner: &mut Self| {
             let mut plan = planner.begin(state);
-            state.pending().for_each(|request| plan.keep_room_for(request));
+            state.streams().pending().for_each(|request| plan.keep_room_for(request));
             match plan.consider(request, 0) {
                 Err(refusal) if !plan.is_worth_queueing(request) => Err(refusal),
                 _ => plan.storage.check(request).map(drop),
@@ -255,7 +242,6 @@ impl Planner {
         let mut plan = self.begin(state);
         plan.place_orphans();
         let after_failure = !plan.decisions.is_empty();
-        plan.revive();
         plan.admit_pending();
         if upkeep || after_failure {
             plan.drain(&overdue);
@@ -281,11 +267,7 @@ impl Planner {
             waits: &mut self.waits,
             gains: Gains::fit(loads.available().map(|(_, anchor)| anchor)),
             loads,
-            storage: Storage::of(
-                state,
-                retention_clock::now(state, self.settings.retention),
-                &self.settings,
-            ),
+            storage: Storage::of(state, &self.settings),
             private_chats: PrivateChats::of(state, &self.settings),
             tombstones: Tombstones::of(state, &self.settings),
             decisions: Vec::new(),
@@ -296,7 +278,8 @@ impl Planner {
 impl Plan<'_> {
     fn admit_pending(&mut self) {
         self.waits.forget_decided(self.state);
-        for request in self.state.pending() {
+        let state = self.state;
+        for request in state.streams().pending() {
             let (stream, offer) = (request.stream, self.consider(request, 0));
             if offer.is_err()
                 && self.is_worth_queueing(request)
@@ -305,25 +288,25 @@ impl Plan<'_> {
                 self.keep_room_for(request);
                 continue;
             }
+            let submission = request.submission;
             let decision = match offer.and_then(|it| Ok((it, self.storage.check(request)?))) {
-                Ok(((owner, prefill_tokens), shortfall)) => {
+                Ok((to, shortfall)) => {
                     self.decisions.extend(self.storage.admit(request, shortfall));
                     self.private_chats.admit(request);
-                    let mut to = self.destination(owner, prefill_tokens);
-                    to.cached_at = self.better_cache(request, owner);
-                    self.prefixes.admit(request, owner, prefill_tokens, self.state.now());
-                    let holding = self.loads.new_holding(request, self.state);
-                    self.loads.admit(
-                        request.account,
-                        holding,
-                        &to,
-                        self.prefixes.shared_tokens(owner),
-                    );
-                    Decision::Admit { stream, submission: request.submission, to }
+                    for (choice, to) in request.each_choice().zip(&to) {
+                        let owner = to.placement.owner;
+                        self.prefixes.admit(&choice, owner, to.prefill_tokens, state.now());
+                        let holding = self.loads.new_holding(request, state);
+                        self.loads.admit(
+                            request.account,
+                            holding,
+                            to,
+                            self.prefixes.shared_tokens(owner),
+                        );
+                    }
+                    Decision::Admit { submission, to }
                 }
-                Err(refusal) => {
-                    Decision::Refuse { stream, submission: request.submission, refusal }
-                }
+                Err(refusal) => Decision::Refuse { submission, refusal },
             };
             self.decisions.push(decision);
         }

@@ -4,14 +4,13 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Chat, Fingerprint, Logprobs, Request, Role, Token};
+use model::{Chat, Fingerprint, Request, Role};
 use protocol::drafting::TicketKey;
-use protocol::serving::{OpenStream, Origin};
-use protocol::{AccountId, CacheScope, ChatId, GatewayId, Privacy, ReaderId, StreamId};
+use protocol::serving::{OpenStream, Origin, SealKey};
+use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::command::LoadedModel;
-use crate::state::SPAN_TOKENS;
+use crate::text::reply_bytes;
 
 /// The memory that a stream's record and its index entries take, whatever the stream holds.
 pub(crate) const STREAM_BYTES: u64 = 880;
@@ -26,24 +25,18 @@ pub(crate) struct BodyDigest([u8; 16]);
 pub struct Lookup {
     pub(crate) stream: StreamId,
     pub(crate) account: AccountId,
-    pub(crate) gateway: GatewayId,
-    pub(crate) reader: Option<ReaderId>,
+    pub(crate) choices: u8,
     pub(crate) body: BodyDigest,
+    pub(crate) seal: Option<SealKey>,
     pub(crate) resuming: bool,
 }
 
 impl Lookup {
-    /// The lookup for a request, as `gateway` sent it.
-    pub fn of(opening: &OpenStream, gateway: GatewayId) -> Self {
+    /// The lookup for a request.
+    pub fn of(opening: &OpenStream) -> Self {
+        let OpenStream { stream, account, choices, seal, resuming, .. } = *opening;
         let body = BodyDigest::of(opening, &callers_chat(opening));
-        Self {
-            stream: opening.stream,
-            account: opening.account,
-            gateway,
-            reader: opening.reader,
-            body,
-            resuming: opening.resuming,
-        }
+        Self { stream, account, choices, body, seal, resuming }
     }
 }
 
@@ -65,9 +58,6 @@ fn callers_chat(OpenStream { chat, operator_prompt, .. }: &OpenStream) -> Chat {
 pub struct StreamRequest {
     pub(crate) stream: StreamId,
     pub(crate) account: AccountId,
-    /// The gateway that sent it.
-    pub(crate) gateway: GatewayId,
-    pub(crate) reader: Option<ReaderId>,
     pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) choices: u8,
     pub(crate) body: BodyDigest,
@@ -75,7 +65,7 @@ pub struct StreamRequest {
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
-    pub(crate) background: bool,
+    pub(crate) seal: Option<SealKey>,
     pub(crate) label: Bytes,
     pub(crate) generation: Arc<Request>,
     /// When it was submitted, in seconds since 1970.
@@ -89,7 +79,7 @@ pub struct StreamRequest {
     /// The name by which the caller asked for the model. If it gave none, the anchor that submits
     /// the request fills in its own.
     pub(crate) model_name: Option<String>,
-    /// The most memory that the ledger can come to need for it and its reply.
+    /// The most memory that the ledger can come to need for one choice and its reply.
     pub(crate) most_bytes: u64,
 }
 
@@ -97,7 +87,7 @@ impl StreamRequest {
     /// Builds the ledger's form of a request. `generation` is its chat, tokenized with the stream's
     /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
-        let OpenStream { stream, caller, privacy, resuming, background, ref label, .. } = *opening;
+        let OpenStream { stream, caller, privacy, resuming, seal, ref label, .. } = *opening;
         let chat = &callers_chat(opening);
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
         // A later turn may change its instructions or leave them out, and still holds the same chat.
@@ -112,16 +102,14 @@ impl StreamRequest {
         Self {
             stream,
             account: opening.account,
-            gateway: GatewayId::default(),
-            reader: opening.reader,
             at_once: opening.at_once,
-            choices: opening.choices,
+            choices: opening.choices.clamp(1, StreamId::MAX_CHOICES),
             body: BodyDigest::of(opening, chat),
             chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
             cache_scope: CacheScope { id: Self::scope_of(opening), common_tokens },
             privacy,
             resuming,
-            background,
+            seal,
             label: label.clone(),
             generation: Arc::new(generation),
             created: 0,
@@ -133,20 +121,34 @@ impl StreamRequest {
         }
     }
 
-    /// Names the gateway whose client waits for the stream.
-    pub fn sent_by(self, gateway: GatewayId) -> Self {
-        Self { gateway, ..self }
-    }
-
     /// Ties the request to the model whose tokenizer made its prompt.
-    pub(crate) fn bind_to(&mut self, model: &LoadedModel) {
-        self.model = Some(model.fingerprint);
-        self.most_bytes += self.model_name.get_or_insert_with(|| model.name.clone()).len() as u64;
+    pub(crate) fn bind_to(&mut self, model: Fingerprint, name: &str) {
+        self.model = Some(model);
+        self.most_bytes += self.model_name.get_or_insert_with(|| name.into()).len() as u64;
     }
 
     pub(crate) fn lookup(&self) -> Lookup {
-        let Self { stream, account, gateway, reader, body, resuming, .. } = *self;
-        Lookup { stream, account, gateway, reader, body, resuming }
+        let Self { stream, account, choices, body, seal, resuming, .. } = *self;
+        Lookup { stream, account, choices, body, seal, resuming }
+    }
+
+    /// The request of each choice, which has its own id, seed and ticket key.
+    pub(crate) fn each_choice(&self) -> impl Iterator<Item = Self> {
+        (0..self.choices).map(|index| match index {
+            0 => self.clone(),
+            _ => {
+                let seed = self.generation.seed.wrapping_add(index.into());
+                Self {
+                    stream: self.stream.choice(index),
+                    generation: Arc::new(Request { seed, ..Request::clone(&self.generation) }),
+                    ticket_key: TicketKey(digest(
+                        "draftmesh choice's ticket key",
+                        &(self.ticket_key, index),
+                    )),
+                    ..self.clone()
+                }
+            }
+        })
     }
 
     /// The id of a request's [`CacheScope`].
@@ -163,14 +165,6 @@ impl StreamRequest {
         let longest = self.prompt_tokens() + u64::from(self.generation.max_tokens);
         longest.next_multiple_of(block_tokens.max(1))
     }
-}
-
-/// The memory that `tokens` take, if each has log probabilities with `top` alternatives.
-pub(crate) fn reply_bytes(tokens: usize, top: Option<usize>) -> u64 {
-    const ALLOCATOR_HEADER: usize = 16;
-    let logprobs = |top| size_of::<Logprobs>() + ALLOCATOR_HEADER + top * size_of::<(Token, f32)>();
-    let checksums = tokens / SPAN_TOKENS * size_of::<u64>();
-    (tokens * (size_of::<Token>() + top.map_or(0, logprobs)) + checksums) as u64
 }
 
 /// The seed for a request that does not give one.

@@ -7,7 +7,7 @@ use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::{Address, AnchorId, ClusterId};
 
-use crate::Policy;
+use crate::{Policy, TokenTable};
 
 /// Erased text leaves the disks within this time, or within the retention if that is shorter.
 const LONGEST_STAY_ON_DISK: Duration = Duration::from_secs(15 * 60);
@@ -42,6 +42,8 @@ pub struct Settings {
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
     pub vocabulary: Fingerprint,
+    /// The bytes of that vocabulary's tokens. An anchor takes them from its model too.
+    pub token_table: TokenTable,
     /// Where peers reach this anchor.
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
@@ -58,8 +60,6 @@ pub struct Settings {
     /// The room for tombstones, of which one key can fill half. It limits how many streams can be
     /// begun in the retention and half an hour.
     pub tombstone_bytes: u64,
-    /// How long a stream runs on with no one following it. Only the leader's setting counts.
-    pub grace: Duration,
     /// How streams are placed while this anchor leads.
     pub placement: Policy,
     /// The date at start-up, from which streams' creation times are computed. The ledger never
@@ -94,6 +94,7 @@ impl Settings {
             cancel_replies_of: None,
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
+            token_table: TokenTable::default(),
             peer_address: Address::new(),
             cache_tokens,
             block_tokens: 0,
@@ -101,7 +102,6 @@ impl Settings {
             retention: Duration::from_secs(15 * 60),
             storage_bytes: 256 << 20,
             tombstone_bytes: Self::TOMBSTONE_BYTES,
-            grace: Duration::from_secs(30),
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,
             system_clock: None,

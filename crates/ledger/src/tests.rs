@@ -4,52 +4,52 @@ mod admission;
 mod appends;
 mod changes;
 mod checksums;
+mod choices;
 mod crashing_streams;
 mod decisions;
-mod deliveries;
 mod drafts;
 mod draining;
-mod exits;
 mod expiry;
 mod failover;
 mod failure_detection;
 mod histories;
-mod holders;
 mod integrity;
 #[cfg(target_os = "linux")]
 mod memory;
+mod model_check;
 mod operator;
-mod partial_completions;
 mod private_chats;
 mod recorded_log;
 mod records;
-mod revival;
 mod revocation;
 mod routing;
+mod sealing;
 mod storage;
 mod tombstones;
-mod unstored;
+mod vocabularies;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use model::{Chat, Finish, Message, Request, Role, Token};
-use protocol::serving::{DraftCounts, End, OpenStream, Opened, Refusal, StreamAction};
+use protocol::serving::{
+    Delivery, DraftCounts, End, OpenStream, Opened, Refusal, SealKey, StreamAction,
+};
 use protocol::{
     AccountId, AnchorId, Append, CallerId, Epoch, LoadReport, PeerSupply, Position, Privacy,
     SpeedUp, StreamId,
 };
 
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome};
+use crate::placement::expiry::SHORTEST_TIME_OUT;
 use crate::placement::failure_detector::LEASE;
 use crate::placement::{Planner, Round, Usage};
-use crate::state::{Alarm, Event, Running, State};
-use crate::{Policy, Settings, StreamRequest};
+use crate::state::{Alarm, Event, Running, State, Stream};
+use crate::{Committed, Policy, Settings, StreamRequest};
 
 const CACHE_TOKENS: u64 = 400_000;
 const RETENTION: Duration = Duration::from_secs(60);
-const GRACE: Duration = Duration::from_secs(30);
 const TICK: Duration = Duration::from_millis(50);
 const SECOND: Duration = Duration::from_secs(1);
 /// Together with [`MAX_TOKENS`], this makes a request about as large as the benchmark's average.
@@ -92,7 +92,7 @@ impl Cluster {
 
     fn with(adjust: impl FnOnce(&mut Self)) -> Self {
         let usual = Settings::new(AnchorId(0), Default::default(), CACHE_TOKENS);
-        let settings = Settings { retention: RETENTION, grace: GRACE, ..usual };
+        let settings = Settings { retention: RETENTION, ..usual };
         let (state, events, log, crashed, storing, report, drafting) = Default::default();
         let planner = Planner::new(&settings);
         let mut cluster = Self {
@@ -194,13 +194,21 @@ impl Cluster {
         self.crashed.clear();
     }
 
-    fn submit(&mut self, request: StreamRequest) -> Result<Opened, Refusal> {
-        let stream = request.stream;
-        if let Outcome::Answer(answer) = self.apply(submit(request)) {
+    /// Submits a request, has the leader decide it, and returns all its choices.
+    fn submit_choices(&mut self, request: StreamRequest) -> Result<Vec<Opened>, Refusal> {
+        let lookup = request.lookup();
+        if let Outcome::Found(answer) = self.apply(submit(request)) {
             return answer;
         }
         self.decide(Duration::ZERO);
-        self.state.refusal(stream).cloned().map_or_else(|| self.state.describe(stream), Err)
+        match self.state.streams().get(lookup.stream) {
+            Some(Stream::Refused(refusal)) => Err(refusal.clone()),
+            _ => self.state.find(lookup)?.ok_or(Refusal::Erased),
+        }
+    }
+
+    fn submit(&mut self, request: StreamRequest) -> Result<Opened, Refusal> {
+        self.submit_choices(request).map(|mut choices| choices.remove(0))
     }
 
     fn open(&mut self, opening: &OpenStream) -> Result<Opened, Refusal> {
@@ -215,14 +223,14 @@ impl Cluster {
 
     /// Submits the requests, decides them all in one round, and counts those that were admitted.
     fn submit_all(&mut self, requests: impl Iterator<Item = StreamRequest>) -> usize {
-        let before = self.state.running().len();
+        let before = self.state.streams().running().len();
         requests.for_each(|request| drop(self.apply(submit(request))));
         self.decide(Duration::ZERO);
-        self.state.running().len() - before
+        self.state.streams().running().len() - before
     }
 
     fn act(&mut self, stream: u128, action: StreamAction) -> Result<Opened, Refusal> {
-        match self.apply(Command::Act(StreamId(stream), action, None)) {
+        match self.apply(Command::Act(StreamId(stream), action, AccountId::default())) {
             Outcome::Answer(answer) => answer,
             other => panic!("{other:?}"),
         }
@@ -234,7 +242,8 @@ impl Cluster {
 
     /// Sends an append from its stream's owner.
     fn append(&mut self, append: Append) {
-        let owner = self.state.running().get(&append.stream).map_or(0, |it| it.placement.owner.0);
+        let owner =
+            self.state.streams().running().get(&append.stream).map_or(0, |it| it.placement.owner.0);
         self.send(owner, |heartbeat| heartbeat.appends = vec![append]);
     }
 
@@ -260,7 +269,7 @@ impl Cluster {
     }
 
     fn running(&self, stream: u128) -> &Running {
-        &self.state.running()[&StreamId(stream)]
+        &self.state.streams().running()[&StreamId(stream)]
     }
 
     fn owner(&self, stream: u128) -> u32 {
@@ -269,7 +278,15 @@ impl Cluster {
 
     /// How many tokens are committed, and the end.
     fn progress(&self, stream: u128) -> Option<(usize, Option<End>)> {
-        self.state.reply(StreamId(stream)).map(|(reply, end)| (reply.len(), end))
+        let progress = self.state.streams().get(StreamId(stream))?.progress();
+        progress.map(|(committed, end)| (committed.index(), end))
+    }
+
+    /// All that a gateway would be sent of a stream.
+    fn read(&self, stream: u128, key: Option<SealKey>) -> Option<Delivery> {
+        let committed =
+            Committed::read(&self.state, StreamId(stream), key, Position(0), usize::MAX);
+        committed.as_ref().map(Committed::to_delivery)
     }
 
     fn loads(&self) -> Vec<u32> {
@@ -295,7 +312,8 @@ impl Cluster {
 }
 
 fn join(anchor: u32) -> Join {
-    Join { anchor: AnchorId(anchor), cache_tokens: CACHE_TOKENS, ..Join::default() }
+    let table = Some(Default::default());
+    Join { anchor: AnchorId(anchor), cache_tokens: CACHE_TOKENS, table, ..Join::default() }
 }
 
 fn submit(request: StreamRequest) -> Command {

@@ -10,7 +10,7 @@ use protocol::{AnchorId, Append, LoadReport, PeerShare, PeerSupply};
 
 use crate::command::{Command, Heartbeat, Join, Load};
 use crate::placement::{Planner, Round};
-use crate::state::State;
+use crate::state::{State, Stream};
 use crate::{Policy, Settings, StreamRequest};
 
 /// More tokens of KV cache, and more bytes of storage, than any load will need.
@@ -31,7 +31,6 @@ impl Unreplicated {
             retention: Duration::from_secs(1),
             storage_bytes: AMPLE,
             tombstone_bytes: AMPLE,
-            grace: Duration::from_secs(1_000_000),
             placement: Policy {
                 longest_queue: Duration::MAX,
                 least_tokens_per_s: 0.0,
@@ -42,7 +41,8 @@ impl Unreplicated {
         let state = State::default().counted_in_blocks(block_tokens);
         let mut ledger = Self { state, planner: Planner::new(&settings) };
         for anchor in (0..anchors).map(AnchorId) {
-            let join = Join { anchor, cache_tokens: AMPLE, ..Join::default() };
+            let table = Some(Default::default());
+            let join = Join { anchor, cache_tokens: AMPLE, table, ..Join::default() };
             ledger.apply(Command::Join(join));
         }
         ledger
@@ -84,9 +84,9 @@ impl Unreplicated {
         let stream = request.stream;
         self.apply(Command::Submit(request));
         self.decide(elapsed);
-        match self.state.refusal(stream) {
-            Some(refusal) => Err(refusal.clone()),
-            None => self.state.describe(stream).map(|opened| opened.owner),
+        match self.state.streams().get(stream) {
+            Some(Stream::Refused(refusal)) => Err(refusal.clone()),
+            _ => self.state.streams().describe(stream, None).map(|opened| opened.owner),
         }
     }
 

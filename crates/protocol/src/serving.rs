@@ -488,7 +488,16 @@ const LONGEST_RUN: usize = 32;
 impl Piece {
     /// Looks up the bytes of a token, and of its alternatives.
     pub fn new(token: Token, logprobs: Option<&Logprobs>, tokenizer: &dyn Tokenizer) -> Self {
-        let bytes = |token| tokenizer.bytes(token).to_vec();
+        Self::with_bytes(token, logprobs, |token| tokenizer.bytes(token))
+    }
+
+    /// The same, with any source of tokens' bytes.
+    pub fn with_bytes<'a>(
+        token: Token,
+        logprobs: Option<&Logprobs>,
+        bytes: impl Fn(Token) -> &'a [u8],
+    ) -> Self {
+        let bytes = |token| bytes(token).to_vec();
         let logprobs = logprobs.map(|Logprobs { logprob, top }| {
             let top = top.iter().map(|&(token, logprob)| (bytes(token), logprob)).collect();
             Box::new(PieceLogprobs { logprob: *logprob, top })

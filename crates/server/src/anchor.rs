@@ -98,9 +98,6 @@ pub(crate) struct Flags {
     /// The most memory that the ledger may use for running and finished streams
     #[arg(long, default_value_t = 256, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=2048))]
     storage_mib: u32,
-    /// How long a stream runs on after its client has gone
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
-    grace: Duration,
     /// The most peers that may be joined to this anchor
     #[arg(long, default_value_t = 4096, value_name = "N")]
     max_peers: usize,
@@ -408,7 +405,6 @@ impl Flags {
         );
         ensure!(anchors.len() == 1 || !self.no_standby, "--no-standby is only for a lone anchor");
         ensure!(self.retention >= Duration::from_secs(1), "--retention must be at least 1s");
-        ensure!(self.grace >= Duration::from_secs(1), "--grace must be at least 1s");
 
         // Also use the anchors that the secrets folder lists. An anchor that began alone must not
         // serve alone, from an old or empty disk, once others have joined it. And one that joined
@@ -436,7 +432,6 @@ impl Flags {
             storage_bytes: u64::from(self.storage_mib) << 20,
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))
                 .max(ledger::Settings::TOMBSTONE_BYTES),
-            grace: self.grace,
             started: SystemTime::now(),
             system_clock: Some(SystemTime::now),
             seed: rand::random(),

@@ -111,9 +111,6 @@ pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
     println!(
         "New requests are refused until the change is complete. It goes on if you interrupt this."
     );
-    if !change.same_vocabulary {
-        println!("Stored replies will be erased, once their clients have had --grace to resume.");
-    }
     let anchors = sessions.into_iter().map(|session| session.address).collect();
     await_model(&links(&flags.cluster.secrets)?, anchors, change.to).await?;
     println!("Every anchor serves {}.", model::name(Some(&flags.file)));

@@ -90,10 +90,6 @@ impl RequestTokenizer {
         Self { tokenizer, context_tokens, tokenizing, ordinary, ordinary_long, slow, long, trials }
     }
 
-    pub(super) fn vocabulary(&self) -> &dyn Tokenizer {
-        &*self.tokenizer
-    }
-
     pub(super) async fn prepare(
         self: &Arc<Self>,
         mut opening: OpenStream,

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::AnchorId;
@@ -77,7 +76,7 @@ impl Ledger {
 
     /// The model that the cluster is changing to, or else the one that it serves.
     pub fn intended_model(&self) -> Option<Fingerprint> {
-        self.local.state().target.intended()
+        self.local.state().settings().target().intended()
     }
 
     /// A random number that changes whenever this anchor restarts.
@@ -85,19 +84,14 @@ impl Ledger {
         self.settings.seed
     }
 
-    /// How long a stream runs with no reader.
-    pub fn grace(&self) -> Duration {
-        self.settings.grace
-    }
-
     /// How many streams a change of model would have to wait for.
     pub fn unfinished_streams(&self) -> u32 {
-        self.local.state().unfinished_streams() as u32
+        self.local.state().streams().running().len() as u32
     }
 
     /// Whether the cluster serves this anchor's model, and can no longer go back to the one before.
     pub fn is_model_settled(&self) -> bool {
-        self.local.state().target.has_settled_on(self.local.model.fingerprint)
+        self.local.state().settings().target().has_settled_on(self.local.model.fingerprint)
     }
 
     /// Watches the chat page's settings.

@@ -22,7 +22,7 @@ impl Ledger {
     /// the call. This writes nothing to the log.
     pub async fn catch_up(&self) -> Result<ChangeCount, Refusal> {
         self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-        Ok(self.local.state().change_count())
+        Ok(self.local.state().settings().change_count())
     }
 
     /// Tries once to commit these additions and revocations, and any seal that is due.
@@ -70,7 +70,8 @@ impl Ledger {
             return None;
         }
         {
-            let terminals = &self.local.state().terminals;
+            let state = self.local.state();
+            let terminals = state.anchors().terminals();
             let held = terminals.held_by(anchor);
             if terminals.available(anchor, claims) == held {
                 return Some(held);

@@ -24,7 +24,7 @@ impl Ledger {
     /// The anchors that predate every removal since certificates were last revoked, if there has
     /// been such a removal.
     pub fn survivors(&self) -> Option<Survivors> {
-        self.local.state().roster.survivors()
+        self.local.state().anchors().roster().survivors()
     }
 
     /// Notes that every certificate from before `seen` was read has been revoked.

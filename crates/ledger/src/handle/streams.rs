@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use protocol::drafting::TicketKey;
-use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::serving::{Opened, Refusal, SealKey, StreamAction};
 use protocol::{AccountId, AnchorId, Append, Position, StandbyStream, StreamId};
 use replication::Preview;
 use tokio::time::timeout;
@@ -13,149 +13,121 @@ use crate::command::{Command, Outcome};
 use crate::local::Applier;
 use crate::placement::Tombstones;
 use crate::request::digest;
-use crate::state::Running;
+use crate::state::{Running, Stream};
 use crate::{Follower, Lookup, StreamRequest};
 
+/// What this replica knows of a request that it would not refuse.
+enum Standing {
+    New,
+    Pending,
+    Repeat(Vec<Opened>),
+}
+
 impl Ledger {
-    /// Starts a stream, or finds it if it has been started.
-    pub async fn open(&self, request: StreamRequest) -> Result<Opened, Refusal> {
+    /// Starts every choice of a completion, or finds them if they have been started.
+    pub async fn open(&self, request: StreamRequest) -> Result<Vec<Opened>, Refusal> {
         let answer = self.while_serving(self.submit(request)).await;
         answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
     }
 
-    /// Finds the stream that a request repeats, and notes that it is still wanted. Returns `None` if
-    /// the request asks for a new stream.
-    pub async fn find(&self, request: Lookup) -> Result<Option<Opened>, Refusal> {
-        let is_held = || self.local.state().find(request).map(|found| found.is_some());
+    /// Finds the choices that a request repeats. Returns `None` if it asks for a new completion. This
+    /// writes nothing to the log.
+    pub async fn find(&self, request: Lookup) -> Result<Option<Vec<Opened>>, Refusal> {
         let answer = self.while_serving(async {
-            if is_held() != Ok(true) {
-                self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-                self.until_decided(request.stream).await;
-                if !is_held()? {
-                    return Ok(None);
-                }
-            }
-            let resume = || resume(request);
-            let opened = self.ask(resume()).await?;
-            if opened.abandoned
-                && self.is_reopened_by_an_exit(request.stream, request.account).await?
-            {
-                return self.ask(resume()).await.map(Some);
-            }
-            Ok(Some(opened))
+            self.catch_up().await?;
+            self.until_decided(request.stream).await;
+            self.local.state().find(request)
         });
         answer.await.inspect_err(|refusal| self.local.metrics.refused(refusal))
     }
 
-    /// Logs as little as possible, since every entry is written to every anchor's disk. Only the
-    /// first request for a stream is logged whole. A repeat is logged without its text, and a
-    /// request that would be refused is not logged at all.
-    async fn submit(&self, mut request: StreamRequest) -> Result<Opened, Refusal> {
+    /// Logs as little as possible, since every entry is written to every anchor's disk. Neither a repeat
+    /// nor a request that would be refused is logged.
+    async fn submit(&self, mut request: StreamRequest) -> Result<Vec<Opened>, Refusal> {
         let date = self.settings.started + self.started.elapsed();
         request.created = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        request.bind_to(&self.local.model);
+        request.bind_to(self.local.model.fingerprint, &self.local.model.name);
         request.ticket_key =
             TicketKey(digest("draftmesh ticket key", &(self.settings.secret, request.stream)));
-        let command = match self.command_for(&request) {
-            Ok(command) => command,
-            Err(_) => {
-                self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-                self.command_for(&request)?
-            }
-        };
-        let Some(command) = command else {
-            // This replica may be behind. Its client could have erased the stream since.
-            self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-            return self.await_decision(&request).await;
-        };
-        match self.replica.propose(command).await {
-            Ok(Outcome::Answer(answer)) => answer,
-            Ok(_) => self.await_decision(&request).await,
-            Err(_) => Err(Refusal::Unavailable),
+        let (lookup, mut standing) = (request.lookup(), self.standing_of(&request));
+        // Only the log orders a new request. Any other answer must come from a replica that is not behind.
+        if !matches!(standing, Ok(Standing::New)) {
+            self.catch_up().await?;
+            standing = self.standing_of(&request);
+        }
+        match standing? {
+            Standing::Repeat(choices) => Ok(choices),
+            Standing::Pending => self.await_decision(lookup).await,
+            Standing::New => match self.replica.propose(Command::Submit(request)).await {
+                Ok(Outcome::Found(answer)) => answer,
+                Ok(_) => self.await_decision(lookup).await,
+                Err(_) => Err(Refusal::Unavailable),
+            },
         }
     }
 
-    /// The command to log for a request, or `None` if the request already awaits the leader's
-    /// decision. Fails with a refusal if this anchor's own planner would refuse the request.
-    fn command_for(&self, request: &StreamRequest) -> Result<Option<Command>, Refusal> {
+    /// Fails with a refusal if this anchor's own planner would refuse the request.
+    fn standing_of(&self, request: &StreamRequest) -> Result<Standing, Refusal> {
         let (mut planner, state) = (self.local.planner(), self.local.state());
-        Ok(match state.find(request.lookup())? {
-            Some(_) => Some(resume(request.lookup())),
-            None if state.is_pending(request.stream) => None,
+        match state.find(request.lookup())? {
+            Some(choices) => Ok(Standing::Repeat(choices)),
+            None if state.streams().is_pending(request.stream) => Ok(Standing::Pending),
             None => {
-                state.target.check(request, &self.local.model.name)?;
-                planner.check(&state, request).map(|()| Some(Command::Submit(request.clone())))?
+                state.settings().target().check(request, &self.local.model.name)?;
+                planner.check(&state, request).map(|()| Standing::New)
             }
-        })
+        }
     }
 
     async fn until_decided(&self, stream: StreamId) {
         let mut changes = self.local.changes();
-        while self.local.state().is_pending(stream) {
+        while self.local.state().streams().is_pending(stream) {
             changes.changed().await.expect("the sender is in `local`");
         }
     }
 
-    async fn await_decision(&self, request: &StreamRequest) -> Result<Opened, Refusal> {
+    async fn await_decision(&self, request: Lookup) -> Result<Vec<Opened>, Refusal> {
         self.until_decided(request.stream).await;
-        // The request that was admitted may have been a copy from another gateway.
-        self.note_holder(request.gateway, [request.stream]);
-        if self.local.state().lacks_reader(request.lookup()) {
-            self.ask(resume(request.lookup())).await?;
-        }
         let state = self.local.state();
-        match state.find(request.lookup())? {
-            // Describe the stream as it was when it started, with nothing committed. That is how a
-            // gateway tells a new stream from a repeat.
-            Some(opened) => Ok(Opened { committed: Position(0), ended: false, ..opened }),
-            None => Err(state.refusal(request.stream).cloned().unwrap_or(Refusal::Unavailable)),
+        // Describe each stream as it was when it started, with nothing committed. That is how a gateway
+        // tells a new stream from a repeat.
+        let as_new = |opened| Opened { committed: Position(0), ended: false, ..opened };
+        match (state.find(request)?, state.streams().get(request.stream)) {
+            (Some(choices), _) => Ok(choices.into_iter().map(as_new).collect()),
+            (None, Some(Stream::Refused(refusal))) => Err(refusal.clone()),
+            (None, _) => Err(Refusal::Unavailable),
         }
     }
 
-    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it. Refuses
-    /// an `account` whose key has been revoked.
+    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it. Refuses an
+    /// `account` whose key has been revoked. Only `seal` reveals a sealed stream's label.
     pub async fn act(
         &self,
         stream: StreamId,
         action: StreamAction,
-        account: Option<AccountId>,
+        account: AccountId,
+        seal: Option<SealKey>,
     ) -> Result<Opened, Refusal> {
         self.while_serving(async {
-            if matches!(action, StreamAction::Find | StreamAction::Hold(..)) {
-                self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-                let describe = || {
-                    let state = self.local.state();
-                    state.check_key(account)?;
-                    match action {
-                        StreamAction::Hold(gateway, _) => state.describe_to(stream, gateway),
-                        _ => state.describe(stream),
-                    }
-                };
-                let opened = describe()?;
-                let StreamAction::Hold(gateway, reader) = action else { return Ok(opened) };
-                let is_reopened = opened.abandoned
-                    && self.is_reopened_by_an_exit(stream, account.unwrap_or_default()).await?;
-                if !is_reopened
-                    && reader.is_none()
-                    && !self.local.state().needs_hold(stream, gateway)
-                {
-                    return describe();
-                }
-            }
             if action == StreamAction::Erase {
                 Tombstones::of(&self.local.state(), &self.settings)
-                    .check_erasure(stream, account.unwrap_or_default())?;
+                    .check_erasure(stream, account)?;
             }
-            self.ask(Command::Act(stream, action, account)).await
+            if action == StreamAction::Find {
+                self.catch_up().await?;
+            } else {
+                // The key stays out of the log, so the description is read from this replica afterwards.
+                match self.replica.propose(Command::Act(stream, action, account)).await {
+                    Ok(Outcome::Answer(Ok(opened))) if opened.sealed && seal.is_some() => {}
+                    Ok(Outcome::Answer(answer)) => return answer,
+                    _ => return Err(Refusal::Unavailable),
+                }
+            }
+            let state = self.local.state();
+            state.settings().check_key(account)?;
+            state.streams().describe(stream, seal)
         })
         .await
-    }
-
-    async fn ask(&self, command: Command) -> Result<Opened, Refusal> {
-        match self.replica.propose(command).await {
-            Ok(Outcome::Answer(answer)) => answer,
-            _ => Err(Refusal::Unavailable),
-        }
     }
 
     async fn while_serving<T>(
@@ -192,13 +164,19 @@ impl Ledger {
 
     /// Whether this replica has the stream, running or ended.
     pub fn holds(&self, stream: StreamId) -> bool {
-        self.local.state().reply(stream).is_some()
+        self.local.state().streams().get(stream).and_then(Stream::progress).is_some()
+    }
+
+    /// Whether this replica has the stream's text, and has not sealed it. Nothing that was made from the text
+    /// may be kept for longer than that.
+    pub fn holds_text(&self, stream: StreamId) -> bool {
+        self.local.state().streams().reply(stream).is_some()
     }
 
     /// The streams that this anchor may prefill as their standby.
     pub fn standby_streams(&self) -> Vec<StandbyStream> {
         let (has_joined, state) = (self.has_joined(), self.local.state());
-        let streams = state.running().iter();
+        let streams = state.streams().running().iter();
         let streams = streams.filter(|(_, it)| has_joined && it.may_prefill_on(self.local.anchor));
         streams.map(|(_, stream)| as_standby(stream)).collect()
     }
@@ -214,7 +192,7 @@ impl Ledger {
         let read = move |Preview { snapshot, commands }: Preview<Applier>| {
             let mut state = snapshot.unwrap_or_default().counted_in_blocks(block_tokens);
             commands.into_iter().for_each(|command| _ = state.apply(command, &mut Vec::new()));
-            let is_same_model = state.target.model == Some(model);
+            let is_same_model = state.settings().target().model == Some(model);
             let has_run =
                 |it: &&Running| is_same_model && it.wait.is_none() && !it.reply.is_empty();
             let without_last_token = |mut stream: StandbyStream| {
@@ -222,6 +200,7 @@ impl Ledger {
                 stream
             };
             state
+                .streams()
                 .running()
                 .values()
                 .filter(has_run)
@@ -236,10 +215,6 @@ impl Ledger {
     pub fn follower(&self) -> Follower {
         Follower::new(self.local.clone(), self.replica.clone())
     }
-}
-
-fn resume(request: Lookup) -> Command {
-    Command::Resume(request.stream, request.account, request.gateway, request.reader)
 }
 
 fn as_standby(stream: &Running) -> StandbyStream {

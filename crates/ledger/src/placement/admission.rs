@@ -13,8 +13,10 @@ use protocol::{AccountId, AnchorId, LoadReport};
 use super::Plan;
 use super::arrivals::ARRIVAL_WINDOW;
 use super::loads::{AnchorLoad, Holding, discount};
+use super::prefix_index::Digest;
 use super::tpot_estimate::{Offer, best_offer};
 use crate::StreamRequest;
+use crate::decision::Destination;
 
 /// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
 /// retry after that has a fair chance.
@@ -34,26 +36,70 @@ const SHORT_REQUEST_TOKENS: u64 = 64;
 const NOMINAL_PREFILL_S: f64 = 1.0;
 
 impl Plan<'_> {
-    /// Chooses the owner of a new stream, or refuses it. Also returns how many tokens of the prompt
-    /// that owner must prefill. `room_to_come` is KV cache that is taken to be free although it is not.
+    /// Chooses a destination for every choice of a request, or refuses them all. `room_to_come` is KV cache
+    /// that is taken to be free although it is not. This leaves the loads as it found them.
     pub(super) fn consider(
-        &self,
+        &mut self,
         request: &StreamRequest,
         room_to_come: u64,
-    ) -> Result<(AnchorId, u64), Refusal> {
+    ) -> Result<Vec<Destination>, Refusal> {
         self.check_quota(request)?;
-        let reservation = request.reservation(self.loads.block_tokens);
-        self.check_size(reservation)?;
+        self.check_size(request.reservation(self.loads.block_tokens))?;
         self.private_chats.check(request)?;
-        self.tombstones.check_admission(request.account)?;
-        let stream = self.loads.new_holding(request, self.state);
-        if !self.state.admits_streams()
-            || !self.is_within_address_share(request.account)
-            || !self.has_time_for(request.account, stream)
-        {
+        self.tombstones.check_admission(request)?;
+        if !self.state.admits_streams() {
             return Err(FULL);
         }
-        let prompt = self.prefixes.digests(request);
+        let (prompt, mut chosen) = (self.prefixes.digests(request), Vec::new());
+        let mut unchanged = None;
+        while let Some(to) = self.choose(request, &prompt, &chosen, room_to_come) {
+            let owner = to.placement.owner;
+            let (_, held) = self.tokens_at(owner, &prompt, &chosen);
+            chosen.push(to);
+            if chosen.len() == usize::from(request.choices) {
+                break;
+            }
+            // The next choice is placed as if this one were running.
+            unchanged.get_or_insert_with(|| self.loads.clone());
+            let holding = self.loads.new_holding(request, self.state);
+            let shared = self.loads.anchors[&owner].shared + held;
+            self.loads.admit(request.account, holding, &to, shared);
+        }
+        if let Some(loads) = unchanged {
+            self.loads = loads;
+        }
+        if chosen.len() == usize::from(request.choices) { Ok(chosen) } else { Err(FULL) }
+    }
+
+    /// How much of a prompt `anchor` has cached, and how much of that its running streams use. It has the
+    /// whole prompt if it is to run one of the `earlier` choices.
+    fn tokens_at(
+        &self,
+        anchor: AnchorId,
+        prompt: &[Digest],
+        earlier: &[Destination],
+    ) -> (u64, u64) {
+        if earlier.iter().any(|to| to.placement.owner == anchor) {
+            return (self.prefixes.tokens_in(prompt), self.prefixes.tokens_in(prompt));
+        }
+        (self.prefixes.cached_tokens(anchor, prompt), self.prefixes.held_tokens(anchor, prompt))
+    }
+
+    /// Chooses the destination of the choice that follows the `earlier` ones. `None` if there is no room.
+    fn choose(
+        &self,
+        request: &StreamRequest,
+        prompt: &[Digest],
+        earlier: &[Destination],
+        room_to_come: u64,
+    ) -> Option<Destination> {
+        let reservation = request.reservation(self.loads.block_tokens);
+        let stream = self.loads.new_holding(request, self.state);
+        if !self.is_within_address_share(request.account)
+            || !self.has_time_for(request.account, stream)
+        {
+            return None;
+        }
         let spoken_for = self.loads.reserved()
             + self.room_kept_from(request.account)
             + self.loads.fragmentation(reservation);
@@ -61,9 +107,10 @@ impl Plan<'_> {
         let needed_free = self.room_to_leave(request.account);
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
         let offers = self.loads.available().filter_map(|(id, anchor)| {
-            let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
+            let (cached, held) = self.tokens_at(id, prompt, earlier);
+            let room = reservation - discount(held);
             let fits = anchor.has_room(room) && free >= room + needed_free;
-            let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
+            let prefill = request.prompt_tokens() - cached;
             let all_prefill = anchor.recent_prefill() + prefill as f64;
             // A host's other streams will make way for a private one, so they are not counted.
             let others = if hosts.is_some() { anchor.holding.private() } else { anchor.holding };
@@ -77,7 +124,12 @@ impl Plan<'_> {
                 speed_up: anchor.report.speed_up,
             })
         });
-        best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref()).ok_or(FULL)
+        let (owner, prefill) = best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref())?;
+        // The owner can fetch blocks from the anchor that has most of the prompt, if that is another.
+        let cached = |anchor| self.tokens_at(anchor, prompt, earlier).0;
+        let best = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
+        let cached_at = best.filter(|&best| cached(best) > cached(owner));
+        Some(Destination { cached_at, ..self.destination(owner, prefill) })
     }
 
     /// Whether a short request would be admitted for an account that has nothing running.
@@ -92,28 +144,10 @@ impl Plan<'_> {
             && self.loads.available().any(can_start)
     }
 
-    /// The anchor that has most of the prompt cached, if that is more than `owner` has. The owner
-    /// can fetch the blocks from there.
-    pub(super) fn better_cache(
-        &self,
-        request: &StreamRequest,
-        owner: AnchorId,
-    ) -> Option<AnchorId> {
-        let prompt = self.prefixes.digests(request);
-        let cached = |anchor| self.prefixes.cached_tokens(anchor, &prompt);
-        let best = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
-        best.filter(|&best| cached(best) > cached(owner))
-    }
-
-    /// Refuses a stream if its account already has as many running as its key allows. A gateway
-    /// cannot check this, because it counts only open requests, and a stream can run with none: in
-    /// the background, or while it waits to be resumed.
-    ///
-    /// A completion's first choice needs places for them all, so that it does not run for a request that
-    /// is going to be refused.
-    pub(super) fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
-        let is_first = request.choices > 1 && self.state.admitted_choices(request.stream) == 0;
-        let wanted = if is_first { u64::from(request.choices) } else { 1 };
+    /// Refuses a request if its account would have more streams running than its key allows. A gateway
+    /// cannot check this, because it counts only open requests, and a stream runs on with none.
+    fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
+        let wanted = u64::from(request.choices);
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
         let reached = request.at_once.filter(|most| running + wanted > most.get().into());
         reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))

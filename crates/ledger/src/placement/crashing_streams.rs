@@ -35,8 +35,8 @@ use std::time::Duration;
 use protocol::AnchorId;
 
 use super::Plan;
-use crate::decision::Decision;
-use crate::state::{Cause, Loss, Running, Trial};
+use crate::decision::{Decision, Trial};
+use crate::state::{Cause, Loss, Running};
 
 const RECENT_CRASHES_TO_ISOLATE: usize = 3;
 const RECENT_CRASHES_FOR_TRIAL: usize = 4;
@@ -148,7 +148,7 @@ impl Plan<'_> {
     pub(super) fn trial(&self, stream: &Running) -> Option<Trial> {
         let wait = (2 * stream.crashes.interval).max(SHORTEST_CALM);
         needs_trial(stream).then(|| Trial {
-            after_calm: self.state.now() - self.state.last_crash() >= wait,
+            after_calm: self.state.now() - self.state.anchors().last_crash() >= wait,
             is_isolated: needs_isolated_trial(stream),
             length: 2 * wait,
         })
@@ -165,7 +165,7 @@ impl Plan<'_> {
         };
         // Deadly streams would otherwise be let go in turn, each ending the calm that the others await.
         !stream.crashes.has_just_failed_alone()
-            && state.last_crash() > held_since
+            && state.anchors().last_crash() > held_since
             && state.now() - returned.max(held_since) >= needed
     }
 
@@ -173,7 +173,7 @@ impl Plan<'_> {
         let running = self.state.streams_of(anchor).map(|(_, it)| it).filter(|it| !it.orphaned);
         let arriving = self.decisions.iter().filter_map(|decision| match decision {
             Decision::Migrate { stream, to, .. } if to.placement.owner == anchor => {
-                self.state.running().get(stream)
+                self.state.streams().running().get(stream)
             }
             _ => None,
         });

@@ -1,10 +1,10 @@
-//! When the ledger gives up on a stream that no one reads, and when it forgets what has ended.
+//! When the ledger gives up on a stream that no anchor can run, and when it forgets what has ended.
 
 use std::time::Duration;
 
 use crate::Settings;
 use crate::decision::{Decision, Expired, Records};
-use crate::state::{Running, State};
+use crate::state::State;
 
 /// How long the ledger remembers that a stream was erased, and so refuses a repeat of its request.
 /// With the default retention, the ledger stops growing after three quarters of an hour.
@@ -14,28 +14,23 @@ const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long a refusal is kept for the anchor that submitted the request. It must be longer than
 /// that anchor waits for an answer.
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
+/// A stream may wait this long for a token, however short the retention is. A long prompt on a CPU, or the
+/// trial of a stream that is suspected of crashing anchors, can take minutes.
+pub(crate) const SHORTEST_TIME_OUT: Duration = Duration::from_secs(15 * 60);
 
-pub(super) fn abandonments(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
-    let overdue_before = state.grace_backstop().overdue_before(settings.grace);
-    // No client can read a stream during an outage, so the grace period starts again when the
-    // outage ends.
-    let is_overdue = |since: Duration| {
-        let since = since.max(state.last_outage());
-        now - since > settings.grace || since < overdue_before
+/// Ends the streams that have had no token for a whole retention of service, so that none holds its room or
+/// holds up a change of model for ever. The wait begins again after each outage.
+pub(super) fn time_outs(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
+    let latest = now.checked_sub(settings.retention.max(SHORTEST_TIME_OUT));
+    let Some(latest) = latest.filter(|&it| state.anchors().serving_since() <= it) else {
+        return Vec::new();
     };
-    let is_abandoned = |stream: &Running| !stream.request.background && is_overdue(stream.followed);
-    let abandoned = state.running().iter().filter(|(_, stream)| is_abandoned(stream));
-    let unwanted = state.unwanted().filter(|&(_, last_wanted)| is_overdue(last_wanted));
-    let exits = state.exits_in_grace().chain(state.exits_before_delivery());
-    let exits = exits.filter(|&(_, seen)| is_overdue(seen));
-    abandoned
-        .map(|(&stream, it)| Decision::Abandon { stream, followed: it.followed })
-        .chain(unwanted.map(|(stream, last_wanted)| Decision::Erase { stream, last_wanted }))
-        .chain(exits.map(|(gateway, _)| Decision::EndGrace { gateway }))
-        .collect()
+    let overdue =
+        state.streams().running().iter().filter(|(_, stream)| stream.last_token <= latest);
+    overdue.map(|(&stream, it)| Decision::TimeOut { stream, last_token: it.last_token }).collect()
 }
 
-/// Forgets the records that are too old at `now`, which is a time by the retention clock.
+/// Forgets the records that are too old at `now`, which is a time by the expiry clock.
 pub(super) fn expiries(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
     let mut decisions = Vec::new();
     // Admission limits streams, tombstones and the records of private chats, none of which may be

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use protocol::AnchorId;
-use protocol::serving::End;
 
 use super::Plan;
 use super::crashing_streams::is_deadly;
@@ -29,14 +28,15 @@ impl Plan<'_> {
             closing_down
                 && owner.is_some_and(|it| !it.member.alive && state.now() < it.heard + RETURN_TIME)
         };
-        let orphans = state.totals().orphans.iter().map(|id| &state.running()[id]);
+        let orphans =
+            state.streams().totals().orphans.iter().map(|id| &state.streams().running()[id]);
         let mut orphans: Vec<&Running> = orphans.filter(|it| !may_return(it)).collect();
         // Place mirrored streams first, and then the longest, so that the short ones can even out
         // the anchors' work.
         orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));
         for stream in orphans {
             match self.new_owner(stream) {
-                _ if is_deadly(stream) => self.abort(stream, End::Deadly),
+                _ if is_deadly(stream) => self.abort(stream),
                 Some(owner) if self.may_have_gone_down_too(owner) => {}
                 Some(owner) => self.migrate(stream, owner),
                 None if state.is_stranded(stream) => self.park(stream),
@@ -75,8 +75,8 @@ impl Plan<'_> {
         }
     }
 
-    fn abort(&mut self, stream: &Running, end: End) {
+    fn abort(&mut self, stream: &Running) {
         let (stream, epoch) = (stream.request.stream, stream.epoch);
-        self.decisions.push(Decision::Abort { stream, epoch, end });
+        self.decisions.push(Decision::Abort { stream, epoch });
     }
 }

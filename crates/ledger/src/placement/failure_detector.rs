@@ -86,7 +86,7 @@ impl FailureDetector {
     ) -> Vec<Decision> {
         self.observe(state);
         self.observe_stored(round.stored_entries, now);
-        if let Some(previous) = state.leader().filter(|&previous| previous != leader) {
+        if let Some(previous) = state.anchors().leader().filter(|&previous| previous != leader) {
             self.deposed = Some((previous, state.now()));
         }
         let alive = || state.anchors().iter().filter(|anchor| anchor.member.alive);

@@ -20,6 +20,7 @@ const UNMEASURED: Speeds = Speeds {
     context_cost: 0.002,
 };
 
+#[derive(Clone)]
 pub(super) struct Loads {
     pub anchors: BTreeMap<AnchorId, AnchorLoad>,
     pub accounts: BTreeMap<AccountId, Sum>,
@@ -50,7 +51,7 @@ pub(super) struct Speeds {
 
 /// One anchor's load, in tokens. A stream that has lost its owner counts towards its account, but
 /// towards no anchor.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct AnchorLoad {
     pub available: bool,
     pub cache_tokens: u64,
@@ -97,7 +98,7 @@ pub(super) struct Demand {
 
 impl Loads {
     pub(super) fn of(state: &State, prefixes: &PrefixIndex, block_tokens: u64) -> Self {
-        let totals = state.totals();
+        let totals = state.streams().totals();
         assert_eq!(totals.block_tokens, block_tokens, "reservations are counted in one way");
         let alive = state.anchors().iter().filter(|anchor| anchor.member.alive);
         let clearance = alive.map(|anchor| anchor.peers.clearance).max().unwrap_or_default();
@@ -130,7 +131,8 @@ impl Loads {
 
     /// The reservation of a stream that fits on no anchor would keep out every new stream.
     fn leave_out_stranded(&mut self, state: &State) {
-        let orphans = state.totals().orphans.iter().map(|id| &state.running()[id]);
+        let orphans =
+            state.streams().totals().orphans.iter().map(|id| &state.streams().running()[id]);
         let stranded = Vec::from_iter(orphans.filter(|stream| state.is_stranded(stream)));
         for stream in &stranded {
             let Holding { context, reserved, .. } = self.holding(stream);
@@ -138,7 +140,8 @@ impl Loads {
             (sum.context, sum.reserved) = (sum.context - context, sum.reserved - reserved);
         }
         if !stranded.is_empty() {
-            let others = state.running().values().filter(|stream| !state.is_stranded(stream));
+            let others =
+                state.streams().running().values().filter(|stream| !state.is_stranded(stream));
             self.largest = others.map(|stream| self.holding(stream).reserved).max().unwrap_or(0);
         }
     }
@@ -157,7 +160,7 @@ impl Loads {
 
     /// What a request would hold as it starts.
     pub(super) fn new_holding(&self, request: &StreamRequest, state: &State) -> Holding {
-        self.one_stream(request, request.prompt_tokens(), state.privacy_of(request))
+        self.one_stream(request, request.prompt_tokens(), state.settings().privacy_of(request))
     }
 
     fn one_stream(&self, request: &StreamRequest, context: u64, privacy: Privacy) -> Holding {
@@ -223,7 +226,7 @@ impl Loads {
 impl AnchorLoad {
     fn of(anchor: &Anchor, state: &State, clearance: Privacy) -> Self {
         let nothing = Owned::default();
-        let owned = state.totals().owners.get(&anchor.member.id).unwrap_or(&nothing);
+        let owned = state.streams().totals().owners.get(&anchor.member.id).unwrap_or(&nothing);
         let holdings =
             owned.by_privacy.iter().map(|(&level, &sum)| Holding::of(sum, level > clearance));
         let mut load = Self {
@@ -237,7 +240,7 @@ impl AnchorLoad {
             unmirrored: owned.unmirrored,
             ..Self::default()
         };
-        for stream in owned.waiting.iter().map(|id| &state.running()[id]) {
+        for stream in owned.waiting.iter().map(|id| &state.streams().running()[id]) {
             let wait = stream.wait.expect("it is listed as waiting");
             load.resuming += resuming_tokens(stream);
             load.demands.entry(stream.request.account).or_default().waiting += wait.prefill_tokens;

@@ -68,8 +68,9 @@ impl Departures {
     }
 
     pub(super) fn any_due(&self, state: &State) -> bool {
-        let has_grown =
-            |(id, &length)| state.running().get(id).is_some_and(|it| it.reply.len() > length);
+        let has_grown = |(id, &length)| {
+            state.streams().running().get(id).is_some_and(|it| it.reply.len() > length)
+        };
         self.waiting.iter().any(has_grown)
     }
 }

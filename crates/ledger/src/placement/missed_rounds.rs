@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use protocol::AnchorId;
 
-use super::LONGEST_TICK;
+use super::round_timer::LONGEST_TICK;
 use crate::state::{Anchor, State};
 
 /// A longer round counts as this long, so that no single stall uses up a lease.

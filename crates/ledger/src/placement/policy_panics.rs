@@ -52,7 +52,7 @@ pub(super) fn catch_panic<T>(policy: impl FnOnce() -> T) -> Option<T> {
 pub(super) fn decisions(state: &State) -> Vec<Decision> {
     let available = state.anchors().members().filter(|member| member.is_available());
     let mut streams: BTreeMap<_, _> = available.map(|it| (it.id, it.streams)).collect();
-    let orphans = state.running().iter().filter(|(_, stream)| stream.orphaned);
+    let orphans = state.streams().running().iter().filter(|(_, stream)| stream.orphaned);
     let migrations = orphans.filter_map(|(&id, stream)| {
         let (&owner, count) = streams.iter_mut().min_by_key(|(_, count)| **count)?;
         *count += 1;
@@ -61,10 +61,9 @@ pub(super) fn decisions(state: &State) -> Vec<Decision> {
         let to = Destination { placement, prefill_tokens, cached_at: None, trial: None };
         Some(Decision::Migrate { stream: id, epoch: stream.epoch, to })
     });
-    let refusals = state.pending().map(|it| Decision::Refuse {
-        stream: it.stream,
-        submission: it.submission,
-        refusal: REFUSAL,
-    });
+    let refusals = state
+        .streams()
+        .pending()
+        .map(|it| Decision::Refuse { submission: it.submission, refusal: REFUSAL });
     migrations.chain(refusals).collect()
 }

@@ -68,6 +68,10 @@ impl PrefixIndex {
         BlockDigest::hints(&request.generation.prompt, self.chunk_tokens, request.cache_scope)
     }
 
+    pub(super) fn tokens_in(&self, prompt: &[Digest]) -> u64 {
+        (prompt.len() * self.chunk_tokens) as u64
+    }
+
     /// How much of a prompt an anchor has cached.
     pub(super) fn cached_tokens(&self, anchor: AnchorId, prompt: &[Digest]) -> u64 {
         self.matching_tokens(anchor, prompt, |_| true)
@@ -138,12 +142,15 @@ impl PrefixIndex {
             let known: BTreeSet<StreamId> = cache.streams.keys().copied().collect();
             // Keep a stream that is still pending: the round that placed it has not been applied
             // yet.
-            for &stream in known.difference(&anchor.streams).filter(|&&it| !state.is_pending(it)) {
+            for &stream in
+                known.difference(&anchor.streams).filter(|&&it| !state.streams().is_pending(it))
+            {
                 let text = cache.streams.remove(&stream).expect("it is known");
-                let reply = state.reply(stream).map_or(&[][..], |(reply, _)| reply);
+                let reply = state.streams().reply(stream).unwrap_or_default();
                 cache.release(&text, reply, self.chunk_tokens, now);
             }
-            let new = anchor.streams.difference(&known).map(|stream| &state.running()[stream]);
+            let new =
+                anchor.streams.difference(&known).map(|stream| &state.streams().running()[stream]);
             for stream in new.filter(|stream| !stream.orphaned) {
                 match stream.wait.filter(|_| stream.epoch == Epoch::default()) {
                     Some(wait) => self.admit(&stream.request, id, wait.prefill_tokens, wait.since),

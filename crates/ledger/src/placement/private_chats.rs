@@ -32,7 +32,7 @@ impl<'a> PrivateChats<'a> {
     }
 
     pub(super) fn check(&self, request: &StreamRequest) -> Result<(), Refusal> {
-        if !self.state.begins_private_chat(request) {
+        if !self.state.settings().begins_private_chat(request) {
             return Ok(());
         }
         let account = request.account.blurred();
@@ -46,7 +46,7 @@ impl<'a> PrivateChats<'a> {
 
     /// Charges for the record, if any, that a stream which is being admitted will add.
     pub(super) fn admit(&mut self, request: &StreamRequest) {
-        if self.state.begins_private_chat(request) {
+        if self.state.settings().begins_private_chat(request) {
             self.charges.add(request.account.blurred(), ENTRY_BYTES);
         }
     }

@@ -36,7 +36,7 @@ impl Plan<'_> {
 
     /// The standbys that an anchor's streams have, with `None` if any of them has none.
     fn standbys_of(&self, owner: AnchorId) -> impl Iterator<Item = Option<AnchorId>> {
-        let owned = self.state.totals().owners.get(&owner).into_iter();
+        let owned = self.state.streams().totals().owners.get(&owner).into_iter();
         owned.flat_map(|owned| owned.copies.keys().copied())
     }
 

@@ -4,7 +4,7 @@
 //! ends, the account is charged for what it does store. An account may hold up to twice the room
 //! that is still free, so one alone can fill two thirds. Beyond that, each of its new streams takes
 //! the place of its own oldest finished ones, and is refused if it has none. No other key's streams
-//! are dropped to make room. Nor is an abandoned stream whose client may still be waiting.
+//! are dropped to make room.
 //!
 //! Anyone can use many addresses, so all patrons together have the share of one key. When they
 //! exceed it, finished streams are dropped from the address that holds most. Streams that have only
@@ -25,6 +25,8 @@ const SHARE_OF_FREE_ROOM: u64 = 2;
 /// Once an account has given up this many finished streams in a round, it gives up no more in that
 /// round. Finding and dropping them holds the ledger's lock, and one account may have 150,000 tiny ones.
 const STREAMS_PER_ROUND: usize = 2048;
+/// A stream that ended within this time is not dropped to make room, so that its client can read it.
+pub(crate) const SHORTEST_STAY: Duration = Duration::from_secs(30);
 /// The refusal when storage is full. Room comes back only as streams end and grow old enough to
 /// drop, so the client is told to wait several seconds.
 const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(5) };
@@ -33,8 +35,7 @@ const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(5) };
 pub(super) struct Storage<'a> {
     state: &'a State,
     capacity: u64,
-    /// Only streams that had ended by this time may be dropped. One that ended within the grace
-    /// period may still have a reader.
+    /// Only streams that had ended by this time may be dropped.
     ended_by: Option<Duration>,
     running: Charges,
     ended: Charges,
@@ -51,14 +52,13 @@ pub(super) struct Shortfall {
 }
 
 impl<'a> Storage<'a> {
-    /// `now` is the time by the retention clock.
-    pub(super) fn of(state: &'a State, now: Duration, settings: &Settings) -> Self {
+    pub(super) fn of(state: &'a State, settings: &Settings) -> Self {
         Self {
             state,
             capacity: settings.storage_bytes,
-            ended_by: now.checked_sub(settings.grace),
-            running: state.running_charges().clone(),
-            ended: state.ended().charges().clone(),
+            ended_by: state.clocks().expiry_at_least(settings.retention).checked_sub(SHORTEST_STAY),
+            running: state.streams().running_charges().clone(),
+            ended: state.streams().ended().charges().clone(),
             given_up: BTreeMap::new(),
         }
     }
@@ -66,7 +66,7 @@ impl<'a> Storage<'a> {
     /// What would have to be dropped to store `request`, if anything.
     pub(super) fn check(&self, request: &StreamRequest) -> Result<Option<Shortfall>, Refusal> {
         let (account, wanted, parts) =
-            (request.account, request.most_bytes, SHARE_OF_FREE_ROOM + 1);
+            (request.account, bytes_for(request), SHARE_OF_FREE_ROOM + 1);
         let largest_share = self.capacity / parts * SHARE_OF_FREE_ROOM;
         if wanted > largest_share {
             let message = format!(
@@ -107,7 +107,7 @@ impl<'a> Storage<'a> {
         request: &StreamRequest,
         shortfall: Option<Shortfall>,
     ) -> Option<Decision> {
-        self.running.add(request.account, request.most_bytes);
+        self.running.add(request.account, bytes_for(request));
         let Shortfall { payer: account, streams, bytes } = shortfall?;
         self.ended.subtract(account, bytes);
         let given_up = self.given_up.entry(account).or_default();
@@ -123,7 +123,7 @@ impl<'a> Storage<'a> {
         if streams_gone >= STREAMS_PER_ROUND {
             return None;
         }
-        let old = self.state.ended().droppable(payer, self.ended_by?);
+        let old = self.state.streams().ended().droppable(payer, self.ended_by?);
         let sums = old.scan(0, |sum, (_, entry)| {
             *sum += entry.bytes;
             Some(*sum)
@@ -131,4 +131,8 @@ impl<'a> Storage<'a> {
         let (streams, sum) = (1..).zip(sums).find(|&(_, sum)| sum >= bytes_gone + bytes)?;
         Some(Shortfall { payer, streams: streams - streams_gone, bytes: sum - bytes_gone })
     }
+}
+
+fn bytes_for(request: &StreamRequest) -> u64 {
+    u64::from(request.choices) * request.most_bytes
 }

@@ -11,9 +11,9 @@ use std::time::Duration;
 use protocol::serving::Refusal;
 use protocol::{AccountId, StreamId};
 
-use crate::Settings;
 use crate::decision::Records;
-use crate::state::{BYTES_PER_TOMBSTONE, Charges, State};
+use crate::state::{BYTES_PER_TOMBSTONE, Charges, State, Stream};
+use crate::{Settings, StreamRequest};
 
 const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(60) };
 
@@ -28,10 +28,11 @@ impl<'a> Tombstones<'a> {
         Self { state, capacity: settings.tombstone_bytes }
     }
 
-    pub(super) fn check_admission(&self, account: AccountId) -> Result<(), Refusal> {
+    pub(super) fn check_admission(&self, request: &StreamRequest) -> Result<(), Refusal> {
+        let account = request.account;
         let room =
             if account.is_address() { self.own_room(account) } else { self.group_room(account) };
-        if room >= BYTES_PER_TOMBSTONE { Ok(()) } else { Err(FULL) }
+        if room >= u64::from(request.choices) * BYTES_PER_TOMBSTONE { Ok(()) } else { Err(FULL) }
     }
 
     /// A stream that the ledger knows of can always be erased. The erasure of any other adds a
@@ -44,7 +45,8 @@ impl<'a> Tombstones<'a> {
     ) -> Result<(), Refusal> {
         let room =
             if account.is_patrons() { self.own_room(account) } else { self.group_room(account) };
-        let fits = room >= BYTES_PER_TOMBSTONE || self.state.knows(stream);
+        let is_known = !matches!(self.state.streams().get(stream), None | Some(Stream::Refused(_)));
+        let fits = room >= BYTES_PER_TOMBSTONE || is_known;
         if fits { Ok(()) } else { Err(Refusal::Unavailable) }
     }
 
@@ -60,6 +62,7 @@ impl<'a> Tombstones<'a> {
     }
 
     fn charged(&self, part: impl Fn(&Charges) -> u64) -> u64 {
-        part(self.state.records(Records::Tombstones).1) + part(self.state.tombstones_to_come())
+        part(self.state.records(Records::Tombstones).1)
+            + part(self.state.streams().tombstones_to_come())
     }
 }

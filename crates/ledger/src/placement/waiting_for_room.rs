@@ -30,7 +30,7 @@ pub(super) struct Waits(BTreeMap<StreamId, Duration>);
 
 impl Waits {
     pub(super) fn forget_decided(&mut self, state: &State) {
-        self.0.retain(|&stream, _| state.is_pending(stream));
+        self.0.retain(|&stream, _| state.streams().is_pending(stream));
     }
 
     /// Whether the request may wait for another round.
@@ -45,17 +45,17 @@ impl Plan<'_> {
     ///
     /// No request waits if so few streams run that the whole queue is smaller than an average one.
     /// Their ends are then far apart, so the wait would be long, and a prompt refusal is better.
-    pub(super) fn is_worth_queueing(&self, request: &StreamRequest) -> bool {
+    pub(super) fn is_worth_queueing(&mut self, request: &StreamRequest) -> bool {
         let capacity = self.loads.capacity;
-        self.state.running().len() as u64 >= QUEUE_DIVISOR
-            && self.state.last_end().is_some_and(|at| self.state.now() < at + RECENT)
+        self.state.streams().running().len() as u64 >= QUEUE_DIVISOR
+            && self.state.streams().last_end().is_some_and(|at| self.state.now() < at + RECENT)
             && self.loads.reserved_by_group(request.account) < capacity / 2
             && self.loads.queued.values().sum::<u64>() < capacity / QUEUE_DIVISOR
             && self.consider(request, capacity / QUEUE_DIVISOR).is_ok()
     }
 
     pub(super) fn keep_room_for(&mut self, request: &StreamRequest) {
-        let reservation = request.reservation(self.loads.block_tokens);
+        let reservation = u64::from(request.choices) * request.reservation(self.loads.block_tokens);
         *self.loads.queued.entry(request.account.group()).or_default() += reservation;
     }
 

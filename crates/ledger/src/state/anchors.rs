@@ -1,13 +1,23 @@
 //! Which anchors are alive, what each has reported, and which streams each owns.
 
+mod roster;
+mod terminals;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use protocol::integrity::checksum;
 use protocol::operating::AdminError;
 use protocol::{Address, AnchorId, PeerSupply, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{AnchorChange, Heartbeat, Intent, Join, Load, Session};
+pub(crate) use self::roster::Roster;
+use self::terminals::TerminalTable;
+use super::checksums::Checksummed;
+use super::clocks::Clocks;
+use crate::command::{
+    AnchorChange, Heartbeat, Intent, Join, Load, Session, TerminalClaim, TerminalCounts,
+};
 
 /// An anchor, as the other anchors see it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,17 +64,56 @@ pub(crate) struct Anchor {
     pub revision: u64,
 }
 
-/// Every anchor that has joined and has not been removed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct AnchorTable(BTreeMap<AnchorId, Anchor>);
+pub(crate) struct Anchors {
+    /// Every anchor that has joined and has not been removed.
+    listed: BTreeMap<AnchorId, Anchor>,
+    /// The term and the leader of the latest decisions.
+    leader: Option<(u64, AnchorId)>,
+    /// When an anchor was last evicted, or restarted without having left.
+    last_crash: Duration,
+    /// The latest time at which no anchor was available, by each of the two clocks.
+    last_outage: (Duration, Duration),
+    roster: Roster,
+    terminals: TerminalTable,
+}
 
-impl AnchorTable {
+impl Anchors {
+    pub(crate) fn term(&self) -> Option<u64> {
+        self.leader.map(|(term, _)| term)
+    }
+
+    pub(crate) fn leader(&self) -> Option<AnchorId> {
+        self.leader.map(|(_, leader)| leader)
+    }
+
+    pub(crate) fn last_crash(&self) -> Duration {
+        self.last_crash
+    }
+
+    pub(crate) fn last_outage(&self) -> Duration {
+        self.last_outage.0
+    }
+
+    /// The end of the last outage, by the expiry clock.
+    pub(crate) fn serving_since(&self) -> Duration {
+        self.last_outage.1
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub(crate) fn terminals(&self) -> &TerminalTable {
+        &self.terminals
+    }
+
     pub(crate) fn get(&self, anchor: AnchorId) -> Option<&Anchor> {
-        self.0.get(&anchor)
+        self.listed.get(&anchor)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Anchor> {
-        self.0.values()
+        self.listed.values()
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
@@ -89,10 +138,40 @@ impl AnchorTable {
         !self.members().any(|other| other.id != anchor && other.is_available())
     }
 
+    pub(super) fn roster_mut(&mut self) -> &mut Roster {
+        &mut self.roster
+    }
+
+    /// `None` unless the anchor is alive.
+    pub(super) fn claim_terminals(
+        &mut self,
+        anchor: AnchorId,
+        claims: &[TerminalClaim],
+    ) -> Option<TerminalCounts> {
+        self.session(anchor).map(|_| self.terminals.claim(anchor, claims))
+    }
+
+    pub(super) fn begin_round(&mut self, term: u64, leader: AnchorId, clocks: &Clocks) {
+        self.leader = Some((term, leader));
+        if !self.members().any(Member::is_available) {
+            self.last_outage = (clocks.now(), clocks.expiry());
+        }
+    }
+
+    pub(super) fn note_crash(&mut self, now: Duration) {
+        self.last_crash = now;
+    }
+
+    /// An anchor's entry, which is made if it has none.
+    pub(super) fn list(&mut self, id: AnchorId) -> &mut Anchor {
+        let member = Member { id, ..Member::default() };
+        self.listed.entry(id).or_insert(Anchor { member, ..Anchor::default() })
+    }
+
     /// Begins a session. The anchor stays drained if it was.
     pub(super) fn join(&mut self, join: Join, now: Duration) -> Session {
         let Join { anchor: id, peer_address, cache_tokens, after_eviction, .. } = join;
-        let anchor = self.0.entry(id).or_default();
+        let anchor = self.list(id);
         let Member { draining, streams, .. } = anchor.member;
         anchor.member = Member { id, peer_address, alive: true, draining, leaving: false, streams };
         (anchor.cache_tokens, anchor.after_eviction) = (cache_tokens, after_eviction);
@@ -111,7 +190,8 @@ impl AnchorTable {
     }
 
     pub(super) fn end_session(&mut self, anchor: AnchorId) {
-        if let Some(anchor) = self.0.get_mut(&anchor) {
+        self.terminals.claim(anchor, &[]);
+        if let Some(anchor) = self.listed.get_mut(&anchor) {
             anchor.member.alive = false;
             anchor.revision += 1;
         }
@@ -119,14 +199,14 @@ impl AnchorTable {
 
     pub(super) fn change(&mut self, id: AnchorId, change: AnchorChange) -> Result<(), AdminError> {
         let alone = self.is_alone(id);
-        match (self.0.get_mut(&id), change) {
+        match (self.listed.get_mut(&id), change) {
             (None, AnchorChange::Forget) => {}
             (None, _) => return Err(AdminError::Unknown(id)),
             (Some(_), AnchorChange::Drain) if alone => return Err(AdminError::LastAvailable),
             (Some(anchor), AnchorChange::Drain) => anchor.member.draining = true,
             (Some(anchor), AnchorChange::Resume) => anchor.member.draining = false,
             (Some(anchor), AnchorChange::Forget) if anchor.streams.is_empty() => {
-                self.0.remove(&id);
+                self.listed.remove(&id);
             }
             // An operator resumed the anchor while it was being removed, so it may still have
             // streams and cannot be forgotten yet.
@@ -155,6 +235,35 @@ impl AnchorTable {
     }
 
     fn get_mut(&mut self, anchor: AnchorId) -> &mut Anchor {
-        self.0.get_mut(&anchor).expect("an anchor is listed while it lives or owns a stream")
+        self.listed.get_mut(&anchor).expect("an anchor is listed while it lives or owns a stream")
+    }
+}
+
+impl Checksummed for Anchors {
+    fn checksum(&self) -> u64 {
+        let Self { listed, leader, last_crash, last_outage, roster, terminals } = self;
+        let listed = listed.values().fold(0, |sum, anchor| checksum(&(sum, anchor.checksum())));
+        checksum(&(listed, leader, last_crash, last_outage, roster, terminals))
+    }
+}
+
+impl Checksummed for Anchor {
+    /// This only counts its streams, since each of them has its owner under its own checksum.
+    fn checksum(&self) -> u64 {
+        let Self {
+            member,
+            session,
+            after_eviction,
+            returned,
+            cache_tokens,
+            heartbeats,
+            heard,
+            load,
+            peers,
+            streams,
+            revision,
+        } = self;
+        let life = (member, session, after_eviction, returned, heartbeats, heard);
+        checksum(&(life, cache_tokens, load, peers, streams.len(), revision))
     }
 }

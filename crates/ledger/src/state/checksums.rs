@@ -1,130 +1,18 @@
-//! Checksums on what clients are told of a stream.
+//! How a replica notices that a part of its state has gone bad in its memory.
 //!
-//! The replicas compare their states only every few seconds. So each also checks a stream against
-//! its checksums whenever it reads it for a client, and withholds whatever has gone bad in its memory.
-//! The next comparison then has the replica repaired.
+//! The replicas compare their states only every few seconds, so each also checks what it is about to use.
 //!
-//! A checksum is made once, from the command that was logged. It is carried along when a stream ends
-//! or is revived, so that damage never gets a checksum of its own.
+//! | part of the state | checked by | when it has gone bad |
+//! |---|---|---|
+//! | what changes in place: the clocks, the anchors, a stream's placement | [`Guarded`] | the node stops |
+//! | an entry of a large map, or its absence | [`CheckedMap`] | the node stops |
+//! | what never changes: a request, the page, a token table | [`protocol::integrity::Checked`] | the node stops |
+//! | what clients are told of a stream | [`Checksums`] | it is withheld until the replica is repaired |
 
-use std::ops::Range;
+mod guarded;
+mod map;
+mod reply;
 
-use imbl::Vector;
-use model::{Logprobs, Token};
-use protocol::serving::{End, Opened, Origin};
-use protocol::{Position, StreamId};
-use serde::{Deserialize, Serialize};
-
-use super::State;
-use crate::request::{BodyDigest, digest};
-
-/// A reply has one checksum for this many tokens, so that reading a few of them costs little.
-pub(crate) const SPAN_TOKENS: usize = 32;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Checksums {
-    /// Of what never changes in the stream's description.
-    description: [u8; 8],
-    /// Of how and where it ended, if it has.
-    end: [u8; 8],
-    /// For each span, the sum of the hashes of its tokens, log probabilities and origins.
-    spans: Vec<u64>,
-}
-
-/// A reply's tokens, and what goes with each.
-#[derive(Clone, Copy)]
-pub(super) struct Text<'a> {
-    pub reply: &'a [Token],
-    pub logprobs: &'a Vector<Logprobs>,
-    pub origins: &'a [Origin],
-}
-
-impl Checksums {
-    pub(super) fn new(body: BodyDigest, opened: &Opened) -> Self {
-        Self { description: of_description(body, opened), end: [0; 8], spans: Vec::new() }
-    }
-
-    /// Adds whatever `text` has gained since its parts had these lengths.
-    pub(super) fn extend(&mut self, text: Text<'_>, lengths: [usize; 3]) {
-        text.for_each_hash(lengths.map(|length| length..usize::MAX), |at, hash| {
-            let span = at / SPAN_TOKENS;
-            self.spans.resize(self.spans.len().max(span + 1), 0);
-            self.spans[span] = self.spans[span].wrapping_add(hash);
-        });
-    }
-
-    pub(super) fn ended(mut self, end: End, opened: &Opened) -> Self {
-        self.spans.shrink_to_fit();
-        Self { end: of_end(end, opened), ..self }
-    }
-
-    pub(super) fn describes(&self, body: BodyDigest, opened: &Opened) -> bool {
-        self.description == of_description(body, opened)
-    }
-
-    pub(super) fn ends(&self, end: End, opened: &Opened) -> bool {
-        self.end == of_end(end, opened)
-    }
-
-    fn covers(&self, text: Text<'_>, positions: Range<usize>) -> bool {
-        (positions.start / SPAN_TOKENS..positions.end.div_ceil(SPAN_TOKENS)).all(|span| {
-            let (mut sum, positions) = (0_u64, span * SPAN_TOKENS..(span + 1) * SPAN_TOKENS);
-            let parts = std::array::from_fn(|_| positions.clone());
-            text.for_each_hash(parts, |_, hash| sum = sum.wrapping_add(hash));
-            self.spans.get(span) == Some(&sum)
-        })
-    }
-}
-
-impl Text<'_> {
-    pub(super) fn lengths(self) -> [usize; 3] {
-        [self.reply.len(), self.logprobs.len(), self.origins.len()]
-    }
-
-    /// Visits the hashes of its tokens, log probabilities and origins at these positions.
-    fn for_each_hash(self, parts: [Range<usize>; 3], mut visit: impl FnMut(usize, u64)) {
-        let [reply, logprobs, origins] = parts;
-        for (at, token) in reply.map_while(|at| Some((at, self.reply.get(at)?))) {
-            visit(at, hash(at, [0, token.0]));
-        }
-        for (at, it) in logprobs.map_while(|at| Some((at, self.logprobs.get(at)?))) {
-            let top = it.top.iter().flat_map(|(token, logprob)| [token.0, logprob.to_bits()]);
-            visit(at, hash(at, [1, it.logprob.to_bits()].into_iter().chain(top)));
-        }
-        for (at, it) in origins.map_while(|at| Some((at, self.origins.get(at)?))) {
-            visit(at, hash(at, [2, it.anchor.0, it.drafted_by.map_or(0, |by| 1 + by as u32)]));
-        }
-    }
-}
-
-/// Each step can be undone, so a change to any one word always changes the result.
-fn hash(position: usize, words: impl IntoIterator<Item = u32>) -> u64 {
-    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
-    let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(ODD).rotate_left(29);
-    words.into_iter().map(u64::from).fold(mix(ODD, position as u64), mix).wrapping_mul(ODD)
-}
-
-fn of_description(body: BodyDigest, opened: &Opened) -> [u8; 8] {
-    let Opened { model, seed, prompt_tokens, created, privacy, format, label, .. } = opened;
-    let fixed = (body, model, seed, prompt_tokens, created, privacy, format, label);
-    digest("draftmesh stream description", &fixed)
-}
-
-fn of_end(end: End, opened: &Opened) -> [u8; 8] {
-    digest("draftmesh stream end", &(end, opened.committed, opened.ended, opened.abandoned))
-}
-
-impl State {
-    /// Whether a stream's tokens at these positions, and its end, are as they were committed.
-    pub(crate) fn is_intact(&self, stream: StreamId, positions: Range<usize>) -> bool {
-        if let Some(running) = self.running.get(&stream) {
-            return running.checksums.covers(running.text(), positions);
-        }
-        self.ended.get(stream).is_some_and(|ended| {
-            let (reply, logprobs, origins) = (&*ended.reply, &ended.logprobs, &*ended.origins);
-            ended.opened.committed == Position::after(reply)
-                && ended.checksums.ends(ended.end, &ended.opened)
-                && ended.checksums.covers(Text { reply, logprobs, origins }, positions)
-        })
-    }
-}
+pub(crate) use self::guarded::{Checksummed, Edit, Guarded};
+pub(super) use self::map::CheckedMap;
+pub(super) use self::reply::Checksums;

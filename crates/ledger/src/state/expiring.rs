@@ -3,16 +3,39 @@
 use std::time::Duration;
 
 use protocol::AccountId;
+use protocol::integrity::checksum;
 use serde::{Deserialize, Serialize};
 
 use super::charges::Charges;
-use super::checked_map::CheckedMap;
+use super::checksums::{CheckedMap, Checksummed};
 use super::compact_map::CompactMap;
-use super::entries::Entry;
 use crate::decision::Expired;
 
 /// What an entry is charged for the map and its two indexes, without what its value points to.
 pub(crate) const ENTRY_BYTES: u64 = 256;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry<V> {
+    pub value: V,
+    pub account: AccountId,
+    pub bytes: u64,
+    /// By the expiry clock.
+    pub written: Duration,
+}
+
+impl<V> Entry<V> {
+    /// An entry whose value holds nothing on the heap.
+    pub(super) fn small(value: V, account: AccountId, written: Duration) -> Self {
+        Self { value, account, bytes: ENTRY_BYTES, written }
+    }
+}
+
+impl<V: Clone> Checksummed for Entry<V> {
+    /// This leaves out the value, which may be large and has checksums of its own if it needs them.
+    fn checksum(&self) -> u64 {
+        checksum(&(self.account, self.bytes, self.written))
+    }
+}
 
 /// A map whose entries are dropped in the order in which they were last written.
 ///
@@ -20,7 +43,7 @@ pub(crate) const ENTRY_BYTES: u64 = 256;
 /// finished streams it holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Expiring<K: Ord + Copy, V: Clone> {
-    pub(super) entries: CheckedMap<K, Entry<V>>,
+    entries: CheckedMap<K, Entry<V>>,
     by_age: CompactMap<(Duration, K), ()>,
     by_account: CompactMap<(AccountId, Duration, K), ()>,
     charges: Charges,
@@ -46,12 +69,8 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         self.entries.get(&key).map(|entry| &entry.value)
     }
 
-    pub(super) fn account(&self, key: K) -> Option<AccountId> {
-        self.entries.get(&key).map(|entry| entry.account)
-    }
-
-    pub(super) fn written(&self, key: K) -> Option<Duration> {
-        self.entries.get(&key).map(|entry| entry.written)
+    pub(super) fn entry(&self, key: K) -> Option<&Entry<V>> {
+        self.entries.get(&key)
     }
 
     /// When the oldest entry was written, and what all of them are charged.
@@ -72,8 +91,7 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         account: AccountId,
         time: Duration,
     ) -> impl Iterator<Item = (K, &Entry<V>)> {
-        let old = self.of(account).take_while(move |(_, entry)| entry.written <= time);
-        old.filter(|(_, entry)| !entry.is_spared)
+        self.of(account).take_while(move |(_, entry)| entry.written <= time)
     }
 
     pub(super) fn insert(&mut self, key: K, entry: Entry<V>) {
@@ -91,12 +109,6 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         }
     }
 
-    pub(super) fn set_spared(&mut self, key: K, is_spared: bool) {
-        if let Some(entry) = self.entries.get(&key).filter(|it| it.is_spared != is_spared) {
-            self.entries.insert(key, Entry { is_spared, ..entry.clone() });
-        }
-    }
-
     pub(super) fn remove(&mut self, key: K) -> Option<Entry<V>> {
         let entry = self.entries.remove(&key)?;
         self.by_age.remove((entry.written, key));
@@ -105,13 +117,18 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         Some(entry)
     }
 
-    /// Drops the `expired` entries, and returns their keys and accounts.
-    pub(super) fn expire(&mut self, expired: Expired) -> Vec<(K, AccountId)> {
-        let keys: Vec<K> = match expired {
+    pub(super) fn expire(&mut self, expired: Expired) {
+        self.keys_of(expired).into_iter().for_each(|key| drop(self.remove(key)));
+    }
+
+    pub(super) fn keys_of(&self, expired: Expired) -> Vec<K> {
+        match expired {
             Expired::WrittenBy(time) => {
                 // The index has no checksums, so each entry must confirm its age.
                 let old = self.by_age.keys().take_while(|it| it.0 <= time);
-                old.filter(|it| self.written(it.1) == Some(it.0)).map(|it| it.1).collect()
+                let confirmed =
+                    old.filter(|it| self.entry(it.1).is_some_and(|entry| entry.written == it.0));
+                confirmed.map(|it| it.1).collect()
             }
             Expired::OldestOf { account, bytes, written_by } => {
                 let until_freed =
@@ -122,7 +139,12 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
                     });
                 until_freed.collect()
             }
-        };
-        keys.into_iter().filter_map(|key| Some((key, self.remove(key)?.account))).collect()
+        }
+    }
+
+    /// Lets a test change the entries and not their checksums, as faulty memory would.
+    #[cfg(test)]
+    pub(super) fn damage(&mut self) -> &mut CompactMap<K, Entry<V>> {
+        self.entries.damage()
     }
 }

@@ -32,7 +32,7 @@ fn a_caller_at_its_quota_can_find_its_streams_and_start_another_once_one_has_end
     let limited = |stream| OpenStream { at_once: Some(at_once), ..opening(stream) };
     assert_eq!(cluster.open_many(9, 10..20), 10);
     cluster.open(&limited(1)).unwrap();
-    cluster.open(&OpenStream { background: true, ..limited(2) }).unwrap();
+    cluster.open(&limited(2)).unwrap();
     assert_eq!(cluster.open(&limited(3)), Err(Refusal::OverQuota { at_once }));
     cluster.open(&limited(1)).unwrap();
     cluster.finish(2);
@@ -71,7 +71,10 @@ fn however_large_the_streams_every_one_of_a_dead_anchors_fits_on_a_survivor_at_o
             _ = cluster.open(&large);
         }
         cluster.crash(victim);
-        assert!(cluster.state.running().values().all(|stream| !stream.orphaned), "step {step}");
+        assert!(
+            cluster.state.streams().running().values().all(|stream| !stream.orphaned),
+            "step {step}"
+        );
     }
 }
 
@@ -162,7 +165,8 @@ fn a_flash_crowd_is_cut_off_at_five_seconds_and_its_long_prompts_fare_no_worse()
     let length = |n| if n % 10 == 0 { 4000 } else { 200 };
     let admitted =
         cluster.submit_all((0..1000).map(|n| of_length(n, AccountId(n as u64), length(n))));
-    let lengths = || cluster.state.running().values().map(|stream| stream.request.prompt_tokens());
+    let lengths =
+        || cluster.state.streams().running().values().map(|stream| stream.request.prompt_tokens());
     assert!((150_000..165_000).contains(&lengths().sum::<u64>()));
     assert_eq!(lengths().filter(|&tokens| tokens == 4000).count(), admitted.div_ceil(10));
 }
@@ -178,7 +182,7 @@ fn admission_believes_an_anchor_about_how_much_it_has_left_to_prefill() {
 }
 
 #[test]
-fn an_address_that_fills_its_share_with_abandoned_streams_leaves_room_for_other_patrons() {
+fn an_address_that_fills_its_share_with_unread_streams_leaves_room_for_other_patrons() {
     let from = |address, stream| {
         let mut opening = opening_by(CallerId::of_patron(stream as u64), stream);
         opening.chat.max_tokens = Some(8192 - PROMPT_TOKENS as u32);
@@ -195,7 +199,7 @@ fn one_address_is_held_to_an_eighth_of_the_prefill_and_the_cache_while_others_ar
     assert_eq!(flood(&mut Cluster::measured(), address, 0), 3 * 7, "alone it may use everything");
 
     let mut cluster = Cluster::measured();
-    cluster.open(&OpenStream { background: true, ..opening(9999) }).unwrap();
+    cluster.open(&opening(9999)).unwrap();
     let mut admitted = Vec::new();
     for round in 0..6 {
         admitted.push(flood(&mut cluster, address, round * 100));
@@ -238,7 +242,7 @@ fn a_waiting_request_keeps_no_room_from_an_account_that_holds_less() {
     cluster.open(&opening(1000)).unwrap();
     cluster.finish(1000);
     cluster.submit_all((100..200).map(|n| large(2, n)));
-    assert!(cluster.state.pending().count() > 0);
+    assert!(cluster.state.streams().pending().count() > 0);
 
     let small = request(&opening_by(CallerId(3), 300));
     assert_eq!(cluster.planner.check(&cluster.state, &small), Ok(()));
@@ -248,17 +252,22 @@ fn a_waiting_request_keeps_no_room_from_an_account_that_holds_less() {
 #[test]
 fn the_queue_for_room_is_short_and_no_request_waits_in_it_for_long() {
     let mut cluster = full();
-    assert!(cluster.open(&opening(5000)).is_err() && cluster.state.pending().count() == 0);
+    assert!(
+        cluster.open(&opening(5000)).is_err() && cluster.state.streams().pending().count() == 0
+    );
 
     cluster.finish(0);
     cluster.submit_all((6000..7000).map(|n| of_length(n, AccountId(n as u64), 10_000)));
-    assert_eq!(cluster.state.pending().count(), 1);
+    assert_eq!(cluster.state.streams().pending().count(), 1);
     assert!(cluster.planner.check(&cluster.state, &of_length(1, AccountId(1), 10_000)).is_err());
     for stream in 1..=5 {
         cluster.finish(stream);
         cluster.run(SECOND / 2, &[0, 1, 2]);
     }
-    assert!(matches!(cluster.state.refusal(StreamId(6000)), Some(Refusal::Full { .. })));
+    assert!(matches!(
+        cluster.state.streams().get(StreamId(6000)),
+        Some(Stream::Refused(Refusal::Full { .. }))
+    ));
 }
 
 #[test]
@@ -284,7 +293,8 @@ fn fill_passes(cluster: &mut Cluster, key: u64, most: u128) -> usize {
         opening.chat.max_tokens = Some(16);
         request_with(&opening, vec![Token(n as u32); 2])
     };
-    let first = u128::from(key) * 100_000 + cluster.state.running().len() as u128 * 5_000_000;
+    let first =
+        u128::from(key) * 100_000 + cluster.state.streams().running().len() as u128 * 5_000_000;
     cluster.submit_all((first..first + most).map(short))
 }
 
@@ -310,7 +320,7 @@ fn a_key_that_has_filled_the_passes_gives_way_to_others_until_their_shares_are_e
 #[test]
 fn an_anchor_that_has_just_come_back_adds_no_time_until_it_has_stayed() {
     let mut cluster = Cluster::with(|cluster| {
-        (cluster.report, cluster.settings.grace) = (MEASURED, 600 * SECOND);
+        cluster.report = MEASURED;
     });
     cluster.crash(2);
     let others: usize = (1..=3).map(|key| fill_passes(&mut cluster, key, 300)).sum();

@@ -62,7 +62,7 @@ fn an_anchor_that_was_cut_off_cannot_append_to_or_cancel_a_later_stream_with_the
         cancelled: vec![StreamId(1)],
         ..cluster.heartbeat(0)
     };
-    cluster.run(GRACE + RETENTION + TOMBSTONE_LIFE + 2 * SECOND, &[1, 2]);
+    cluster.run(SHORTEST_TIME_OUT + RETENTION + TOMBSTONE_LIFE + 2 * SECOND, &[1, 2]);
     // The ledger has forgotten the first stream, so its idempotency key may be used again.
     cluster.open(&OpenStream { stream: StreamId(1), ..opening(2) }).unwrap();
     cluster.apply(Command::Heartbeat(held_back));

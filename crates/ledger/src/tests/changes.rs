@@ -26,7 +26,7 @@ impl Cluster {
 
     /// The id of a new request by the operator of this name.
     pub(super) fn change_id(&self, asker: &str) -> ChangeId {
-        let after = self.state.change_count();
+        let after = self.state.settings().change_count();
         ChangeId { operator: operator(asker).caller(), after, nonce: after.0.into() }
     }
 
@@ -59,8 +59,9 @@ fn a_revocation_withdraws_the_key_that_has_the_name_now_and_its_late_copy_withdr
     for (copy, outcome) in [too_early, addition, revocation] {
         assert_eq!(cluster.apply(copy), outcome);
     }
-    let in_force =
-        |cluster: &Cluster| ["first", "second"].map(|it| cluster.state.grants.find(it).is_some());
+    let in_force = |cluster: &Cluster| {
+        ["first", "second"].map(|it| cluster.state.settings().grants().find(it).is_some())
+    };
     assert_eq!(in_force(&cluster), [false, true]);
     assert_eq!(cluster.change_keys(revoke).1, Outcome::KeysChanged(Ok(())));
     assert_eq!(in_force(&cluster), [false, false]);
@@ -79,7 +80,10 @@ fn a_page_that_names_no_revision_replaces_any_and_its_late_copy_succeeds_and_und
     let (copy, first) = cluster.save_prompt("Open.");
     let (_, second) = cluster.save_prompt("Closed.");
     assert_eq!([first, second, cluster.apply(copy)], [const { Outcome::PageChanged(Ok(())) }; 3]);
-    assert_eq!((cluster.state.page.revision, &*cluster.state.page.system_prompt), (2, "Closed."));
+    assert_eq!(
+        (cluster.state.settings().page().revision, &*cluster.state.settings().page().system_prompt),
+        (2, "Closed.")
+    );
 }
 
 #[test]
@@ -88,7 +92,7 @@ fn a_copy_that_is_too_old_to_be_recognised_changes_nothing() {
     let (copy, _) = cluster.save_prompt("Open.");
     (0..1024).for_each(|_| drop(cluster.save_prompt("Closed.")));
     assert_eq!(cluster.apply(copy), Outcome::TooLate);
-    assert_eq!(cluster.state.page.system_prompt, "Closed.");
+    assert_eq!(cluster.state.settings().page().system_prompt, "Closed.");
 }
 
 /// A restored pilot keeps its log for such a command. Its secrets folder may not have the change yet.

@@ -5,29 +5,23 @@ use imbl::Vector;
 use model::Logprobs;
 
 use super::*;
+use crate::OwnershipChanges;
 use crate::local::Local;
 use crate::metrics::Metrics;
-use crate::{Committed, OwnershipChanges};
 
 type Harm = fn(&mut [Token], &mut Vector<Logprobs>, &mut Bytes);
 
 const STREAM: StreamId = StreamId(1);
 
 /// What may become of a stream, one step after another. Each leaves it in another form.
-const LIFE: [fn(&mut Cluster); 6] = [
+const LIFE: [fn(&mut Cluster); 4] = [
     |_| {},
     |cluster| cluster.append(detailed(60..100)),
-    |cluster| cluster.run(GRACE + SECOND, &[0, 1, 2]),
-    |cluster| {
-        cluster.send(2, |heartbeat| heartbeat.to_revive = vec![STREAM]);
-        cluster.run(2 * TICK, &[0, 1, 2]);
-        assert_eq!(cluster.progress(1), Some((100, None)));
-    },
-    |cluster| cluster.run(GRACE + SECOND, &[0, 1, 2]),
+    |cluster| cluster.crash(cluster.owner(1)),
     |cluster| _ = cluster.act(1, StreamAction::Cancel),
 ];
 
-fn detailed(positions: Range<u32>) -> Append {
+pub(super) fn detailed(positions: Range<u32>) -> Append {
     let logprobs = |at| Logprobs { logprob: -1.0, top: [(Token(at), -1.0)].into() };
     Append { logprobs: positions.clone().map(logprobs).collect(), ..append(1, 0, positions) }
 }
@@ -55,7 +49,7 @@ fn assert_is_withheld(harm: Harm, is_read: impl Fn(&State) -> bool) {
             live(&mut cluster);
             if step == harmed_at {
                 assert!(is_read(&cluster.state), "a sound stream was withheld at step {step}");
-                cluster.state.damage(STREAM, harm);
+                cluster.state.damage_streams().damage(STREAM, harm);
             }
             assert_eq!(is_read(&cluster.state), step < harmed_at, "{harmed_at}, then {step}");
         }
@@ -72,7 +66,7 @@ fn a_token_or_a_log_probability_that_has_gone_bad_is_never_delivered() {
     ];
     for harm in harms {
         assert_is_withheld(harm, |state| {
-            Committed::read(state, STREAM, Position(0), usize::MAX, None).is_some()
+            Committed::read(state, STREAM, None, Position(0), usize::MAX).is_some()
         });
     }
 }
@@ -80,7 +74,9 @@ fn a_token_or_a_log_probability_that_has_gone_bad_is_never_delivered() {
 #[test]
 fn a_description_that_has_gone_bad_is_given_to_no_lookup_and_no_repeat() {
     let harm: Harm = |_, _, label| *label = Bytes::from_static(b"altered");
-    assert_is_withheld(harm, |state| state.describe(STREAM) != Err(Refusal::Unavailable));
+    assert_is_withheld(harm, |state| {
+        state.streams().describe(STREAM, None) != Err(Refusal::Unavailable)
+    });
     assert_is_withheld(harm, |state| {
         state.find(request(&opening(1)).lookup()) != Err(Refusal::Unavailable)
     });
@@ -93,6 +89,6 @@ fn an_anchor_does_not_go_on_from_a_reply_that_has_gone_bad_in_its_memory() {
     cluster.append(detailed(0..70));
     cluster.crash(cluster.owner(1));
     assert!(is_taken(&cluster));
-    cluster.state.damage(STREAM, |reply, _, _| reply[3].0 ^= 1);
+    cluster.state.damage_streams().damage(STREAM, |reply, _, _| reply[3].0 ^= 1);
     assert!(!is_taken(&cluster), "its next tokens would follow a wrong one");
 }

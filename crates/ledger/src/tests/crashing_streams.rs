@@ -4,18 +4,17 @@ use super::*;
 
 const DEADLY: u128 = 0;
 
-/// Sixty background streams that have each had a token. Anchor 0 leads throughout.
+/// Sixty streams that have each had a token. Anchor 0 leads throughout.
 fn busy() -> Cluster {
     let mut cluster = Cluster::measured();
-    let background = |stream| request(&OpenStream { background: true, ..opening(stream) });
-    cluster.submit_all((0..60).map(background));
+    cluster.submit_all((0..60).map(|stream| request(&opening(stream))));
     cluster.advance(false);
     cluster
 }
 
 /// The anchor that has been told to run a stream, if any has.
 fn runner(cluster: &Cluster, stream: u128) -> Option<u32> {
-    let running = cluster.state.running().get(&StreamId(stream));
+    let running = cluster.state.streams().running().get(&StreamId(stream));
     running.filter(|it| !it.orphaned).map(|it| it.placement.owner.0)
 }
 
@@ -166,8 +165,7 @@ fn a_stream_is_not_sent_back_again_and_again_to_an_anchor_that_keeps_crashing() 
     let slow = LoadReport { prefill_tokens_per_s: 200.0, ..MEASURED };
     let mut cluster = Cluster::with(|cluster| cluster.report = slow);
     for stream in 0..9 {
-        let opening =
-            OpenStream { background: true, ..opening_by(CallerId(stream), stream.into()) };
+        let opening = opening_by(CallerId(stream), stream.into());
         cluster.submit(request_with(&opening, vec![Token(stream as u32); 2000])).unwrap();
     }
     for _ in 0..10 {
@@ -196,7 +194,7 @@ fn an_anchor_that_keeps_crashing_does_not_hold_a_suspect_back_from_a_sound_one()
 #[test]
 fn trials_that_a_stream_failed_by_chance_early_on_do_not_end_it_after_thirty_crashes() {
     let mut cluster = Cluster::measured();
-    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    cluster.submit(request(&opening(0))).unwrap();
     // The fifth crash without a token is a failed trial.
     for crashes_before_a_token in [5, 5, 5].into_iter().chain([1; 16]) {
         for _ in 0..crashes_before_a_token {
@@ -278,7 +276,7 @@ fn two_streams_that_kill_their_owners_are_both_ended_and_no_other_is() {
 #[test]
 fn short_lulls_do_not_end_a_stream_after_thirty_crashes_either() {
     let mut cluster = Cluster::measured();
-    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    cluster.submit(request(&opening(0))).unwrap();
     for _ in 0..27 {
         crash_owners(&mut cluster, 0, 1);
         cluster.advance(false);
@@ -291,7 +289,7 @@ fn short_lulls_do_not_end_a_stream_after_thirty_crashes_either() {
 #[test]
 fn long_lulls_between_bursts_of_crashes_end_no_stream() {
     let mut cluster = Cluster::measured();
-    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    cluster.submit(request(&opening(0))).unwrap();
     for _ in 0..11 {
         let owner = next_runner(&mut cluster, 0).expect("it is not ended");
         [(owner + 1) % 3, owner].into_iter().for_each(|anchor| restart(&mut cluster, anchor));
@@ -303,8 +301,7 @@ fn long_lulls_between_bursts_of_crashes_end_no_stream() {
 #[test]
 fn three_streams_that_kill_their_owners_are_all_ended_after_a_spell_of_other_crashes() {
     let mut cluster = Cluster::measured();
-    let background = |stream| request(&OpenStream { background: true, ..opening(stream) });
-    cluster.submit_all((0..3).map(background));
+    cluster.submit_all((0..3).map(|stream| request(&opening(stream))));
     for second in 0..6000 {
         if second < 300 && second % 37 == 0 {
             cluster.join(second % 3);
@@ -321,8 +318,7 @@ fn three_streams_that_kill_their_owners_are_all_ended_after_a_spell_of_other_cra
 /// anchor crashes in a given second for another cause. Returns whether all were ended within two hours.
 fn are_ended(guilty: u128, makes_tokens: bool, other: impl Fn(u32) -> Option<u32>) -> bool {
     let mut cluster = Cluster::measured();
-    let background = |stream| request(&OpenStream { background: true, ..opening(stream) });
-    cluster.submit_all((0..guilty).map(background));
+    cluster.submit_all((0..guilty).map(|stream| request(&opening(stream))));
     (0..7200).any(|second| {
         if let Some(anchor) = other(second) {
             cluster.join(anchor);
@@ -368,7 +364,7 @@ fn a_harmless_stream_goes_on_although_six_crashes_with_another_cause_strike_only
 fn a_slow_stream_goes_on_although_its_only_steady_anchor_restarts_every_few_minutes() {
     for period in [330, 400, 700] {
         let mut cluster = Cluster::measured();
-        cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+        cluster.submit(request(&opening(0))).unwrap();
         // No owner lasts until its first token.
         for second in 1..=10 * period {
             for (anchor, every) in [(0, period), (1, 5), (2, 5)] {
@@ -388,7 +384,7 @@ fn a_slow_stream_goes_on_although_its_only_steady_anchor_restarts_every_few_minu
 /// owner lasts until the stream's first token.
 fn assert_outlives_crashes_of_all(lulls: impl Iterator<Item = Duration>, caches: [u64; 3]) {
     let mut cluster = Cluster::measured();
-    cluster.submit(request(&OpenStream { background: true, ..opening(0) })).unwrap();
+    cluster.submit(request(&opening(0))).unwrap();
     for lull in lulls {
         cluster.run(lull, &[0, 1, 2]);
         for (anchor, cache_tokens) in (0..).zip(caches) {

@@ -42,7 +42,7 @@ fn a_stream_whose_chosen_owner_has_left_is_placed_by_the_next_round() {
     let round = cluster.plan(TICK);
     cluster.send(2, |heartbeat| heartbeat.intent = Intent::Leave);
     cluster.apply(round);
-    assert!(cluster.state.is_pending(StreamId(2)));
+    assert!(cluster.state.streams().is_pending(StreamId(2)));
     cluster.decide(TICK);
     assert_eq!(cluster.loads(), [2, 1, 0]);
 }
@@ -74,14 +74,15 @@ fn a_decision_on_a_pending_request_is_not_applied_to_another_that_has_taken_its_
 }
 
 #[test]
-fn a_follower_voids_the_abandonment_that_it_overtakes() {
+fn a_token_voids_the_time_out_that_it_overtakes() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
-    cluster.run(GRACE, &[0, 1, 2]);
-    let abandonment = cluster.plan(TICK);
-    cluster.open(&opening(1)).unwrap();
-    cluster.apply(abandonment);
-    assert_eq!(cluster.progress(1), Some((0, None)));
+    cluster.run(SHORTEST_TIME_OUT - TICK, &[0, 1, 2]);
+    let time_out = cluster.plan(TICK);
+    assert!(format!("{time_out:?}").contains("TimeOut"));
+    cluster.advance(false);
+    cluster.apply(time_out);
+    assert_eq!(cluster.progress(1), Some((1, None)));
 }
 
 #[test]

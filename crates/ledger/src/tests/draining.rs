@@ -16,7 +16,14 @@ fn a_drained_anchor_gives_up_its_streams_and_gets_none_until_it_is_resumed() {
     cluster.join(2);
     cluster.open_many(0, 12..14);
     assert_eq!(cluster.loads(), [7, 7, 0]);
-    assert!(cluster.state.running().values().all(|it| it.placement.standby != Some(AnchorId(2))));
+    assert!(
+        cluster
+            .state
+            .streams()
+            .running()
+            .values()
+            .all(|it| it.placement.standby != Some(AnchorId(2)))
+    );
     cluster.change(2, AnchorChange::Resume);
     cluster.open_many(0, 14..16);
     assert_eq!(cluster.loads(), [7, 7, 2]);
@@ -106,10 +113,9 @@ fn streams_wait_for_as_long_as_only_drained_anchors_are_up() {
     (0..2).for_each(|anchor| drop(cluster.change(anchor, AnchorChange::Drain)));
     cluster.open(&opening(1)).unwrap();
     cluster.crash(2);
-    // No gateway can follow the stream meanwhile, since a drained anchor serves none.
-    cluster.run(4 * GRACE, &[0, 1]);
+    cluster.run(2 * SHORTEST_TIME_OUT, &[0, 1]);
     cluster.change(0, AnchorChange::Resume);
-    cluster.run(GRACE / 2, &[0, 1]);
+    cluster.run(SHORTEST_TIME_OUT / 2, &[0, 1]);
     assert_eq!(cluster.progress(1), Some((0, None)));
     assert_eq!(cluster.owner(1), 0);
 }

@@ -33,25 +33,52 @@ fn nothing_of_a_stream_remains_once_its_tombstone_has_gone() {
 }
 
 #[test]
-fn a_stream_that_no_one_follows_is_cancelled_after_the_grace() {
+fn a_stream_that_no_one_reads_runs_for_as_long_as_it_gets_tokens() {
     let mut cluster = Cluster::new();
-    cluster.open_many(0, 1..4);
-    cluster.run(GRACE, &[0, 1, 2]);
-    cluster.apply(Command::Heartbeat(Heartbeat {
-        followed: vec![StreamId(1)],
-        ..cluster.heartbeat(2)
-    }));
-    cluster.open(&opening(2)).unwrap();
-    cluster.run(GRACE, &[0, 1, 2]);
-    let ends = [1, 2, 3].map(|stream| cluster.progress(stream).unwrap().1);
-    assert_eq!(ends, [None, None, Some(End::Abandoned)]);
+    cluster.open(&opening(1)).unwrap();
+    for _ in 0..3 {
+        cluster.run(SHORTEST_TIME_OUT - SECOND, &[0, 1, 2]);
+        cluster.advance(false);
+    }
+    cluster.finish(1);
+    assert_eq!(cluster.progress(1), Some((4, finished(Finish::Stop))));
+}
+
+/// Runs rounds of these lengths in turn, until a stream that gets no token is ended. Returns when that was.
+fn time_out_after(retention: Duration, rounds: &[Duration]) -> Duration {
+    let mut cluster = Cluster::with(|cluster| cluster.settings.retention = retention);
+    cluster.open(&opening(1)).unwrap();
+    let (mut ran_for, mut rounds) = (Duration::ZERO, rounds.iter().cycle());
+    while cluster.progress(1) == Some((0, None)) {
+        let round = *rounds.next().unwrap();
+        slow_round(&mut cluster, round);
+        ran_for += round;
+    }
+    assert_eq!(cluster.progress(1), Some((0, Some(End::Cancelled))));
+    ran_for
 }
 
 #[test]
-fn a_background_stream_needs_no_follower() {
+fn a_stream_with_no_token_is_ended_after_the_retention_however_slow_the_commits_are() {
+    for retention in [SECOND, 2 * SHORTEST_TIME_OUT] {
+        for rounds in [&[2 * TICK][..], &[SECOND / 2], &[3 * SECOND], &[TICK, 2 * SECOND]] {
+            let (due, ran_for) =
+                (retention.max(SHORTEST_TIME_OUT), time_out_after(retention, rounds));
+            assert!((due..due + 10 * SECOND).contains(&ran_for), "{rounds:?}: {ran_for:?}");
+        }
+    }
+}
+
+#[test]
+fn time_with_no_anchor_to_run_a_stream_does_not_count_against_it() {
     let mut cluster = Cluster::new();
-    cluster.open(&OpenStream { background: true, ..opening(1) }).unwrap();
-    cluster.run(3 * GRACE, &[0, 1, 2]);
+    cluster.open(&opening(1)).unwrap();
+    for anchor in 0..3 {
+        cluster.send(anchor, |heartbeat| heartbeat.intent = Intent::Leave);
+    }
+    cluster.run(2 * SHORTEST_TIME_OUT, &[0]);
+    (0..3).for_each(|anchor| cluster.join(anchor));
+    cluster.run(SHORTEST_TIME_OUT - SECOND, &[0, 1, 2]);
     assert_eq!(cluster.progress(1), Some((0, None)));
 }
 
@@ -87,18 +114,6 @@ fn cancelling_keeps_what_was_committed_and_leaves_a_finished_stream_finished() {
 }
 
 #[test]
-fn erasing_a_completion_ends_all_its_choices_and_stops_those_still_on_their_way() {
-    let mut cluster = Cluster::new();
-    let choice = |index| opening(StreamId(1).choice(index).0);
-    (0..2).for_each(|index| drop(cluster.open(&choice(index)).unwrap()));
-    cluster.apply(submit(request(&choice(2))));
-    cluster.act(1, StreamAction::Erase).unwrap_err();
-    cluster.decide(TICK);
-    assert_eq!(cluster.open(&choice(3)), Err(Refusal::Erased));
-    assert_eq!((cluster.loads(), cluster.state.ended().len()), (vec![0, 0, 0], 0));
-}
-
-#[test]
 fn a_flood_of_erasures_and_private_chats_displaces_no_other_accounts() {
     let mut cluster = Cluster::with(|cluster| cluster.settings.storage_bytes = 40_000);
     let mut ask_in_private = |caller, stream| {
@@ -118,26 +133,6 @@ fn a_flood_of_erasures_and_private_chats_displaces_no_other_accounts() {
     assert_eq!(cluster.open(&opening_by(CallerId(1), 0)), Err(Refusal::Erased));
     cluster.open(&OpenStream { caller: CallerId(1), ..next_turn(0, 500) }).unwrap();
     assert_eq!(cluster.running(500).request.privacy, Privacy::Private);
-}
-
-#[test]
-fn the_choices_of_a_completion_expire_together_after_the_last_has_ended() {
-    let mut cluster = Cluster::new();
-    let choices = [0, 1, 2].map(|index| StreamId(1).choice(index).0);
-    let held = |cluster: &Cluster| choices.map(|choice| cluster.progress(choice).is_some());
-    // The first choice ends before the others have been opened.
-    for choice in choices {
-        cluster.open(&OpenStream { background: true, ..opening(choice) }).unwrap();
-        if choice != choices[2] {
-            cluster.finish(choice);
-        }
-    }
-    cluster.run(2 * RETENTION, &[0, 1, 2]);
-    cluster.finish(choices[2]);
-    cluster.run(RETENTION - TICK, &[0, 1, 2]);
-    assert_eq!(held(&cluster), [true; 3]);
-    cluster.run(TICK, &[0, 1, 2]);
-    assert_eq!(held(&cluster), [false; 3]);
 }
 
 /// Has one round take `time`, as when its commit waits for slow disks.
@@ -215,34 +210,6 @@ fn text_expires_on_time_and_no_sooner_when_each_slow_round_has_a_new_leader() {
     }
 }
 
-/// Runs rounds of one length until a stream that no one follows stops, and checks when that was.
-fn assert_stops_on_time(round: Duration, leader_restarts_after: Option<Duration>) {
-    let mut cluster = Cluster::new();
-    cluster.open(&opening(1)).unwrap();
-    let mut ran_for = Duration::ZERO;
-    while cluster.progress(1).unwrap().1.is_none() {
-        if Some(ran_for) == leader_restarts_after {
-            cluster.planner = Planner::new(&cluster.settings);
-        }
-        slow_round(&mut cluster, round);
-        ran_for += round;
-    }
-    assert!(ran_for <= GRACE + 5 * SECOND, "it stopped late, after {ran_for:?}");
-}
-
-/// Bug 231.
-#[test]
-#[should_panic(expected = "it stopped late")]
-fn a_stream_stops_on_time_although_every_commit_takes_seconds() {
-    assert_stops_on_time(3 * SECOND, None);
-}
-
-/// Bug 231.
-#[test]
-fn a_stream_stops_on_time_on_slow_disks_although_the_leader_has_just_restarted() {
-    assert_stops_on_time(SECOND / 2, Some(GRACE / 2));
-}
-
 #[test]
 fn outages_with_a_moment_of_service_between_them_use_up_no_retention() {
     let mut cluster = Cluster::new();
@@ -288,88 +255,20 @@ fn a_reply_that_ended_in_a_stall_is_not_erased_early_once_a_longer_stall_is_forg
     assert_kept_for_the_retention(&mut cluster, &[0, 1, 2]);
 }
 
-/// Bug 194.
-#[test]
-fn slow_commits_neither_stretch_nor_shorten_the_grace() {
-    for round in [SECOND / 8, SECOND / 2, SECOND, 5 * SECOND / 2] {
-        let mut cluster = Cluster::new();
-        cluster.open_many(0, 1..3);
-        let mut ran_for = Duration::ZERO;
-        while cluster.progress(1).unwrap().1.is_none() {
-            cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(2)]);
-            slow_round(&mut cluster, round);
-            ran_for += round;
-        }
-        let latest = GRACE + (5 * SECOND).max(4 * round);
-        assert!((GRACE..=latest).contains(&ran_for), "it ran for {ran_for:?}");
-        assert_eq!(cluster.progress(2), Some((0, None)));
-    }
-}
-
-#[test]
-fn outages_with_a_moment_of_service_between_them_use_up_no_grace() {
-    let mut cluster = Cluster::new();
-    cluster.open(&opening(1)).unwrap();
-    for _ in 0..40 {
-        slow_round(&mut cluster, 5 * SECOND);
-        cluster.run(TICK, &[0, 1, 2]);
-    }
-    assert_eq!(cluster.progress(1), Some((0, None)));
-}
-
-#[test]
-fn a_leader_with_a_longer_grace_does_not_go_by_the_notes_of_a_shorter_one() {
-    let mut cluster = Cluster::with(|cluster| cluster.settings.grace = 4 * SECOND);
-    (0..20).for_each(|_| slow_round(&mut cluster, SECOND));
-    cluster.open(&opening(1)).unwrap();
-    (0..7).for_each(|_| slow_round(&mut cluster, SECOND));
-    cluster.settings.grace = GRACE;
-    cluster.run(GRACE - 7 * SECOND, &[1, 0, 2]);
-    assert_eq!(cluster.progress(1), Some((0, None)));
-}
-
-/// Bug 346. Only the fastest rounds are compared, since a busy machine may slow any other.
-#[test]
-fn rounds_do_not_get_slower_as_the_notes_of_a_long_grace_pile_up() {
-    let mut cluster = Cluster::with(|cluster| cluster.settings.grace = 24 * 3600 * SECOND);
-    let mut fastest_of = |rounds| {
-        let times = (0..rounds).map(|_| {
-            let began = std::time::Instant::now();
-            slow_round(&mut cluster, SECOND / 4);
-            began.elapsed()
-        });
-        times.min().unwrap()
-    };
-    let [early, _, late] = [1000, 15_000, 1000].map(&mut fastest_of);
-    assert!(late < 10 * early, "a round took {early:?} at first, and {late:?} after an hour");
-}
-
 /// Bug 379.
 #[test]
-fn the_longest_grace_and_retention_stop_no_replica_and_no_stream() {
+fn the_longest_retention_stop_no_replica_and_no_stream() {
     for time in [u64::MAX - 2, u64::MAX].map(Duration::from_secs) {
-        let mut cluster =
-            Cluster::with(|it| (it.settings.grace, it.settings.retention) = (time, time));
+        let mut cluster = Cluster::with(|it| it.settings.retention = time);
         cluster.open(&opening(1)).unwrap();
         slow_round(&mut cluster, 2 * SECOND);
-        cluster.run(2 * GRACE, &[0, 1, 2]);
+        cluster.run(RETENTION, &[0, 1, 2]);
         assert_eq!(cluster.progress(1), Some((0, None)));
     }
 }
 
 #[test]
-fn a_stall_before_a_client_leaves_uses_up_none_of_its_grace() {
-    let mut cluster = Cluster::new();
-    cluster.open(&opening(1)).unwrap();
-    // The leader learns how long the stall took only when it plans the next round.
-    cluster.decide(TICK);
-    slow_round(&mut cluster, 5 * SECOND / 2);
-    cluster.run(GRACE - 4 * TICK, &[0, 1, 2]);
-    assert_eq!(cluster.progress(1), Some((0, None)));
-}
-
-#[test]
-fn no_mix_of_stalls_elections_and_restarts_shortens_the_grace() {
+fn no_mix_of_stalls_elections_and_restarts_shortens_the_retention() {
     for seed in 0..200_u64 {
         let mut random = seed;
         let mut below = |limit: u64| {
@@ -378,27 +277,23 @@ fn no_mix_of_stalls_elections_and_restarts_shortens_the_grace() {
         };
         let mut cluster = Cluster::new();
         cluster.open(&opening(1)).unwrap();
+        cluster.finish(1);
         let mut follower = Planner::new(&cluster.settings);
-        let (mut alone_for, mut last_round) = (Duration::ZERO, Duration::ZERO);
-        while cluster.progress(1).unwrap().1.is_none() {
+        let (mut kept_for, mut last_round) = (Duration::ZERO, Duration::ZERO);
+        while cluster.progress(1).is_some() {
             match below(60) {
                 0 => follower = Planner::new(&cluster.settings),
                 1 | 2 => {
                     std::mem::swap(&mut follower, &mut cluster.planner);
                     cluster.term += 1;
                 }
-                3..30 => follower.observe(&cluster.state, TICK),
+                3..30 => follower.observe(&cluster.state, last_round),
                 _ => {}
             }
             slow_round(&mut cluster, last_round);
             last_round = Duration::from_millis(50 + below([100, 1000, 4000][seed as usize % 3]));
-            // Of an outage, only what the ledger's own clock counts may be used up.
-            alone_for += if last_round < 3 * SECOND { last_round } else { TICK };
-            if below(80) == 0 && cluster.progress(1).unwrap().1.is_none() {
-                cluster.send(2, |heartbeat| heartbeat.followed = vec![StreamId(1)]);
-                alone_for = Duration::ZERO;
-            }
+            kept_for += last_round;
         }
-        assert!(alone_for + 2 * TICK >= GRACE, "with seed {seed}, it ran for {alone_for:?}");
+        assert!(kept_for + 2 * TICK >= RETENTION, "with seed {seed}, it was kept for {kept_for:?}");
     }
 }

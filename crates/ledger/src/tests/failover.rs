@@ -18,7 +18,7 @@ fn a_dead_anchors_streams_go_to_their_standbys_which_share_them_evenly() {
         assert_eq!((cluster.owner(stream), cluster.running(stream).epoch), (standby.0, Epoch(1)));
     }
     let protected = |it: &Running| it.placement.standby == Some(AnchorId(1 - it.placement.owner.0));
-    assert!(cluster.state.running().values().all(protected));
+    assert!(cluster.state.streams().running().values().all(protected));
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn an_anchor_that_restarts_unnoticed_has_lost_its_caches_and_its_copies() {
     let mut cluster = busy(30, true);
     cluster.join(2);
     let on_it = |it: &&Running| it.mirrored && it.placement.standby == Some(AnchorId(2));
-    assert_eq!(cluster.state.running().values().filter(on_it).count(), 0);
+    assert_eq!(cluster.state.streams().running().values().filter(on_it).count(), 0);
     cluster.decide(TICK);
     assert_eq!(cluster.loads(), [15, 15, 0]);
 }
@@ -93,7 +93,7 @@ fn three_crashes_in_turn_need_no_prefill_if_each_anchor_comes_back_with_its_copi
             cluster.apply(Command::Join(Join { kept_copies, ..join(anchor) }));
             cluster.decide(TICK);
         }
-        let waits = cluster.state.running().values().filter_map(|stream| stream.wait);
+        let waits = cluster.state.streams().running().values().filter_map(|stream| stream.wait);
         waits.map(|wait| wait.prefill_tokens).sum::<u64>() as f64 / (400 * PROMPT_TOKENS) as f64
     };
     assert!(prefill_after_three_crashes(false) > 0.99);
@@ -108,7 +108,7 @@ fn an_anchor_that_returns_is_mirrored_to_and_then_relieves_the_others_without_a_
     cluster.join(2);
     for _ in 0..40 {
         cluster.run(TICK, &[0, 1, 2]);
-        let waits = cluster.state.running().values().filter_map(|stream| stream.wait);
+        let waits = cluster.state.streams().running().values().filter_map(|stream| stream.wait);
         assert!(waits.map(|wait| wait.prefill_tokens).sum::<u64>() <= 500, "50 ms of work");
         cluster.advance(true);
     }
@@ -145,7 +145,7 @@ fn anchors_that_stop_together_are_waited_for_and_the_last_is_not_given_everythin
 }
 
 fn huge(stream: u128, max_tokens: u32) -> OpenStream {
-    let mut huge = OpenStream { background: true, ..opening_by(CallerId(stream as u64), stream) };
+    let mut huge = opening_by(CallerId(stream as u64), stream);
     huge.chat.max_tokens = Some(max_tokens);
     huge
 }
@@ -159,8 +159,9 @@ fn new_streams_do_not_take_the_room_that_an_orphan_waits_for() {
         drop(cluster.apply(Command::Join(Join { cache_tokens: 290_000, ..join(it) })))
     });
     cluster.crash(2);
-    let orphans =
-        |cluster: &Cluster| cluster.state.running().values().filter(|it| it.orphaned).count();
+    let orphans = |cluster: &Cluster| {
+        cluster.state.streams().running().values().filter(|it| it.orphaned).count()
+    };
     cluster.open_many(9, 10..400);
     assert_eq!(orphans(&cluster), 1);
     let placed = (0..3).find(|&stream| !cluster.running(stream).orphaned).unwrap();
@@ -248,9 +249,12 @@ fn no_stream_is_admitted_that_only_one_anchor_could_hold() {
 }
 
 #[test]
-fn a_stream_that_fits_nowhere_waits_only_until_its_client_leaves_or_cancels_it() {
-    let left = with_shrunken_caches(request(&OpenStream { background: false, ..huge(0, 300_000) }));
-    assert_eq!(left.progress(0), Some((0, Some(End::Abandoned))));
+fn a_stream_that_fits_nowhere_waits_only_until_it_times_out_or_is_cancelled() {
+    let mut left = with_shrunken_caches(request(&huge(0, 300_000)));
+    left.run(SHORTEST_TIME_OUT - 41 * SECOND, &[0, 1, 2]);
+    assert_eq!(left.progress(0), Some((0, None)));
+    left.run(2 * SECOND, &[0, 1, 2]);
+    assert_eq!(left.progress(0), Some((0, Some(End::Cancelled))));
     let mut cancelled = with_shrunken_caches(request(&huge(0, 300_000)));
     cancelled.act(0, StreamAction::Cancel).unwrap();
     assert_eq!(cancelled.progress(0), Some((0, Some(End::Cancelled))));
@@ -276,7 +280,7 @@ fn in_a_large_cluster_no_anchor_is_sent_far_more_copies_than_the_others() {
         cluster.submit(request_with(&opening(stream), prompt)).unwrap();
     }
     let copies = |anchor| -> usize {
-        let running = cluster.state.running().values();
+        let running = cluster.state.streams().running().values();
         let mirrored = running.filter(|it| it.placement.standby == Some(AnchorId(anchor)));
         mirrored.map(|stream| stream.text_tokens() as usize).sum()
     };

@@ -55,7 +55,7 @@ fn a_silent_anchor_is_waited_for_while_it_stores_entries_even_if_it_was_the_lead
 }
 
 #[test]
-fn a_leader_that_wakes_from_a_long_pause_evicts_and_abandons_nothing() {
+fn a_leader_that_wakes_from_a_long_pause_evicts_and_ends_nothing() {
     let mut cluster = Cluster::new();
     cluster.open_many(0, 0..3);
     cluster.decide(Duration::from_secs(3600));
@@ -141,7 +141,7 @@ fn slow_rounds_in_which_most_anchors_were_silent_do_not_count_against_the_last_t
 
 /// Gives each anchor about as much text as it has at the peak.
 fn load(cluster: &mut Cluster) {
-    cluster.submit_all((0..660).map(|it| request(&OpenStream { background: true, ..opening(it) })));
+    cluster.submit_all((0..660).map(|it| request(&opening(it))));
 }
 
 #[test]

@@ -58,7 +58,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         )
     };
     let command = prop_oneof![
-        1 => (0..STREAMS, action).prop_map(|(stream, action)| Command::Act(StreamId(stream), action, None)),
+        1 => (0..STREAMS, action).prop_map(|(stream, action)| Command::Act(StreamId(stream), action, AccountId(0))),
         1 => (0..4u8, any::<bool>()).prop_map(grant),
         2 => (0..3u32).prop_map(|anchor| Command::Join(join(anchor))),
         1 => (0..3u32, change).prop_map(|(anchor, change)| Command::ChangeAnchor(AnchorId(anchor), change)),
@@ -72,10 +72,15 @@ fn any_step() -> impl Strategy<Value = Step> {
     ]
 }
 
+fn reply(state: &State, stream: StreamId) -> Option<(&[Token], Option<End>)> {
+    let stream = state.streams().get(stream)?;
+    Some((stream.reply()?, stream.progress()?.1))
+}
+
 /// The stream that has just been `erased` must instead be gone.
 fn assert_only_grew(before: &State, after: &State, erased: Option<StreamId>) {
     for stream in (0..STREAMS).map(StreamId) {
-        match (before.reply(stream), after.reply(stream)) {
+        match (reply(before, stream), reply(after, stream)) {
             _ if erased == Some(stream) => {
                 assert_eq!(after.find(request(&opening(stream.0)).lookup()), Err(Refusal::Erased))
             }
@@ -92,7 +97,8 @@ fn assert_only_grew(before: &State, after: &State, erased: Option<StreamId>) {
 fn assert_everything_fits(state: &State) {
     let mut total = 0;
     for member in state.anchors().members() {
-        let owned = || state.running().values().filter(|it| it.placement.owner == member.id);
+        let owned =
+            || state.streams().running().values().filter(|it| it.placement.owner == member.id);
         assert_eq!(owned().count(), member.streams as usize);
         assert!(member.alive || owned().all(|stream| stream.orphaned));
         assert!(owned().all(|stream| stream.placement.standby != Some(member.id)));
@@ -104,11 +110,11 @@ fn assert_everything_fits(state: &State) {
 }
 
 fn assert_is_sound_and_charged(state: &State) {
-    let held = Vec::from_iter((0..STREAMS).map(StreamId).filter(|&it| state.reply(it).is_some()));
+    let held = Vec::from_iter((0..STREAMS).map(StreamId).filter(|&it| reply(state, it).is_some()));
     for &stream in &held {
-        let read = crate::Committed::read(state, stream, Position(0), usize::MAX, None);
+        let read = Committed::read(state, stream, None, Position(0), usize::MAX);
         assert!(
-            read.is_some() && state.describe(stream).is_ok(),
+            read.is_some() && state.streams().describe(stream, None).is_ok(),
             "a checksum raised a false alarm"
         );
     }
@@ -117,7 +123,7 @@ fn assert_is_sound_and_charged(state: &State) {
         assert_ne!(found, Err(Refusal::Unavailable), "a checksum raised a false alarm");
     }
     assert_eq!(
-        state.tombstones_to_come().total(),
+        state.streams().tombstones_to_come().total(),
         held.len() as u64 * crate::state::BYTES_PER_TOMBSTONE
     );
 }
@@ -151,7 +157,7 @@ proptest! {
             let outcome = restored.apply(command.clone(), &mut Vec::new());
             assert_eq!(cluster.apply(command), outcome);
             assert_eq!(protocol::encode(&cluster.state), protocol::encode(&restored));
-            assert_eq!(cluster.state.totals(), cluster.state.clone().counted_in_blocks(0).totals());
+            assert_eq!(cluster.state.streams().totals(), cluster.state.clone().counted_in_blocks(0).streams().totals());
             assert_only_grew(&before, &cluster.state, erased);
             assert_everything_fits(&cluster.state);
             // Encoding the states has verified every request and every entry of their maps.

@@ -4,10 +4,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use protocol::integrity::is_damage;
-use protocol::page::Page;
 
 use super::checksums::is_taken;
-use super::holders::{OPENER, OTHER, release};
 use super::*;
 
 const STREAM: StreamId = StreamId(1);
@@ -27,29 +25,26 @@ fn private() -> OpenStream {
 
 #[test]
 fn no_owner_runs_a_prompt_a_setting_or_a_privacy_that_has_gone_bad() {
-    let life: [fn(&mut Cluster); 4] = [
+    let life: [fn(&mut Cluster); 3] = [
         |cluster| _ = cluster.apply(submit(request(&private()))),
         |cluster| cluster.decide(Duration::ZERO),
-        |cluster| cluster.run(GRACE + SECOND, &[0, 1, 2]),
-        |cluster| {
-            cluster.send(2, |heartbeat| heartbeat.to_revive = vec![STREAM]);
-            cluster.run(2 * TICK, &[0, 1, 2]);
-        },
+        |cluster| cluster.crash(cluster.owner(1)),
     ];
-    let harms: [fn(&mut StreamRequest); 4] = [
+    let harms: [fn(&mut StreamRequest); 5] = [
         |request| Arc::make_mut(&mut request.generation).prompt[100].0 ^= 2,
         |request| Arc::make_mut(&mut request.generation).stop.push("a".into()),
         |request| request.privacy = Privacy::Open,
         |request| request.cache_scope.id ^= 1,
+        |request| request.seal = Some(SealKey([1; 32])),
     ];
     for (harm, lived) in harms.into_iter().flat_map(|it| (1..=life.len()).map(move |n| (it, n))) {
         let mut cluster = Cluster::new();
         life[..lived].iter().for_each(|live| live(&mut cluster));
-        assert!(!cluster.state.running().contains_key(&STREAM) || is_taken(&cluster));
-        cluster.state.damage_request(STREAM, harm);
+        assert!(!cluster.state.streams().running().contains_key(&STREAM) || is_taken(&cluster));
+        harm(cluster.state.damage_streams().damage_request(STREAM));
         assert_makes_no_snapshot(&cluster);
         let go_on = || {
-            if !cluster.state.running().contains_key(&STREAM) {
+            if !cluster.state.streams().running().contains_key(&STREAM) {
                 life[lived](&mut cluster);
             }
             is_taken(&cluster)
@@ -64,7 +59,7 @@ fn a_repeat_does_not_pass_for_a_new_request_when_damage_hides_its_stream_or_tomb
         let mut cluster = Cluster::new();
         cluster.open(&opening(1)).unwrap();
         _ = cluster.act(1, action);
-        cluster.state.damage_id(STREAM);
+        cluster.state.damage_streams().damage_id(STREAM);
         assert_makes_no_snapshot(&cluster);
         assert!(stops(|| cluster.state.find(request(&opening(1)).lookup())), "{action:?}");
         assert!(stops(|| cluster.act(1, StreamAction::Erase)), "{action:?}");
@@ -75,16 +70,16 @@ fn a_repeat_does_not_pass_for_a_new_request_when_damage_hides_its_stream_or_tomb
 fn a_private_chat_whose_record_has_gone_bad_gets_no_open_turn() {
     let mut cluster = Cluster::new();
     cluster.open(&private()).unwrap();
-    cluster.state.damage_privacy(request(&private()).chat);
+    cluster.state.damage_settings().damage_privacy(request(&private()).chat);
     assert_makes_no_snapshot(&cluster);
-    assert!(stops(|| cluster.state.privacy_of(&request(&next_turn(1, 2)))));
+    assert!(stops(|| cluster.state.settings().privacy_of(&request(&next_turn(1, 2)))));
 }
 
 #[test]
 fn damage_that_placement_finds_stops_the_node_although_its_other_panics_do_not() {
     let mut cluster = Cluster::new();
     cluster.open(&private()).unwrap();
-    cluster.state.damage_privacy(request(&private()).chat);
+    cluster.state.damage_settings().damage_privacy(request(&private()).chat);
     let turn = request(&next_turn(1, 2));
     assert!(stops(|| cluster.planner.check(&cluster.state, &turn)), "it only refused the request");
 }
@@ -92,8 +87,7 @@ fn damage_that_placement_finds_stops_the_node_although_its_other_panics_do_not()
 #[test]
 fn a_system_prompt_that_has_gone_bad_is_copied_to_no_other_replica() {
     let mut cluster = Cluster::new();
-    *Arc::make_mut(&mut cluster.state.page).damage() =
-        Page { system_prompt: "altered".into(), ..Page::default() };
+    cluster.state.damage_settings().damage_page().system_prompt = "altered".into();
     assert_makes_no_snapshot(&cluster);
 }
 
@@ -131,12 +125,18 @@ fn a_leader_whose_own_count_of_the_time_has_gone_bad_makes_no_replica_drop_a_rep
 }
 
 #[test]
-fn a_leader_whose_clock_has_gone_bad_abandons_no_stream_early() {
-    let mut cluster = Cluster::new();
-    cluster.open(&opening(1)).unwrap();
-    let cluster =
-        led_by_a_damaged_replica(cluster, |state| *state.damage_clocks().0 += 128 * SECOND);
-    assert_eq!(cluster.progress(1), Some((0, None)), "it was abandoned within its grace");
+fn a_leader_that_misreads_a_clock_or_the_time_of_the_last_token_ends_no_stream_early() {
+    let harms: [fn(&mut State); 3] = [
+        |state| *state.damage_clocks().0 += 4096 * SECOND,
+        |state| *state.damage_clocks().1 += 4096 * SECOND,
+        |state| state.damage_streams().damage_running(STREAM).last_token = Duration::ZERO,
+    ];
+    for harm in harms {
+        let mut cluster = Cluster::new();
+        cluster.run(SHORTEST_TIME_OUT + SECOND, &[0, 1, 2]);
+        cluster.open(&opening(1)).unwrap();
+        assert_eq!(led_by_a_damaged_replica(cluster, harm).progress(1), Some((0, None)));
+    }
 }
 
 #[test]
@@ -144,19 +144,8 @@ fn a_leader_whose_placement_has_gone_bad_makes_no_replica_move_the_stream() {
     let mut cluster = Cluster::new();
     cluster.open(&opening(1)).unwrap();
     cluster.send(cluster.owner(1), |heartbeat| heartbeat.intent = Intent::Leave);
-    cluster.state.damage_running(STREAM).placement.standby = None;
+    cluster.state.damage_streams().damage_running(STREAM).placement.standby = None;
     assert!(stops(|| cluster.plan(TICK)), "it has planned a round");
-}
-
-#[test]
-fn a_leader_that_misreads_a_background_stream_does_not_abandon_it() {
-    let mut cluster = Cluster::new();
-    cluster.submit(StreamRequest { background: true, ..request(&opening(1)) }).unwrap();
-    cluster.run(GRACE + SECOND, &[0, 1, 2]);
-    let cluster = led_by_a_damaged_replica(cluster, |state| {
-        state.damage_running(STREAM).request.damage().background = false;
-    });
-    assert_eq!(cluster.progress(1), Some((0, None)));
 }
 
 #[test]
@@ -164,9 +153,9 @@ fn a_replica_whose_clock_anchors_or_placement_have_gone_bad_applies_no_token_and
     let harms: [fn(&mut State); 5] = [
         |state| *state.damage_clocks().0 += SECOND,
         |state| state.damage_anchor(AnchorId(2)),
-        |state| state.damage_running(STREAM).placement.owner.0 ^= 1,
-        |state| state.damage_running(STREAM).epoch.0 ^= 1,
-        |state| state.damage_running(STREAM).orphaned = true,
+        |state| state.damage_streams().damage_running(STREAM).placement.owner.0 ^= 1,
+        |state| state.damage_streams().damage_running(STREAM).epoch.0 ^= 1,
+        |state| state.damage_streams().damage_running(STREAM).orphaned = true,
     ];
     for (harm, is_restored) in harms.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut cluster = Cluster::new();
@@ -181,19 +170,9 @@ fn a_replica_whose_clock_anchors_or_placement_have_gone_bad_applies_no_token_and
 }
 
 #[test]
-fn a_replica_that_has_lost_a_holder_cancels_no_stream_whose_client_may_wait() {
-    let mut cluster = Cluster::new();
-    cluster.open(&opening(1)).unwrap();
-    _ = cluster.act(1, StreamAction::Hold(OTHER, None));
-    cluster.run(GRACE + SECOND, &[0, 1, 2]);
-    cluster.state.damage_holders(STREAM);
-    assert!(stops(|| release(&mut cluster, 1, OPENER.min(OTHER))));
-}
-
-#[test]
 fn a_leader_whose_charges_have_gone_bad_neither_refuses_a_request_nor_makes_room_for_it() {
     let mut cluster = Cluster::new();
     cluster.apply(submit(request(&opening(1))));
-    cluster.state.damage_charges();
+    cluster.state.damage_streams().damage_charges();
     assert!(stops(|| cluster.plan(TICK)));
 }

@@ -51,10 +51,12 @@ impl Cluster {
 
     fn fill_tombstones(&mut self, numbers: &mut RangeFrom<u64>, percent: u64) {
         let room = self.settings.tombstone_bytes * percent / 100;
-        while self.charged(Records::Tombstones) + self.state.tombstones_to_come().total() < room {
+        while self.charged(Records::Tombstones) + self.state.streams().tombstones_to_come().total()
+            < room
+        {
             let number = numbers.next().unwrap();
             let stream = StreamId(scattered(number));
-            self.apply(Command::Act(stream, StreamAction::Erase, Some(account(number))));
+            self.apply(Command::Act(stream, StreamAction::Erase, account(number)));
         }
     }
 }

@@ -5,7 +5,6 @@ use protocol::keys::{Grant, KeyLimits, Kind, Voters};
 use protocol::maintenance::ModelChange;
 use protocol::page::{Page, PageChange, PageRefusal};
 
-use super::exits::run_linked;
 use super::*;
 use crate::command::LoadedModel;
 use crate::command::ModelRefusal::{Serves, Unfinished};
@@ -69,7 +68,7 @@ impl Cluster {
 
 /// A cluster that serves the model `OLD`, and runs stream 0.
 fn serving() -> Cluster {
-    let mut cluster = Cluster::with(|cluster| cluster.settings.grace = 100 * SECOND);
+    let mut cluster = Cluster::new();
     (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
     cluster.open_with(0, OLD).unwrap();
     cluster
@@ -96,22 +95,8 @@ fn the_model_changes_only_once_every_accepted_stream_has_ended() {
 }
 
 #[test]
-fn finished_streams_outlive_a_change_only_if_their_tokens_keep_their_meaning() {
-    for same_vocabulary in [true, false] {
-        let mut cluster = Cluster::new();
-        (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
-        cluster.open_with(0, OLD).unwrap();
-        cluster.finish(0);
-        run_linked(&mut cluster, GRACE + 3 * SECOND, &[]);
-        cluster.order(OLD, NEW, same_vocabulary);
-        cluster.run(3 * SECOND, &[0, 1, 2]);
-        assert_eq!(cluster.state.target.model, Some(NEW));
-        assert_eq!(cluster.progress(0).is_some(), same_vocabulary);
-    }
-}
-
-#[test]
-fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_the_old_model() {
+fn anchors_that_are_restarted_with_another_file_continue_nothing_and_keep_every_reply_of_the_old_model()
+ {
     for vocabulary in [OLD, NEW] {
         let mut cluster = serving();
         cluster.open_with(1, OLD).unwrap();
@@ -123,8 +108,7 @@ fn anchors_that_are_restarted_with_another_file_continue_and_misread_nothing_of_
         cluster.run(SECOND, &[0]);
         assert_eq!(cluster.alive(), [0]);
         let kept = [Some((1, Some(End::Cancelled))), Some((2, finished(Finish::Stop))), None];
-        let expected = if vocabulary == OLD { kept } else { [None; 3] };
-        assert_eq!([0, 1, 2].map(|stream| cluster.progress(stream)), expected);
+        assert_eq!([0, 1, 2].map(|stream| cluster.progress(stream)), kept);
     }
 }
 
@@ -142,7 +126,7 @@ fn a_restart_with_another_file_cuts_no_accepted_reply() {
     cluster.run(SECOND / 2, &[0, 1, 2]);
     cluster.finish(0);
     cluster.restart_with(0, loaded(NEW), None);
-    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.state.settings().target().model, Some(NEW));
     assert_eq!(cluster.progress(0), Some((2, finished(Finish::Stop))));
 }
 
@@ -156,7 +140,7 @@ fn unfinished_replies_are_given_up_only_if_the_operator_names_their_model() {
         assert_eq!(cluster.progress(0), Some((0, None)));
     }
     cluster.restart_with(0, loaded(NEW), Some(OLD));
-    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.state.settings().target().model, Some(NEW));
     assert_eq!(cluster.progress(0), Some((0, Some(End::Cancelled))));
 }
 
@@ -171,7 +155,7 @@ fn an_anchor_that_lacks_the_new_model_stops_a_change_whether_it_joins_before_the
     assert!(after.order(OLD, NEW, true));
     after.join_with(2, OLD);
     after.apply(Command::Join(Join { model: Some(newcomer()), after_eviction: true, ..join(1) }));
-    assert_eq!(after.state.target.intended(), Some(NEW), "these two have tried it");
+    assert_eq!(after.state.settings().target().intended(), Some(NEW), "these two have tried it");
     after.join_loaded(3, newcomer());
     after.finish(0);
     after.run(5 * SECOND, &[0, 1, 2, 3]);
@@ -190,8 +174,8 @@ fn an_anchor_that_cannot_start_the_new_model_brings_the_old_one_back_unless_most
         assert_eq!(cluster.apply(Command::Join(not_restarted)), Outcome::OtherModel(Serves(NEW)));
         (1..=started).for_each(|anchor| drop(cluster.join_with(anchor, NEW)));
         cluster.join_loaded(0, fallback);
-        assert_eq!(cluster.state.target.intended(), Some(expected));
-        assert_eq!(cluster.state.target.model, Some(expected));
+        assert_eq!(cluster.state.settings().target().intended(), Some(expected));
+        assert_eq!(cluster.state.settings().target().model, Some(expected));
     }
 }
 
@@ -213,32 +197,16 @@ fn going_back_waits_for_the_new_models_replies_and_is_called_off_if_most_start_i
         }
         cluster.finish(1);
         cluster.join_loaded(0, fallback);
-        assert_eq!(cluster.state.target.intended(), Some(expected));
+        assert_eq!(cluster.state.settings().target().intended(), Some(expected));
         assert_eq!(cluster.progress(1).unwrap().1, finished(Finish::Stop));
     }
-}
-
-/// A cluster of `anchors` that has left `OLD` for another vocabulary, and that none has joined since.
-fn with_a_new_vocabulary(anchors: u32) -> Cluster {
-    let (mut cluster, all) = (Cluster::new(), Vec::from_iter(0..anchors));
-    (anchors..3).for_each(|anchor| _ = cluster.change(anchor, AnchorChange::Forget));
-    all.iter().for_each(|&anchor| drop(cluster.join_with(anchor, OLD)));
-    let change = ModelChange { from: OLD, to: NEW, same_vocabulary: false };
-    cluster.apply(Command::ChangeModel(change, all.iter().copied().map(AnchorId).collect()));
-    cluster.run(3 * SECOND, &all);
-    assert_eq!(cluster.state.target.model, Some(NEW));
-    cluster
-}
-
-fn new_vocabulary() -> LoadedModel {
-    LoadedModel { vocabulary: NEW, ..loaded(NEW) }
 }
 
 #[test]
 fn the_old_model_goes_on_serving_while_a_change_waits_for_a_stream_that_fits_nowhere() {
     let mut cluster = Cluster::new();
     (0..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
-    let mut large = OpenStream { background: true, ..opening(0) };
+    let mut large = opening(0);
     large.chat.max_tokens = Some(300_000);
     cluster.submit(StreamRequest { model: Some(OLD), ..request(&large) }).unwrap();
     for anchor in 0..3 {
@@ -251,42 +219,7 @@ fn the_old_model_goes_on_serving_while_a_change_waits_for_a_stream_that_fits_now
     cluster.finish(1);
     cluster.act(0, StreamAction::Cancel).unwrap();
     cluster.run(3 * SECOND, &[0, 1, 2]);
-    assert_eq!(cluster.state.target.model, Some(NEW));
-}
-
-/// Bug 140.
-#[test]
-fn no_reply_is_stored_in_a_new_vocabulary_while_the_cluster_may_still_go_back() {
-    let mut cluster = with_a_new_vocabulary(3);
-    cluster.join_loaded(2, new_vocabulary());
-    cluster.run(SECOND, &[2]);
-    assert!(matches!(cluster.open_with(1, NEW), Err(Refusal::Full { .. })));
-
-    cluster.join_loaded(0, LoadedModel { is_fallback: true, ..loaded(OLD) });
-    cluster.join_with(2, OLD);
-    assert!(cluster.open_with(2, OLD).is_ok());
-}
-
-/// Bug 140.
-#[test]
-fn a_new_vocabulary_serves_however_many_anchors_are_dead_and_its_replies_are_then_kept() {
-    for anchors in 1..=5 {
-        for started in (1..=anchors).map(|count| Vec::from_iter(0..count)) {
-            let mut cluster = with_a_new_vocabulary(anchors);
-            started.iter().for_each(|&anchor| drop(cluster.join_loaded(anchor, new_vocabulary())));
-            if 2 * started.len() <= anchors as usize {
-                cluster.run(11 * SECOND, &started);
-            }
-            cluster.open_with(1, NEW).unwrap();
-            cluster.finish(1);
-            let stored = cluster.progress(1).unwrap();
-
-            let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
-            cluster.join_loaded(anchors - 1, fallback);
-            assert_eq!(cluster.progress(1), Some(stored), "a stored reply was erased");
-            assert_eq!(cluster.state.target.intended(), Some(NEW));
-        }
-    }
+    assert_eq!(cluster.state.settings().target().model, Some(NEW));
 }
 
 #[test]
@@ -297,7 +230,7 @@ fn a_change_waits_until_a_dead_anchor_cannot_hold_up_the_others_restart() {
     cluster.run(12 * SECOND, &[0, 1]);
     assert_eq!(cluster.alive(), [0, 1]);
     cluster.run(4 * SECOND, &[0, 1]);
-    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.state.settings().target().model, Some(NEW));
 }
 
 #[test]
@@ -307,10 +240,10 @@ fn a_change_waits_for_as_long_as_a_silent_anchor_keeps_its_vote() {
     cluster.order(OLD, NEW, true);
     cluster.is_voter_away = true;
     cluster.run(60 * SECOND, &[0, 1]);
-    assert_eq!(cluster.state.target.model, Some(OLD));
+    assert_eq!(cluster.state.settings().target().model, Some(OLD));
     cluster.is_voter_away = false;
     cluster.run(SECOND, &[0, 1]);
-    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.state.settings().target().model, Some(NEW));
 }
 
 /// Bug 546.
@@ -333,10 +266,10 @@ fn the_old_model_goes_on_serving_while_a_change_waits_for_a_hung_voter() {
     assert!(matches!(cluster.open_with(4, OLD), Err(Refusal::Full { .. })));
     cluster.finish(2);
     cluster.run(5 * SECOND, &[1, 0]);
-    assert_eq!(cluster.state.target.model, Some(OLD), "an accepted reply was cut");
+    assert_eq!(cluster.state.settings().target().model, Some(OLD), "an accepted reply was cut");
     cluster.finish(3);
     cluster.run(3 * SECOND, &[1, 0]);
-    assert_eq!(cluster.state.target.model, Some(NEW));
+    assert_eq!(cluster.state.settings().target().model, Some(NEW));
 }
 
 #[test]
@@ -346,7 +279,7 @@ fn of_two_orders_the_first_stands_and_a_late_copy_changes_nothing() {
     cluster.finish(0);
     cluster.run(3 * SECOND, &[0, 1, 2]);
     assert!(cluster.order(OLD, NEW, true) && !cluster.order(OLD, third, true));
-    assert_eq!(cluster.state.target.change, None);
+    assert_eq!(cluster.state.settings().target().change, None);
 }
 
 #[test]
@@ -371,7 +304,7 @@ fn the_page_changes_only_for_a_key_in_force_from_the_latest_revision_and_within_
             PageChange { id: cluster.change_id(asker), replaces: Some(page.revision - 1), page };
         assert_eq!(cluster.apply(Command::ChangePage(change)), Outcome::PageChanged(outcome));
     }
-    assert_eq!(**cluster.state.page, page(1, "Open."));
+    assert_eq!(***cluster.state.settings().page(), page(1, "Open."));
 }
 
 #[test]
@@ -399,7 +332,7 @@ fn a_late_decision_changes_no_model_under_a_stream_and_none_that_was_not_ordered
             decisions,
             ..Default::default()
         }));
-        cluster.state.target.model.unwrap()
+        cluster.state.settings().target().model.unwrap()
     };
     assert_eq!(complete(&mut cluster, NEW), OLD);
     cluster.finish(0);

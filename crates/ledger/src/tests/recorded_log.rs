@@ -6,18 +6,15 @@
 
 use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind, Voters};
 use protocol::page::{Page, PageChange};
-use protocol::serving::Exit;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::operator::{NEW, OLD, loaded};
-use protocol::serving::Sent;
-
 use super::*;
 use crate::command::LoadedModel;
 use crate::decision::{Decision, Expired, Records};
 use crate::request::digest;
-use crate::{LinkEnd, TerminalClaim, VERSION};
+use crate::{TerminalClaim, VERSION};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/recorded_log.bin");
 const ADVICE: &str = "releases with and without this change cannot share a ledger; \
@@ -86,34 +83,20 @@ fn kinds() -> Vec<String> {
 fn history() -> Vec<Command> {
     let mut cluster = Cluster::with(|cluster| {
         (cluster.log, cluster.report) = (Some(Vec::new()), MEASURED);
-        (cluster.settings.retention, cluster.settings.grace) = (SECOND, 2 * SECOND);
+        cluster.settings.retention = SECOND;
     });
-    let [hung, copied] = [2, 3].map(protocol::GatewayId);
-    cluster.send(1, |it| (it.linked, it.copied) = (vec![hung, copied], vec![copied]));
-    cluster.run(SECOND + TICK, &[0, 1, 2]);
-    cluster.send(1, |heartbeat| {
-        heartbeat.ticks = vec![((hung, 0), 5), ((copied, 1), 6)];
-        heartbeat.unlinked = vec![(hung, LinkEnd::TimedOut), (copied, LinkEnd::Closed)];
-        heartbeat.exited =
-            [hung, copied].map(|gateway| Exit { gateway, was_linked: true, ticks: Some(5) }).into();
-    });
-    cluster.run(2 * SECOND + TICK, &[0, 1, 2]);
+    cluster.decide(SECOND);
 
     let short = |opening: &OpenStream| request_with(opening, vec![Token(7); 4]);
     cluster.submit_all((0..12).map(|stream| short(&opening(stream))));
     for odd in [
         opening(1),
         next_turn(1, 1),
-        OpenStream { reader: Some(protocol::ReaderId(2)), ..opening(24) },
-        OpenStream { reader: Some(protocol::ReaderId(3)), ..opening(24) },
+        OpenStream { choices: 2, ..opening(24) },
+        OpenStream { seal: Some(SealKey([1; 32])), ..opening(25) },
         OpenStream { resuming: true, ..opening(20) },
         OpenStream { at_once: Some(1.try_into().unwrap()), ..opening(21) },
-        OpenStream {
-            privacy: Privacy::Private,
-            background: true,
-            label: vec![1].into(),
-            ..opening(22)
-        },
+        OpenStream { privacy: Privacy::Private, label: vec![1].into(), ..opening(22) },
         next_turn(22, 23),
     ] {
         _ = cluster.submit(short(&odd));
@@ -130,13 +113,11 @@ fn history() -> Vec<Command> {
     {
         _ = cluster.act(stream, action);
     }
-    let reader = protocol::ReaderId(1);
-    for (stream, sent) in [(2, Sent::Part), (5, Sent::Everything)] {
-        _ = cluster.act(stream, StreamAction::Attach(reader));
-        _ = cluster.act(stream, StreamAction::Detach { reader, sent });
+    [24, 25].into_iter().for_each(|stream| cluster.finish(stream));
+    for key in [1, 2] {
+        _ = cluster.submit(short(&OpenStream { seal: Some(SealKey([key; 32])), ..opening(25) }));
     }
-    cluster.apply(Command::Resume(StreamId(10), AccountId(0), holders::OPENER, None));
-    cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
+    cluster.send(1, |heartbeat| heartbeat.cancelled = vec![StreamId(9)]);
 
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");
     let claim = TerminalClaim { token: grant.token_id(), wanted: 3, limit: 4 };
@@ -173,37 +154,37 @@ fn history() -> Vec<Command> {
     cluster.apply(Command::Invite("mesh3".into(), vec![AnchorId(2)]));
     let listed = (0..3).map(|id| (AnchorId(id), format!("mesh{id}")));
     cluster.apply(Command::NoteRemoval(AnchorId(0), listed.collect()));
-    cluster.apply(Command::ForgetSurvivors(cluster.state.roster.survivors().unwrap()));
+    cluster.apply(Command::ForgetSurvivors(cluster.state.anchors().roster().survivors().unwrap()));
     cluster.change(0, AnchorChange::Forget);
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::HandOver);
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::Leave);
     cluster.run(2 * SECOND, &[2, 1]);
     cluster.change(0, AnchorChange::Forget);
-    let gateway = protocol::GatewayId::default();
-    let released = cluster.state.abandoned_by(gateway).next().unwrap();
-    cluster.send(1, |heartbeat| {
-        heartbeat.held = vec![(StreamId(22), protocol::GatewayId(1))];
-        heartbeat.released = vec![(released.0, released.1, gateway)];
-    });
-    _ = cluster.act(10, StreamAction::Find);
-    cluster.send(1, |heartbeat| heartbeat.to_revive = vec![StreamId(9), StreamId(11)]);
     cluster.run(TICK, &[2, 1]);
 
     let (stream, epoch) = (StreamId(22), cluster.running(22).epoch);
     let Command::Decide(mut round) = cluster.plan(TICK) else { unreachable!() };
     round.decisions.push(Decision::Park { stream, epoch, at: AnchorId(1) });
-    round.decisions.push(Decision::Abort { stream, epoch, end: End::Deadly });
+    round.decisions.push(Decision::Abort { stream, epoch });
+    round.decisions.push(Decision::TimeOut {
+        stream: StreamId(10),
+        last_token: cluster.running(10).last_token,
+    });
     let expired = Expired::OldestOf { account: AccountId(0), bytes: 1, written_by: Duration::MAX };
     round.decisions.push(Decision::Expire { records: Records::EndedStreams, expired });
     cluster.apply(Command::Decide(round));
 
-    cluster.join_with(2, OLD);
+    for table in [None, Some([&b"a"[..], b"bc"].into_iter().collect())] {
+        cluster.apply(Command::Join(Join { model: Some(loaded(OLD)), table, ..join(2) }));
+    }
     cluster.join_with(1, NEW);
     cluster.apply(Command::CheckModel(Join { model: Some(loaded(OLD)), ..join(3) }));
     cluster.restart_with(1, loaded(NEW), Some(NEW));
     (1..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
     cluster.order(OLD, NEW, false);
-    for stream in Vec::from_iter(cluster.state.running().keys().copied()) {
+    for stream in
+        Vec::from_iter(cluster.state.streams().running().iter().map(|(&stream, _)| stream))
+    {
         _ = cluster.act(stream.0, StreamAction::Cancel);
     }
     cluster.is_voter_away = true;

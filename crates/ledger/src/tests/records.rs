@@ -37,7 +37,7 @@ fn the_state_names_the_leader_and_the_anchors_that_are_drained() {
     let mut cluster = Cluster::new();
     cluster.change(1, AnchorChange::Drain);
     cluster.run(TICK, &[2, 0, 1]);
-    assert_eq!(cluster.state.leader(), Some(AnchorId(2)));
+    assert_eq!(cluster.state.anchors().leader(), Some(AnchorId(2)));
     assert_eq!([0, 1].map(|it| cluster.state.anchors().is_draining(AnchorId(it))), [false, true]);
 }
 
@@ -47,7 +47,7 @@ fn anchors_share_a_join_tokens_terminals_and_a_dead_one_gives_its_places_back() 
     let claim = |cluster: &mut Cluster, anchor| {
         let claims = vec![TerminalClaim { token, wanted: 3, limit: 4 }];
         cluster.apply(Command::ClaimTerminals(AnchorId(anchor), claims));
-        cluster.state.terminals.held_by(AnchorId(anchor))
+        cluster.state.anchors().terminals().held_by(AnchorId(anchor))
     };
     let held = [2, 1, 0].map(|anchor| claim(&mut cluster, anchor));
     assert_eq!(held, [[(token, 3)].into(), [(token, 1)].into(), TerminalCounts::new()]);
@@ -79,12 +79,12 @@ fn a_stream_is_charged_the_most_that_it_could_store_and_then_what_it_does_store(
         let request = StreamRequest::new(&opening(1), Request { origins, ..plain }, 0);
         let (mut cluster, most) = (Cluster::new(), request.most_bytes);
         cluster.submit(request).unwrap();
-        assert_eq!(cluster.state.running_charges().total(), most);
+        assert_eq!(cluster.state.streams().running_charges().total(), most);
         let drafted_by = vec![None; if origins { 10 } else { 0 }];
         cluster.append(ending(Finish::Stop, Append { drafted_by, ..append(1, 0, 0..10) }));
-        assert_eq!(cluster.state.running_charges().total(), 0);
-        assert!(cluster.state.ended().charges().total() < most);
-        cluster.state.ended().charges().total()
+        assert_eq!(cluster.state.streams().running_charges().total(), 0);
+        assert!(cluster.state.streams().ended().charges().total() < most);
+        cluster.state.streams().ended().charges().total()
     };
     assert!(charges(true) > charges(false));
 }
@@ -105,7 +105,7 @@ fn making_room_drops_an_accounts_oldest_streams_and_no_more_than_is_needed() {
         decisions,
         ..Default::default()
     }));
-    assert_eq!((cluster.progress(0), cluster.state.ended().len()), (None, 2));
+    assert_eq!((cluster.progress(0), cluster.state.streams().ended().len()), (None, 2));
 }
 
 #[test]

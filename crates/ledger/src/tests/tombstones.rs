@@ -24,7 +24,7 @@ impl Cluster {
         let tombstones = Tombstones::of(&self.state, &self.settings);
         let is_allowed = tombstones.check_erasure(stream, account).is_ok();
         if is_allowed {
-            self.apply(Command::Act(stream, StreamAction::Erase, Some(account)));
+            self.apply(Command::Act(stream, StreamAction::Erase, account));
         }
         self.run(SECOND, &[0, 1, 2]);
         is_allowed
@@ -101,5 +101,5 @@ fn keys_that_store_many_streams_leave_room_for_another_when_those_turn_into_tomb
     assert!(
         cluster.state.records(Records::Tombstones).1.total() <= 2 * SHARE * BYTES_PER_TOMBSTONE
     );
-    assert_eq!(cluster.state.tombstones_to_come().total(), 0);
+    assert_eq!(cluster.state.streams().tombstones_to_come().total(), 0);
 }

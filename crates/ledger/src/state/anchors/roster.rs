@@ -25,7 +25,7 @@ impl Roster {
 
     /// The number for a new anchor at `address`. It is above all of `taken`, and no other server has
     /// had it. A server that is invited twice before it joins gets the same number both times.
-    pub(super) fn invite(&mut self, address: Address, taken: &[AnchorId]) -> AnchorId {
+    pub(in crate::state) fn invite(&mut self, address: Address, taken: &[AnchorId]) -> AnchorId {
         if let Some(&id) = self.invited.get(&address).filter(|id| !taken.contains(id)) {
             return id;
         }
@@ -36,7 +36,11 @@ impl Roster {
     }
 
     /// Notes an order to remove `anchor` from a cluster that has `listed`.
-    pub(super) fn note_removal(&mut self, anchor: AnchorId, listed: BTreeMap<AnchorId, Address>) {
+    pub(in crate::state) fn note_removal(
+        &mut self,
+        anchor: AnchorId,
+        listed: BTreeMap<AnchorId, Address>,
+    ) {
         self.invited.retain(|_, id| *id != anchor);
         if listed.contains_key(&anchor) {
             self.next_id = self.next_id.max(after(anchor));
@@ -47,7 +51,7 @@ impl Roster {
 
     /// Does nothing if a removal has been ordered since `seen` was read, since the revocation may
     /// have given that anchor a new certificate.
-    pub(super) fn forget_survivors(&mut self, seen: &Survivors) {
+    pub(in crate::state) fn forget_survivors(&mut self, seen: &Survivors) {
         self.survivors.take_if(|_| seen.revision == self.removals);
     }
 }

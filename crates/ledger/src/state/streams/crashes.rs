@@ -9,6 +9,8 @@ use std::time::Duration;
 use protocol::AnchorId;
 use serde::{Deserialize, Serialize};
 
+use crate::decision::Trial;
+
 /// The most losses that are remembered for one stream.
 const MOST_LOSSES: usize = 64;
 /// A stream that has been making tokens under one owner for this long is cleared of all its losses.
@@ -51,18 +53,6 @@ pub(crate) enum Cause {
     Silence,
 }
 
-/// The conditions under which the leader has placed a stream that it had been holding back.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Trial {
-    /// The cluster had stayed up while the stream was held back.
-    pub after_calm: bool,
-    /// Its owner runs no other suspect, and no anchor has been lost for an unknown cause since it began.
-    /// For a trial that did not follow a calm, only the loss of that same anchor counts.
-    pub is_isolated: bool,
-    /// If the stream makes tokens for this long, it is cleared of all its losses.
-    pub length: Duration,
-}
-
 impl Crashes {
     /// The losses that are known to have been crashes, oldest first.
     pub(crate) fn confirmed(&self) -> impl Iterator<Item = &Loss> {
@@ -80,11 +70,11 @@ impl Crashes {
     }
 
     /// Notes that the stream has a new owner. `last_crash` is the cluster's.
-    pub(super) fn note_move(&mut self, trial: Option<Trial>, last_crash: Duration) {
+    pub(in crate::state) fn note_move(&mut self, trial: Option<Trial>, last_crash: Duration) {
         (self.trial, self.calm_since, self.first_token) = (trial, last_crash, None);
     }
 
-    pub(super) fn note_loss(&mut self, anchor: AnchorId, now: Duration) {
+    pub(in crate::state) fn note_loss(&mut self, anchor: AnchorId, now: Duration) {
         let trial = self.trial.take();
         if self.losses.len() == MOST_LOSSES {
             // Silences go first, so that they cannot push out the record of crashes.
@@ -96,13 +86,13 @@ impl Crashes {
         (self.latest, self.interval) = (now, (now - self.calm_since).max(shortest));
     }
 
-    pub(super) fn is_on_trial_alone(&self) -> bool {
+    pub(in crate::state) fn is_on_trial_alone(&self) -> bool {
         self.trial.is_some_and(|trial| trial.is_isolated)
     }
 
     /// Notes the loss of an anchor that was not running the stream. Unless that anchor `had_a_suspect` on
     /// trial, some other cause is still at work, and it may have decided this stream's trials so far.
-    pub(super) fn note_other_loss(&mut self, anchor: AnchorId, had_a_suspect: bool) {
+    pub(in crate::state) fn note_other_loss(&mut self, anchor: AnchorId, had_a_suspect: bool) {
         self.has_seen_other_losses = true;
         if !had_a_suspect {
             let earlier = self.losses.iter_mut().filter_map(|loss| {
@@ -114,12 +104,12 @@ impl Crashes {
     }
 
     /// Records why the stream lost `anchor`, if it did, now that the anchor has joined again.
-    pub(super) fn explain(&mut self, anchor: AnchorId, cause: Cause) {
+    pub(in crate::state) fn explain(&mut self, anchor: AnchorId, cause: Cause) {
         let unexplained = self.losses.iter_mut().filter(|loss| loss.cause == Cause::Unknown);
         unexplained.filter(|loss| loss.anchor == anchor).for_each(|loss| loss.cause = cause);
     }
 
-    pub(super) fn note_token(&mut self, now: Duration) {
+    pub(in crate::state) fn note_token(&mut self, now: Duration) {
         let needed = self.trial.map_or(TIME_TO_CLEAR, |trial| trial.length.min(TIME_TO_CLEAR));
         if now - *self.first_token.get_or_insert(now) >= needed {
             (self.losses, self.trial, self.has_seen_other_losses) = (VecDeque::new(), None, false);

@@ -4,34 +4,30 @@
 use protocol::integrity::verify;
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::compact_map::CompactMap;
-
-/// A value that a [`CheckedMap`] can hold.
-pub(super) trait Checksummed: Clone {
-    fn checksum(&self) -> u64;
-}
+use super::guarded::Checksummed;
+use crate::state::compact_map::CompactMap;
 
 /// The checksums are in a second map, with its own copy of each key. Damage that hides an entry,
 /// such as a tombstone, is therefore noticed as surely as damage that changes one.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(from = "CompactMap<K, V>")]
-pub(super) struct CheckedMap<K: Ord + Copy, V: Checksummed> {
+pub(in crate::state) struct CheckedMap<K: Ord + Copy, V: Checksummed> {
     entries: CompactMap<K, V>,
     checksums: CompactMap<K, u64>,
 }
 
 impl<K: Ord + Copy, V: Checksummed> CheckedMap<K, V> {
-    pub(super) fn len(&self) -> usize {
+    pub(in crate::state) fn len(&self) -> usize {
         self.entries.len()
     }
 
-    pub(super) fn get(&self, key: &K) -> Option<&V> {
+    pub(in crate::state) fn get(&self, key: &K) -> Option<&V> {
         let entry = self.entries.get(*key);
         verify(entry.map(V::checksum).as_ref() == self.checksums.get(*key));
         entry
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
+    pub(in crate::state) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
         verify(self.entries.len() == self.checksums.len());
         self.entries.iter().zip(self.checksums.iter()).map(|((key, entry), expected)| {
             verify((key, &entry.checksum()) == expected);
@@ -39,12 +35,12 @@ impl<K: Ord + Copy, V: Checksummed> CheckedMap<K, V> {
         })
     }
 
-    pub(super) fn insert(&mut self, key: K, entry: V) {
+    pub(in crate::state) fn insert(&mut self, key: K, entry: V) {
         self.checksums.insert(key, entry.checksum());
         self.entries.insert(key, entry);
     }
 
-    pub(super) fn remove(&mut self, key: &K) -> Option<V> {
+    pub(in crate::state) fn remove(&mut self, key: &K) -> Option<V> {
         let entry = self.entries.remove(*key);
         verify(entry.as_ref().map(V::checksum) == self.checksums.remove(*key));
         entry
@@ -52,7 +48,7 @@ impl<K: Ord + Copy, V: Checksummed> CheckedMap<K, V> {
 
     /// Lets a test change the entries and not their checksums, as faulty memory would.
     #[cfg(test)]
-    pub(super) fn damage(&mut self) -> &mut CompactMap<K, V> {
+    pub(in crate::state) fn damage(&mut self) -> &mut CompactMap<K, V> {
         &mut self.entries
     }
 }

@@ -6,15 +6,17 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Index};
 
 use protocol::integrity::verify;
 use protocol::{AccountId, AnchorId, Privacy, StreamId};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::{Placement, Running};
+use super::running::Running;
+use crate::decision::Placement;
+use crate::state::checksums::{Edit, Guarded};
 
-type Streams = BTreeMap<StreamId, Running>;
+type Streams = BTreeMap<StreamId, Guarded<Running>>;
 
 /// It can be read as a map, but changed only through methods that keep the totals right.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
@@ -77,55 +79,74 @@ struct Summary {
 }
 
 /// A stream that is being changed. The totals catch up when this is dropped.
-pub(super) struct StreamMut<'a> {
-    stream: &'a mut Running,
+pub(in crate::state) struct StreamMut<'a> {
+    stream: Edit<'a, Running>,
     before: Summary,
     totals: &'a mut Totals,
 }
 
 impl RunningStreams {
     /// Adds the totals up afresh, with reservations in whole blocks of `block_tokens`.
-    pub(super) fn recount(&mut self, block_tokens: u64) {
+    pub(in crate::state) fn recount(&mut self, block_tokens: u64) {
         self.totals = Totals { block_tokens, ..Totals::default() };
         self.streams.values().for_each(|it| self.totals.count(it, Summary::of(it), 1));
     }
 
-    pub(super) fn totals(&self) -> &Totals {
+    pub(crate) fn totals(&self) -> &Totals {
         &self.totals
     }
 
     pub(crate) fn get(&self, id: &StreamId) -> Option<&Running> {
         let stream = self.streams.get(id);
         verify(stream.is_some() == self.ids.contains(id));
-        stream
+        stream.map(Deref::deref)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.streams.is_empty()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&StreamId, &Running)> {
+        self.streams.iter().map(|(id, stream)| (id, &**stream))
+    }
+
+    pub(crate) fn values(&self) -> impl Iterator<Item = &Running> {
+        self.iter().map(|(_, stream)| stream)
+    }
+
+    /// Stops this node if a stream's record has gone bad.
+    pub(in crate::state) fn verify(&self, id: StreamId) {
+        self.streams.get(&id).map(Guarded::verified);
     }
 
     pub(crate) fn contains_key(&self, id: &StreamId) -> bool {
         self.get(id).is_some()
     }
 
-    pub(super) fn insert(&mut self, mut stream: Running) {
-        stream.update_checksum();
+    pub(in crate::state) fn insert(&mut self, stream: Running) {
         self.remove(stream.request.stream);
         self.ids.insert(stream.request.stream);
         self.totals.count(&stream, Summary::of(&stream), 1);
-        self.streams.insert(stream.request.stream, stream);
+        self.streams.insert(stream.request.stream, Guarded::new(stream));
     }
 
-    pub(super) fn remove(&mut self, id: StreamId) -> Option<Running> {
-        let stream = self.streams.remove(&id);
+    pub(in crate::state) fn remove(&mut self, id: StreamId) -> Option<Running> {
+        let stream = self.streams.remove(&id).map(Guarded::into_verified);
         verify(stream.is_some() == self.ids.remove(&id));
-        stream.iter().for_each(Running::verify_checksum);
         stream.inspect(|it| self.totals.count(it, Summary::of(it), -1))
     }
 
-    pub(super) fn get_mut(&mut self, id: StreamId) -> Option<StreamMut<'_>> {
+    pub(in crate::state) fn get_mut(&mut self, id: StreamId) -> Option<StreamMut<'_>> {
         let stream = self.streams.get_mut(&id);
         verify(stream.is_some() == self.ids.contains(&id));
         Some(StreamMut::new(stream?, &mut self.totals))
     }
 
-    pub(super) fn change_each(&mut self, mut change: impl FnMut(&mut Running)) {
+    pub(in crate::state) fn change_each(&mut self, mut change: impl FnMut(&mut Running)) {
         for stream in self.streams.values_mut() {
             change(&mut StreamMut::new(stream, &mut self.totals));
         }
@@ -133,7 +154,7 @@ impl RunningStreams {
 
     /// Lets a test change the map and nothing else, as faulty memory would.
     #[cfg(test)]
-    pub(super) fn damage(&mut self) -> &mut Streams {
+    pub(in crate::state) fn damage(&mut self) -> &mut Streams {
         &mut self.streams
     }
 }
@@ -222,19 +243,17 @@ impl Summary {
 }
 
 impl<'a> StreamMut<'a> {
-    fn new(stream: &'a mut Running, totals: &'a mut Totals) -> Self {
-        stream.verify_checksum();
-        Self { before: Summary::of(stream), stream, totals }
+    fn new(stream: &'a mut Guarded<Running>, totals: &'a mut Totals) -> Self {
+        Self { before: Summary::of(stream), stream: stream.edit(), totals }
     }
 }
 
 impl Drop for StreamMut<'_> {
     fn drop(&mut self) {
-        self.stream.update_checksum();
-        let (before, after) = (self.before, Summary::of(self.stream));
+        let (before, after) = (self.before, Summary::of(&self.stream));
         if after != (Summary { context: after.context, ..before }) {
-            self.totals.count(self.stream, before, -1);
-            self.totals.count(self.stream, after, 1);
+            self.totals.count(&self.stream, before, -1);
+            self.totals.count(&self.stream, after, 1);
         } else if after.context != before.context {
             // Nearly every change is an append, which does nothing but lengthen the text.
             self.totals.add_tokens(after, 0, after.context as i64 - before.context as i64, 0);
@@ -246,27 +265,26 @@ impl Deref for StreamMut<'_> {
     type Target = Running;
 
     fn deref(&self) -> &Running {
-        self.stream
+        &self.stream
     }
 }
 
 impl DerefMut for StreamMut<'_> {
     fn deref_mut(&mut self) -> &mut Running {
-        self.stream
+        &mut self.stream
     }
 }
 
-impl Deref for RunningStreams {
-    type Target = Streams;
+impl Index<&StreamId> for RunningStreams {
+    type Output = Running;
 
-    fn deref(&self) -> &Streams {
-        &self.streams
+    fn index(&self, id: &StreamId) -> &Running {
+        &self.streams[id]
     }
 }
 
 impl From<Streams> for RunningStreams {
-    fn from(mut streams: Streams) -> Self {
-        streams.values_mut().for_each(Running::update_checksum);
+    fn from(streams: Streams) -> Self {
         let ids = streams.keys().copied().collect();
         let mut running = Self { streams, ids, totals: Totals::default() };
         running.recount(0);
@@ -277,7 +295,6 @@ impl From<Streams> for RunningStreams {
 impl Serialize for RunningStreams {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         verify(self.streams.keys().eq(&self.ids));
-        self.streams.values().for_each(Running::verify_checksum);
         self.streams.serialize(serializer)
     }
 }

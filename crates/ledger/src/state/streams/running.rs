@@ -1,34 +1,29 @@
-//! One stream's record in the ledger, and the rules for appending tokens to it.
+//! A running stream's record, and the rules for appending tokens to it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use imbl::Vector;
-use model::{Finish, Logprobs, Token};
-use protocol::integrity::Checked;
-use protocol::serving::{End, Opened, Origin};
+use model::{Fingerprint, Finish, Logprobs, Token};
+use protocol::integrity::{Checked, checksum};
+use protocol::serving::{Opened, Origin};
 use protocol::{AnchorId, Append, Epoch, Position};
 use serde::{Deserialize, Serialize};
 
-use super::checksums::{Checksums, Text};
 use super::crashes::Crashes;
+use super::ended::Plain;
 use crate::StreamRequest;
-use crate::decision::Destination;
-use crate::request::{BodyDigest, STREAM_BYTES, reply_bytes};
-
-/// Which anchor runs a stream, and which would take it over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    /// The anchor that runs it.
-    pub owner: AnchorId,
-    /// The anchor that its KV cache is mirrored to.
-    pub standby: Option<AnchorId>,
-}
+use crate::decision::{Destination, Placement};
+use crate::state::checksums::{Checksummed, Checksums};
+use crate::state::clocks::Clocks;
+use crate::text::{Excerpt, Text};
 
 /// A stream that some anchor is to run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Running {
     pub request: Checked<StreamRequest>,
+    /// The vocabulary that its tokens belong to.
+    pub vocabulary: Fingerprint,
     pub placement: Placement,
     /// As in its latest [`Destination`].
     pub cached_at: Option<AnchorId>,
@@ -49,13 +44,9 @@ pub(crate) struct Running {
     pub checksums: Checksums,
     /// Set while the stream waits for its first token under the present owner.
     pub wait: Option<Wait>,
-    /// When a client was last known to be reading the stream or asking for it.
-    pub followed: Duration,
+    /// When it was admitted or last had a token, by the expiry clock.
+    pub last_token: Duration,
     pub crashes: Crashes,
-    /// The checksum of all but its text, as its last change left it. See
-    /// [`field_checksums`](super::field_checksums).
-    #[serde(skip)]
-    pub(super) fields_checksum: u64,
 }
 
 /// A stream's wait for its first token, or for the first after a migration.
@@ -67,27 +58,6 @@ pub(crate) struct Wait {
     pub prefill_tokens: u64,
     /// The owner's revision when it was given the stream.
     pub revision: u64,
-}
-
-/// A stream that has ended, with only what a resume needs. Its prompt is not kept, unless it was
-/// abandoned.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Ended {
-    pub body: BodyDigest,
-    pub opened: Opened,
-    pub reply: Box<[Token]>,
-    pub logprobs: Vector<Logprobs>,
-    pub origins: Box<[Origin]>,
-    pub end: End,
-    pub checksums: Checksums,
-    pub abandoned: Option<Box<Abandoned>>,
-}
-
-/// What else is needed to [revive](super::revival) an abandoned stream.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Abandoned {
-    pub request: Checked<StreamRequest>,
-    pub epoch: Epoch,
 }
 
 /// Why an append was refused.
@@ -110,33 +80,18 @@ pub(crate) enum Alarm {
     WrongEnd,
 }
 
-impl Ended {
-    /// The memory that it takes. That is never more than its request's `most_bytes`. An abandoned
-    /// stream is charged all of that, so that there is always storage to revive it.
-    pub(super) fn bytes(&self) -> u64 {
-        if let Some(abandoned) = &self.abandoned {
-            return abandoned.request.most_bytes;
-        }
-        let Opened { label, format, model, .. } = &self.opened;
-        STREAM_BYTES
-            + (label.len()
-                + model.len()
-                + protocol::encoded_len(format)
-                + size_of_val(&*self.origins)) as u64
-            + reply_bytes(self.reply.len(), self.logprobs.iter().map(|it| it.top.len()).max())
-    }
-}
-
 impl Running {
-    pub(super) fn new(
-        request: Checked<StreamRequest>,
+    pub(in crate::state) fn new(
+        request: StreamRequest,
+        vocabulary: Fingerprint,
         to: Destination,
         revision: u64,
-        now: Duration,
+        clocks: &Clocks,
     ) -> Self {
         let checksums = Checksums::new(request.body, &describe(&request, to.placement.owner, &[]));
         Self {
-            request,
+            request: Checked::new(request),
+            vocabulary,
             checksums,
             placement: to.placement,
             cached_at: to.cached_at,
@@ -147,18 +102,17 @@ impl Running {
             reply: Vec::new(),
             logprobs: Vector::new(),
             origins: Vec::new(),
-            wait: Some(Wait { since: now, prefill_tokens: to.prefill_tokens, revision }),
-            followed: now,
+            wait: Some(Wait { since: clocks.now(), prefill_tokens: to.prefill_tokens, revision }),
+            last_token: clocks.expiry(),
             crashes: Crashes::default(),
-            fields_checksum: 0,
         }
     }
 
-    pub(super) fn opened(&self) -> Opened {
+    pub(in crate::state) fn opened(&self) -> Opened {
         describe(&self.request, self.placement.owner, &self.reply)
     }
 
-    pub(super) fn text(&self) -> Text<'_> {
+    pub(in crate::state) fn text(&self) -> Text<'_> {
         Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins }
     }
 
@@ -195,19 +149,19 @@ impl Running {
         }
     }
 
-    pub(super) fn orphan(&mut self, now: Duration) {
+    pub(in crate::state) fn orphan(&mut self, now: Duration) {
         self.remember_copies();
         self.orphaned = true;
         self.wait.get_or_insert(Wait { since: now, ..Wait::default() });
     }
 
-    pub(super) fn set_standby(&mut self, standby: Option<AnchorId>) {
+    pub(in crate::state) fn set_standby(&mut self, standby: Option<AnchorId>) {
         self.remember_copies();
         self.mirrored &= self.placement.standby == standby;
         self.placement.standby = standby;
     }
 
-    pub(super) fn migrate(&mut self, to: Destination, revision: u64, now: Duration) {
+    pub(in crate::state) fn migrate(&mut self, to: Destination, revision: u64, now: Duration) {
         self.remember_copies();
         (self.placement, self.mirrored, self.orphaned) = (to.placement, false, false);
         self.cached_at = to.cached_at;
@@ -216,18 +170,23 @@ impl Running {
 
     /// Starts the next epoch, so that appends which the previous owner has already sent are
     /// refused.
-    pub(super) fn begin_epoch(&mut self, prefill_tokens: u64, revision: u64, now: Duration) {
+    pub(in crate::state) fn begin_epoch(
+        &mut self,
+        prefill_tokens: u64,
+        revision: u64,
+        now: Duration,
+    ) {
         self.epoch = Epoch(self.epoch.0 + 1);
         let since = self.wait.map_or(now, |wait| wait.since);
         self.wait = Some(Wait { since, prefill_tokens, revision });
     }
 
     /// Adds an append from `anchor` to the reply, either whole or not at all.
-    pub(super) fn append(
+    pub(in crate::state) fn append(
         &mut self,
         anchor: AnchorId,
         append: &Append,
-        now: Duration,
+        clocks: &Clocks,
     ) -> Result<(), Rejection> {
         // The epoch alone is not enough. A stream's id can be used again once the ledger has
         // forgotten it, and an anchor that was cut off all that time still has the old tokens.
@@ -235,19 +194,33 @@ impl Running {
             return Err(Rejection::Stale);
         }
         let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
-        let lengths = self.text().lengths();
-        self.reply.extend_from_slice(fresh);
         let repeated = append.tokens.len() - fresh.len();
-        self.logprobs.extend(append.logprobs.iter().skip(repeated).cloned());
         let drafted_by = append.drafted_by.iter().skip(repeated);
-        self.origins.extend(drafted_by.map(|&drafted_by| Origin { anchor, drafted_by }));
-        let text = Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins };
-        self.checksums.extend(text, lengths);
+        self.extend(Excerpt {
+            tokens: fresh.to_vec(),
+            logprobs: append.logprobs.iter().skip(repeated).cloned().collect(),
+            origins: drafted_by.map(|&drafted_by| Origin { anchor, drafted_by }).collect(),
+        });
         self.wait.take_if(|_| !self.orphaned);
         if !fresh.is_empty() {
-            self.crashes.note_token(now);
+            self.crashes.note_token(clocks.now());
+            self.last_token = clocks.expiry();
         }
         Ok(())
+    }
+
+    pub(in crate::state) fn extend(&mut self, fresh: Excerpt) {
+        let lengths = self.text().lengths();
+        self.reply.extend(fresh.tokens);
+        self.logprobs.extend(fresh.logprobs);
+        self.origins.extend(fresh.origins);
+        let text = Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins };
+        self.checksums.extend(text, lengths);
+    }
+
+    /// Whether its whole reply is as it was committed.
+    pub(crate) fn is_intact(&self) -> bool {
+        self.checksums.covers(self.text(), 0..self.reply.len())
     }
 
     fn fresh_tokens<'a>(&self, append: &'a Append) -> Result<&'a [Token], Alarm> {
@@ -271,17 +244,40 @@ impl Running {
         if ends_rightly { Ok(fresh) } else { Err(Alarm::WrongEnd) }
     }
 
-    pub(super) fn into_ended(self, end: End) -> Ended {
+    /// What is kept of it once it has ended.
+    pub(in crate::state) fn into_reply(self) -> (Opened, Plain) {
+        let (opened, body, checksums) = (self.opened(), self.request.body, self.checksums.shrunk());
         // Copy the reply to an allocation of the exact size. Shrinking the vector in place would
         // fragment the heap.
         let reply = self.reply.as_slice().into();
-        let is_abandoned = end == End::Abandoned;
-        let opened = Opened { ended: !is_abandoned, abandoned: is_abandoned, ..self.opened() };
         let (logprobs, origins) = (self.logprobs, self.origins.into());
-        let (body, epoch, request) = (self.request.body, self.epoch, self.request);
-        let abandoned = is_abandoned.then(|| Box::new(Abandoned { request, epoch }));
-        let checksums = self.checksums.ended(end, &opened);
-        Ended { body, opened, reply, logprobs, origins, end, checksums, abandoned }
+        (opened, Plain { body, reply, logprobs, origins, checksums })
+    }
+}
+
+impl Checksummed for Running {
+    /// Of the request, this takes only what is read after an owner has verified all of it.
+    fn checksum(&self) -> u64 {
+        let Self {
+            request,
+            vocabulary,
+            placement,
+            cached_at,
+            mirrored,
+            earlier_copies,
+            orphaned,
+            epoch,
+            reply,
+            wait,
+            last_token,
+            crashes,
+            logprobs: _,
+            origins: _,
+            checksums: _,
+        } = self;
+        let asked = (request.account, request.seal, request.generation.max_tokens, vocabulary);
+        let place = (placement, cached_at, mirrored, earlier_copies, orphaned, epoch);
+        checksum(&(asked, place, reply.len(), wait, last_token, crashes))
     }
 }
 
@@ -295,10 +291,10 @@ fn describe(request: &StreamRequest, owner: AnchorId, reply: &[Token]) -> Opened
         created: request.created,
         committed: Position::after(reply),
         ended: false,
-        abandoned: false,
-        held_by_asker: false,
         privacy: request.privacy,
         format: generation.format.clone(),
         label: request.label.clone(),
+        sealed: request.seal.is_some(),
+        key: request.seal,
     }
 }

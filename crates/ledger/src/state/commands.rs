@@ -1,0 +1,173 @@
+//! Applies each command to the state.
+
+use protocol::operating::AdminError;
+use protocol::serving::{End, Opened, Refusal, StreamAction};
+use protocol::{AccountId, AnchorId, Append, StreamId};
+
+use super::streams::{Cause, Rejection};
+use super::{Event, Parts, State};
+use crate::StreamRequest;
+use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Outcome};
+
+impl State {
+    pub(crate) fn apply(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
+        self.0.edit().carry_out(command, events)
+    }
+}
+
+impl Parts {
+    fn carry_out(&mut self, command: Command, events: &mut Vec<Event>) -> Outcome {
+        match command {
+            Command::Join(join) => self.join(join, events),
+            Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
+            Command::Submit(request) => self.submit(request),
+            Command::Decide(round) => self.decide(round, events),
+            Command::Act(stream, action, account) => {
+                Outcome::Answer(self.act(stream, action, account))
+            }
+            Command::RecordGrants(grants, voters) => {
+                self.settings.record_grants(grants, voters);
+                Outcome::Recorded
+            }
+            Command::ChangeKeys(change, voters) => self.settings.change_keys(change, voters),
+            Command::ChangePage(change) => self.settings.change_page(change),
+            Command::Invite(address, taken) => {
+                Outcome::Invited(self.anchors.roster_mut().invite(address, &taken))
+            }
+            Command::NoteRemoval(anchor, listed) => {
+                self.anchors.roster_mut().note_removal(anchor, listed);
+                Outcome::Recorded
+            }
+            Command::ForgetSurvivors(seen) => {
+                self.anchors.roster_mut().forget_survivors(&seen);
+                Outcome::Recorded
+            }
+            Command::CheckModel(join) => {
+                self.accept_model(&join).map_or_else(Outcome::OtherModel, |()| Outcome::Recorded)
+            }
+            Command::ChangeModel(change, tried_by) => {
+                Outcome::ModelOrdered(self.order_change(change, &tried_by))
+            }
+            Command::ClaimTerminals(anchor, claims) => {
+                let granted = self.anchors.claim_terminals(anchor, &claims);
+                granted.map_or(Outcome::SessionEnded, Outcome::Terminals)
+            }
+            Command::ChangeAnchor(anchor, change) => {
+                Outcome::AnchorChanged(self.change_anchor(anchor, change))
+            }
+        }
+    }
+
+    fn change_anchor(&mut self, anchor: AnchorId, change: AnchorChange) -> Result<(), AdminError> {
+        self.anchors.change(anchor, change)?;
+        // An anchor that has been forgotten can never be evicted, so free what it holds now.
+        if self.anchors.get(anchor).is_none() {
+            self.end_session(anchor);
+        }
+        Ok(())
+    }
+
+    fn join(&mut self, mut join: Join, events: &mut Vec<Event>) -> Outcome {
+        if let Err(refusal) = self.accept_model(&join) {
+            return Outcome::OtherModel(refusal);
+        }
+        let vocabulary = self.settings.target().served_vocabulary();
+        match join.table.take() {
+            Some(table) => self.streams.add_table(vocabulary, table),
+            None if self.streams.vocabularies().table(vocabulary).is_some() => {}
+            None => return Outcome::TableWanted,
+        }
+        // If the anchor still has a session, it crashed and restarted before it was evicted.
+        self.crash(join.anchor);
+        let cause = if join.after_eviction { Cause::Silence } else { Cause::Crash };
+        self.streams.change_each(|stream| stream.crashes.explain(join.anchor, cause));
+        if !join.kept_copies {
+            self.streams.change_each(|stream| _ = stream.earlier_copies.remove(&join.anchor));
+        }
+        events.push(Event::Joined(join.anchor));
+        Outcome::Alive(self.anchors.join(join, self.clocks.now()))
+    }
+
+    fn submit(&mut self, request: StreamRequest) -> Outcome {
+        match self.find(request.lookup()).transpose() {
+            Some(found) => Outcome::Found(found),
+            None if request.model != self.settings.target().model => {
+                Outcome::Found(Err(Refusal::Unavailable))
+            }
+            None => {
+                self.streams.submit(request);
+                Outcome::Pending
+            }
+        }
+    }
+
+    fn act(
+        &mut self,
+        stream: StreamId,
+        action: StreamAction,
+        account: AccountId,
+    ) -> Result<Opened, Refusal> {
+        self.settings.check_key(account)?;
+        match action {
+            StreamAction::Find => {}
+            StreamAction::Cancel => self.end(stream, End::Cancelled),
+            StreamAction::Erase => {
+                stream.choices().for_each(|choice| self.end(choice, End::Cancelled));
+                self.streams.erase(stream, account, self.clocks.expiry());
+            }
+        }
+        self.streams.describe(stream, None)
+    }
+
+    fn heartbeat(&mut self, heartbeat: Heartbeat, events: &mut Vec<Event>) -> Outcome {
+        let Heartbeat { anchor, session, intent, .. } = heartbeat;
+        for append in &heartbeat.appends {
+            if let Err(Rejection::Alarm(alarm)) = self.append(anchor, append) {
+                events.push(Event::Alarm(anchor, append.stream, alarm));
+            }
+        }
+        if self.anchors.session(anchor) != Some(session) {
+            return Outcome::SessionEnded;
+        }
+        // An evicted anchor's cancellations are ignored, since their ids may have been used again.
+        heartbeat.cancelled.iter().for_each(|&stream| self.end(stream, End::Cancelled));
+        for &(stream, standby) in &heartbeat.mirrored {
+            if let Some(mut stream) = self.streams.get_mut(stream) {
+                let is_party = anchor == stream.placement.owner || anchor == standby;
+                stream.mirrored |= is_party && stream.placement.standby == Some(standby);
+            }
+        }
+        self.anchors.hear(&heartbeat, self.clocks.now());
+        if heartbeat.is_stalled && !self.anchors.is_alone(anchor) {
+            self.crash(anchor);
+            events.push(Event::Evicted(anchor));
+            return Outcome::SessionEnded;
+        }
+        if intent == Intent::Leave {
+            self.end_session(anchor);
+            events.push(Event::Left(anchor));
+            return Outcome::SessionEnded;
+        }
+        Outcome::Alive(session)
+    }
+
+    fn append(&mut self, anchor: AnchorId, append: &Append) -> Result<(), Rejection> {
+        let mut stream = self.streams.get_mut(append.stream).ok_or(Rejection::Stale)?;
+        let appended = stream.append(anchor, append, &self.clocks);
+        match (appended, append.finish) {
+            (Ok(()), Some((finish, counts))) => {
+                drop(stream);
+                self.end(append.stream, End::Finished(finish, counts));
+            }
+            // The owner's tokens contradict the ledger. Begin a new epoch, which makes the owner
+            // start again from what is committed.
+            (Err(Rejection::Alarm(_)), _) => {
+                let revision = self.anchors.revise(stream.placement.owner);
+                let prefill_tokens = stream.text_tokens();
+                stream.begin_epoch(prefill_tokens, revision, self.clocks.now());
+            }
+            (Ok(()), None) | (Err(Rejection::Stale), _) => {}
+        }
+        appended
+    }
+}

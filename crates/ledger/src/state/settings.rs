@@ -1,0 +1,168 @@
+//! What operators and callers have chosen: the keys, the chat page, the private chats and the model.
+
+mod changes;
+mod target;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::changes::ChangeCount;
+use protocol::integrity::{Checked, checksum};
+use protocol::keys::{Grant, Grants, KeyChange, KeyRefusal, Voters};
+use protocol::page::{Page, PageChange, PageRefusal};
+use protocol::serving::Refusal;
+use protocol::{AccountId, ChatId, Privacy};
+use serde::{Deserialize, Serialize};
+
+use self::changes::ChangeHistory;
+pub(crate) use self::target::Target;
+use super::checksums::Checksummed;
+use super::expiring::{Entry, Expiring};
+use crate::StreamRequest;
+use crate::command::Outcome;
+use crate::decision::Expired;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    grants: Arc<Grants>,
+    page: Arc<Checked<Page>>,
+    changes: ChangeHistory,
+    /// The strictest privacy level that each chat has had. Chats that were never stricter than
+    /// their key's own level are left out.
+    private_chats: Expiring<ChatId, Checked<Privacy>>,
+    target: Target,
+}
+
+impl Settings {
+    pub(crate) fn grants(&self) -> &Arc<Grants> {
+        &self.grants
+    }
+
+    pub(crate) fn page(&self) -> &Arc<Checked<Page>> {
+        &self.page
+    }
+
+    pub(crate) fn change_count(&self) -> ChangeCount {
+        self.changes.count()
+    }
+
+    pub(crate) fn private_chats(&self) -> &Expiring<ChatId, Checked<Privacy>> {
+        &self.private_chats
+    }
+
+    pub(crate) fn target(&self) -> &Target {
+        &self.target
+    }
+
+    pub(super) fn target_mut(&mut self) -> &mut Target {
+        &mut self.target
+    }
+
+    /// Refuses an account whose key has been revoked. The gateway that accepted its request may not
+    /// have heard of the revocation.
+    pub(crate) fn check_key(&self, account: AccountId) -> Result<(), Refusal> {
+        if self.grants.is_revoked(account) { Err(Refusal::Revoked) } else { Ok(()) }
+    }
+
+    /// A request's privacy. A chat stays as private as it has ever been, since later turns repeat it.
+    pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
+        let of_chat = self.private_chats.get(request.chat).map(|it| *it.verified());
+        request.privacy.max(of_chat.unwrap_or_default())
+    }
+
+    /// Whether a request's privacy must be remembered for its chat's later turns. A key's own level
+    /// need not be, since it never changes and the gateway applies it to every turn.
+    fn is_stricter_than_its_key(&self, request: &StreamRequest) -> bool {
+        let of_key = self.grants.of(request.account).map(|key| key.limits.privacy);
+        self.privacy_of(request) > of_key.unwrap_or_default()
+    }
+
+    /// Whether admitting a request would add a record of a private chat.
+    pub(crate) fn begins_private_chat(&self, request: &StreamRequest) -> bool {
+        self.is_stricter_than_its_key(request) && self.private_chats.get(request.chat).is_none()
+    }
+
+    /// Gives a request that is being admitted its chat's privacy, and remembers that for later turns.
+    pub(super) fn apply_privacy(&mut self, request: &mut StreamRequest, now: Duration) {
+        request.privacy = self.privacy_of(request);
+        if self.is_stricter_than_its_key(request) {
+            self.remember_privacy(request.chat, request.privacy, request.account, now);
+        }
+    }
+
+    /// The record outlives the stream, so it does not name a patron's address. It stays with its first
+    /// account, or a patron could move records away to make room for more.
+    pub(super) fn remember_privacy(
+        &mut self,
+        chat: ChatId,
+        privacy: Privacy,
+        account: AccountId,
+        now: Duration,
+    ) {
+        let account = self.private_chats.entry(chat).map_or(account.blurred(), |it| it.account);
+        self.private_chats.insert(chat, Entry::small(Checked::new(privacy), account, now));
+    }
+
+    pub(super) fn expire_private_chats(&mut self, expired: Expired) {
+        self.private_chats.expire(expired);
+    }
+
+    pub(super) fn record_grants(&mut self, grants: Vec<Grant>, voters: Voters) {
+        Arc::make_mut(&mut self.grants).record(grants, voters);
+    }
+
+    pub(super) fn change_keys(&mut self, change: KeyChange, voters: Voters) -> Outcome {
+        let KeyChange { id, action } = change;
+        let refusal = Outcome::KeysChanged(Err(KeyRefusal::NotAnOperator));
+        let refusal = (!self.grants.is_operator(id.operator)).then_some(refusal);
+        self.changes.apply_once(id, refusal, || {
+            let grants = Arc::make_mut(&mut self.grants);
+            Outcome::KeysChanged(grants.apply(id.operator, &action, voters))
+        })
+    }
+
+    pub(super) fn change_page(&mut self, PageChange { id, replaces, page }: PageChange) -> Outcome {
+        let refusal = Outcome::PageChanged(Err(PageRefusal::NotAnOperator));
+        let refusal = (!self.grants.is_operator(id.operator)).then_some(refusal);
+        let change = || Outcome::PageChanged(replace_page(&mut self.page, replaces, page));
+        self.changes.apply_once(id, refusal, change)
+    }
+
+    /// Lets a test change the page, as faulty memory would.
+    #[cfg(test)]
+    pub(crate) fn damage_page(&mut self) -> &mut Page {
+        Arc::make_mut(&mut self.page).damage()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn damage_privacy(&mut self, chat: ChatId) {
+        let entry = self.private_chats.damage().get_mut(chat).expect("it is private");
+        *entry.value.damage() = Privacy::Open;
+    }
+}
+
+fn replace_page(
+    current: &mut Arc<Checked<Page>>,
+    replaces: Option<u64>,
+    page: Page,
+) -> Result<(), PageRefusal> {
+    let revision = current.verified().revision;
+    let replaces = replaces.unwrap_or(revision);
+    let page = Page { revision: replaces.saturating_add(1), ..page };
+    // A client that heard no answer may send the latest change again, as a new request.
+    if page != ***current {
+        if replaces != revision {
+            return Err(PageRefusal::Stale);
+        }
+        page.check().or(Err(PageRefusal::Invalid))?;
+        *current = Arc::new(Checked::new(page));
+    }
+    Ok(())
+}
+
+impl Checksummed for Settings {
+    fn checksum(&self) -> u64 {
+        let Self { target, grants: _, page: _, changes: _, private_chats: _ } = self;
+        checksum(target)
+    }
+}

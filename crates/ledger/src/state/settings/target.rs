@@ -1,0 +1,85 @@
+//! Which target model the cluster serves, and which change of it has been ordered.
+
+use std::collections::BTreeSet;
+
+use model::Fingerprint;
+use protocol::AnchorId;
+use protocol::maintenance::ModelChange;
+use protocol::serving::Refusal;
+use serde::{Deserialize, Serialize};
+
+use crate::StreamRequest;
+use crate::command::LoadedModel;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Target {
+    /// `None` until the first anchor has joined.
+    pub model: Option<Fingerprint>,
+    /// The model before the latest change, until most anchors have joined with the new one.
+    pub previous: Option<Fingerprint>,
+    /// The vocabulary of the model with which an anchor last joined.
+    pub vocabulary: Option<Fingerprint>,
+    /// The names under which anchors have joined with the model. There are several only if its file
+    /// has been renamed.
+    pub names: BTreeSet<String>,
+    /// The anchors that have been seen to have the model.
+    pub holders: BTreeSet<AnchorId>,
+    /// A change that has been ordered and is not complete.
+    pub change: Option<ModelChange>,
+    /// The leader has found that the anchors cannot restart for that change, because one is away.
+    pub is_postponed: bool,
+}
+
+impl Target {
+    /// The vocabulary in which new replies are written. A ledger with no real anchors names it by zeros.
+    pub(crate) fn served_vocabulary(&self) -> Fingerprint {
+        self.vocabulary.unwrap_or(Fingerprint([0; 16]))
+    }
+
+    /// The model that the cluster is changing to, or else the one that it serves.
+    pub(crate) fn intended(&self) -> Option<Fingerprint> {
+        self.change.map(|change| change.to).or(self.model)
+    }
+
+    /// Whether the cluster serves `model`, and can no longer go back to the one before.
+    pub(crate) fn has_settled_on(&self, model: Fingerprint) -> bool {
+        self.model == Some(model) && self.previous.is_none()
+    }
+
+    /// Refuses a request for a new stream unless it was tokenized for the cluster's model, and names
+    /// that model. `served` is the name to suggest instead.
+    pub(crate) fn check(&self, request: &StreamRequest, served: &str) -> Result<(), Refusal> {
+        if request.model != self.model {
+            return Err(Refusal::Unavailable);
+        }
+        match &request.model_name {
+            Some(name) if !self.names.contains(name) => {
+                Err(Refusal::UnknownModel { served: served.into() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(in crate::state) fn switch_to(&mut self, model: Fingerprint) {
+        let Self { model: previous, vocabulary, .. } = *self;
+        *self = Self { model: Some(model), previous, vocabulary, ..Self::default() };
+    }
+
+    /// Notes that `anchor` has the cluster's model. Once most of the `members` do, the latest change is
+    /// final, and any return to the model before it is called off.
+    pub(in crate::state) fn add_holder(
+        &mut self,
+        anchor: AnchorId,
+        loaded: &LoadedModel,
+        members: impl Iterator<Item = AnchorId>,
+    ) {
+        self.holders.insert(anchor);
+        let others = members.filter(|member| !self.holders.contains(member)).count();
+        if !loaded.is_changeable || self.holders.len() > others {
+            let previous = self.previous.take();
+            self.change.take_if(|back| Some(back.to) == previous);
+        }
+        self.vocabulary = Some(loaded.vocabulary);
+        self.names.insert(loaded.name.clone());
+    }
+}

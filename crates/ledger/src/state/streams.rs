@@ -1,0 +1,278 @@
+//! Every stream that the ledger knows of, from its submission until its tombstone expires.
+//!
+//! The choices of a completion are streams of their own. They are admitted together, and erased together.
+
+mod crashes;
+#[cfg(test)]
+mod damage;
+mod ended;
+mod running;
+mod sealed;
+mod stream;
+mod totals;
+mod vocabularies;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use model::{Fingerprint, Token};
+use protocol::integrity::{Checked, checksum};
+use protocol::serving::{End, Opened, Refusal, SealKey};
+use protocol::{AccountId, StreamId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::crashes::{Cause, Loss};
+pub(crate) use self::ended::Ended;
+pub(super) use self::ended::Plain;
+pub(super) use self::running::Rejection;
+pub(crate) use self::running::{Alarm, Running};
+pub(crate) use self::stream::Stream;
+pub(super) use self::totals::StreamMut;
+pub(crate) use self::totals::{Owned, RunningStreams, Sum, Totals};
+use self::vocabularies::Vocabularies;
+use super::charges::Charges;
+use super::checksums::Checksummed;
+use super::clocks::Clocks;
+use super::expiring::{Entry, Expiring};
+use crate::decision::Expired;
+use crate::{Lookup, StreamRequest, TokenTable};
+
+/// What a tombstone is charged. With its checksum and its indexes it takes about 200 bytes, and
+/// older versions of the state may hold copies.
+pub(crate) const BYTES_PER_TOMBSTONE: u64 = 320;
+
+/// Each state of a [`Stream`] has the collection that suits it. [`Self::get`] looks in all of them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Streams {
+    /// Oldest first. Each request stands for all its choices.
+    pending: Vec<Checked<StreamRequest>>,
+    /// How many requests have ever been pending.
+    submissions: u64,
+    /// These are kept until the anchors that submitted the requests have had time to read them.
+    refusals: Expiring<StreamId, Refusal>,
+    running: RunningStreams,
+    /// What each account is charged for its running streams: the sum of their requests' `most_bytes`.
+    running_charges: Charges,
+    ended: Expiring<StreamId, Arc<Ended>>,
+    /// When a stream last ended.
+    last_end: Option<Duration>,
+    /// What has been erased or has expired, by [`StreamId::completion`].
+    tombstones: Expiring<StreamId, ()>,
+    /// What each account would be charged if its running and ended streams all left tombstones.
+    tombstones_to_come: Charges,
+    vocabularies: Vocabularies,
+}
+
+impl Streams {
+    pub(crate) fn get(&self, id: StreamId) -> Option<Stream<'_>> {
+        let ended = || self.ended.entry(id).map(|it| Stream::Ended(id, it.account, &it.value));
+        (self.running.get(&id).map(Stream::Running))
+            .or_else(ended)
+            .or_else(|| self.tombstones.get(id.completion()).map(|()| Stream::Erased))
+            .or_else(|| self.is_pending(id).then_some(Stream::Pending))
+            .or_else(|| self.refusals.get(id).map(Stream::Refused))
+    }
+
+    /// See [`Stream::reply`].
+    pub(crate) fn reply(&self, id: StreamId) -> Option<&[Token]> {
+        self.get(id)?.reply()
+    }
+
+    /// A stream's description. If the stream is sealed, it has no secrets unless `key` is the right one.
+    pub(crate) fn describe(&self, id: StreamId, key: Option<SealKey>) -> Result<Opened, Refusal> {
+        self.get(id).ok_or(Refusal::Erased)?.describe(key).map(|(_, opened)| opened)
+    }
+
+    /// Every choice of the completion that `request` repeats. `None` if it asks for a new one.
+    pub(super) fn find(&self, request: Lookup) -> Result<Option<Vec<Opened>>, Refusal> {
+        let (body, first) = match self.get(request.stream) {
+            None | Some(Stream::Pending | Stream::Refused(_)) if !request.resuming => {
+                return Ok(None);
+            }
+            stream => stream.ok_or(Refusal::Erased)?.describe(request.seal)?,
+        };
+        if body != Some(request.body) {
+            return Err(Refusal::Conflict);
+        }
+        let others = (1..request.choices)
+            .map(|index| self.describe(request.stream.choice(index), request.seal));
+        [Ok(first)].into_iter().chain(others).collect::<Result<_, _>>().map(Some)
+    }
+
+    pub(crate) fn pending(&self) -> impl Iterator<Item = &StreamRequest> {
+        self.pending.iter().map(|request| &**request)
+    }
+
+    pub(crate) fn is_pending(&self, id: StreamId) -> bool {
+        self.pending().any(|request| request.stream.completion() == id.completion())
+    }
+
+    pub(crate) fn refusals(&self) -> &Expiring<StreamId, Refusal> {
+        &self.refusals
+    }
+
+    pub(crate) fn running(&self) -> &RunningStreams {
+        &self.running
+    }
+
+    pub(crate) fn totals(&self) -> &Totals {
+        self.running.totals()
+    }
+
+    pub(crate) fn running_charges(&self) -> &Charges {
+        &self.running_charges
+    }
+
+    pub(crate) fn ended(&self) -> &Expiring<StreamId, Arc<Ended>> {
+        &self.ended
+    }
+
+    pub(crate) fn last_end(&self) -> Option<Duration> {
+        self.last_end
+    }
+
+    pub(crate) fn tombstones(&self) -> &Expiring<StreamId, ()> {
+        &self.tombstones
+    }
+
+    pub(crate) fn tombstones_to_come(&self) -> &Charges {
+        &self.tombstones_to_come
+    }
+
+    pub(crate) fn vocabularies(&self) -> &Vocabularies {
+        &self.vocabularies
+    }
+
+    pub(super) fn recount(&mut self, block_tokens: u64) {
+        self.running.recount(block_tokens);
+    }
+
+    pub(super) fn get_mut(&mut self, id: StreamId) -> Option<StreamMut<'_>> {
+        self.running.get_mut(id)
+    }
+
+    pub(super) fn change_each(&mut self, change: impl FnMut(&mut Running)) {
+        self.running.change_each(change);
+    }
+
+    pub(super) fn add_table(&mut self, vocabulary: Fingerprint, table: TokenTable) {
+        self.vocabularies.add_table(vocabulary, table);
+    }
+
+    pub(super) fn forget_unused_tables(&mut self, served: Fingerprint) {
+        self.vocabularies.forget_unused(served);
+    }
+
+    /// Queues a request for the leader's decision, unless one for the same stream is queued.
+    pub(super) fn submit(&mut self, request: StreamRequest) {
+        if !self.is_pending(request.stream) {
+            self.refusals.remove(request.stream);
+            self.submissions += 1;
+            let request = StreamRequest { submission: self.submissions, ..request };
+            self.pending.push(Checked::new(request));
+        }
+    }
+
+    /// Takes the request that has this number out of the queue, if it is still there.
+    pub(super) fn take_pending(&mut self, submission: u64) -> Option<StreamRequest> {
+        let index = self.pending().position(|request| request.submission == submission)?;
+        Some(self.pending.remove(index).into_verified())
+    }
+
+    /// Forgets the requests in the queue for which `is_dropped` holds. No client was told of them.
+    pub(super) fn drop_pending(&mut self, is_dropped: impl Fn(StreamId) -> bool) {
+        self.pending.retain(|request| !is_dropped(request.stream));
+    }
+
+    pub(super) fn refuse(&mut self, request: &StreamRequest, refusal: Refusal, clocks: &Clocks) {
+        let entry = Entry::small(refusal, request.account.group(), clocks.expiry());
+        self.refusals.insert(request.stream, entry);
+    }
+
+    pub(super) fn start(&mut self, stream: Running) {
+        self.running_charges.add(stream.request.account, stream.request.most_bytes);
+        self.count(stream.request.account, stream.vocabulary);
+        self.running.insert(stream);
+    }
+
+    /// Counts a stream for as long as it has a reply.
+    fn count(&mut self, account: AccountId, vocabulary: Fingerprint) {
+        self.tombstones_to_come.add(account.blurred(), BYTES_PER_TOMBSTONE);
+        self.vocabularies.add_stream(vocabulary);
+    }
+
+    /// Ends a stream, if it is running.
+    pub(super) fn end(&mut self, id: StreamId, end: End, clocks: &Clocks) {
+        let Some(stream) = self.running.remove(id) else { return };
+        let (account, vocabulary) = (stream.request.account, stream.vocabulary);
+        self.running_charges.subtract(account, stream.request.most_bytes);
+        self.last_end = Some(clocks.now());
+        let (opened, plain) = stream.into_reply();
+        let bytes = plain.bytes(&opened);
+        let value = Arc::new(Ended::new(id, opened, end, vocabulary, plain));
+        self.ended.insert(id, Entry { value, account, bytes, written: Duration::MAX });
+        // A resume needs every choice, so none of them ages until all have ended.
+        if !id.choices().any(|choice| self.running.contains_key(&choice)) {
+            id.choices().for_each(|choice| self.ended.set_written(choice, clocks.expiry()));
+        }
+    }
+
+    /// Stores a stream that ended in an earlier release, at the time `written`.
+    pub(super) fn add_ended(
+        &mut self,
+        (id, account, written): (StreamId, AccountId, Duration),
+        (opened, end, vocabulary): (Opened, End, Fingerprint),
+        plain: Plain,
+    ) {
+        let bytes = plain.bytes(&opened);
+        let value = Arc::new(Ended::new(id, opened, end, vocabulary, plain));
+        self.ended.insert(id, Entry { value, account, bytes, written });
+        self.count(account, vocabulary);
+    }
+
+    /// Replaces the ended choices of a completion with a tombstone. That is charged to their account, or
+    /// if the completion is unknown, to `asker`.
+    pub(super) fn erase(&mut self, id: StreamId, asker: AccountId, now: Duration) {
+        let mut account = self.tombstones.entry(id.completion()).map_or(asker, |it| it.account);
+        for entry in id.choices().filter_map(|choice| self.ended.remove(choice)) {
+            account = entry.account;
+            self.tombstones_to_come.subtract(account.blurred(), BYTES_PER_TOMBSTONE);
+            self.vocabularies.remove_stream(entry.value.vocabulary());
+        }
+        // A tombstone outlives the text, so for privacy it is charged to a group of addresses.
+        let entry = Entry::small((), account.blurred(), now);
+        self.tombstones.insert(id.completion(), Entry { bytes: BYTES_PER_TOMBSTONE, ..entry });
+    }
+
+    pub(super) fn expire_ended(&mut self, expired: Expired, clocks: &Clocks) {
+        for id in self.ended.keys_of(expired) {
+            self.erase(id, AccountId::default(), clocks.expiry());
+        }
+    }
+
+    pub(super) fn expire_tombstones(&mut self, expired: Expired) {
+        self.tombstones.expire(expired);
+    }
+
+    pub(super) fn expire_refusals(&mut self, expired: Expired) {
+        self.refusals.expire(expired);
+    }
+}
+
+impl Checksummed for Streams {
+    fn checksum(&self) -> u64 {
+        let Self {
+            submissions,
+            last_end,
+            vocabularies,
+            pending: _,
+            refusals: _,
+            running: _,
+            running_charges: _,
+            ended: _,
+            tombstones: _,
+            tombstones_to_come: _,
+        } = self;
+        checksum(&(submissions, last_end, vocabularies.checksum()))
+    }
+}
