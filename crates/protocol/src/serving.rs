@@ -58,6 +58,8 @@ pub enum FromGateway {
         action: StreamAction,
         /// Who asks, so that the ledger can refuse a revoked key.
         caller: CallerId,
+        /// As in the [`OpenStream`], for a repeat that can no longer be sent as an `Open`.
+        seal: Option<SealKey>,
     },
     /// Run the tokenizer. Answered by [`ToGateway::Tokenized`].
     Tokenize {
