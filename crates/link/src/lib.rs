@@ -8,31 +8,29 @@ mod by_name;
 mod frames;
 mod handshake;
 mod links;
-mod locks;
 mod names;
 mod network;
 mod pending_connections;
 mod purpose;
 mod rate_limiter;
+mod resets;
 mod revocation;
 #[cfg(feature = "simulation")]
 mod simulation;
 #[cfg(target_os = "linux")]
 mod slow_readers;
-mod sockets;
 mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use links::{Incoming, Links};
-pub use locks::{GatewayLock, Lock, Locks};
 pub use network::{Io, Listener, Network, Tcp};
 pub use pending_connections::{PendingConnection, PendingConnections, origin};
 pub use purpose::Purpose;
 pub use rate_limiter::RateLimiter;
+pub use resets::ResetSwitch;
 pub use revocation::Generation;
 #[cfg(feature = "simulation")]
 pub use simulation::Simulated;
-pub use sockets::Socket;
 pub use tls::{
     ANCHOR_NAME, Acceptor, BadCertificate, Connector, Identity, SERVER_NAME, ToAnchors,
     certificate_in, earliest_date,

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use protocol::serving::Exit;
-use protocol::{Address, GatewayId};
+use protocol::Address;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    Error, GatewayLock, Identity, Io, Link, Listener, Network, PendingConnection,
-    PendingConnections, Purpose, handshake,
+    Error, Identity, Io, Link, Listener, Network, PendingConnection, PendingConnections, Purpose,
+    handshake,
 };
 
 /// How long [`Links::is_rotating`] holds after a new certificate. It must cover the second or so
@@ -71,26 +70,6 @@ impl Links {
     pub async fn is_refused(&self, address: &Address, time: Duration) -> bool {
         let outcome = timeout(time, self.connect(address)).await;
         matches!(outcome, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
-    }
-
-    /// A further id for the gateway that calls this. `run` must be random.
-    pub fn take_lock(&self, run: u32) -> GatewayLock {
-        GatewayLock::take(&*self.network, run)
-    }
-
-    /// If that gateway runs on this machine, makes sure that its exit will be seen.
-    pub fn watch_for_exit(&self, gateway: GatewayId) {
-        self.network.locks().inspect(|locks| locks.witness(gateway));
-    }
-
-    /// That gateway's exit, if it ran on this machine and its process has ended.
-    pub fn exit_of(&self, gateway: GatewayId) -> Option<Exit> {
-        let locks = self.network.locks().filter(|it| gateway.machine() == Some(it.machine()))?;
-        locks.is_free(gateway).then(|| Exit {
-            gateway,
-            was_linked: locks.was_linked(gateway),
-            ticks: locks.ticks(gateway),
-        })
     }
 
     /// Connects, with the outcome of whichever attempt ends first. Earlier attempts are not

@@ -9,9 +9,8 @@ use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::Socket;
-use crate::locks::{self, Locks};
 use crate::names::Names;
+use crate::resets::{ResetSwitch, Resettable};
 
 /// The usual length of the queue of connections to accept. It is large because every client of a dead
 /// gateway dials the others at once.
@@ -48,11 +47,6 @@ pub trait Network: Send + Sync {
 
     /// Connects to whoever listens at `address`.
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>>;
-
-    /// The locks of the machine that this network is used from, if it has any.
-    fn locks(&self) -> Option<&dyn Locks> {
-        None
-    }
 }
 
 /// Takes connections.
@@ -67,10 +61,10 @@ pub trait Listener: Send + Sync {
         Ok((self.accept().await?, Ipv4Addr::LOCALHOST.into()))
     }
 
-    /// Like `accept_from`, for a caller that needs to know what the other end has received.
-    async fn accept_socket(&mut self) -> io::Result<(Box<dyn Socket>, IpAddr)> {
-        let (io, from) = self.accept_from().await?;
-        Ok((Box::new(io), from))
+    /// Like `accept_from`, for a caller that may want the connection to be reset. Only the real network
+    /// heeds the switch.
+    async fn accept_resettable(&mut self, _: ResetSwitch) -> io::Result<(Box<dyn Io>, IpAddr)> {
+        self.accept_from().await
     }
 
     /// Where it listens, with the port that was chosen if it was given port 0.
@@ -110,10 +104,6 @@ impl Network for Tcp {
         connection.set_nodelay(true)?;
         Ok(Box::new(connection))
     }
-
-    fn locks(&self) -> Option<&dyn Locks> {
-        locks::of_this_machine()
-    }
 }
 
 #[async_trait]
@@ -123,25 +113,18 @@ impl Listener for TcpListener {
     }
 
     async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
-        let (connection, from) = accept_without_delay(self).await?;
-        #[cfg(target_os = "linux")]
-        let connection = crate::slow_readers::RetriedWrites::new(connection);
-        Ok((Box::new(connection), from))
+        self.accept_resettable(ResetSwitch::default()).await
     }
 
-    #[cfg(target_os = "linux")]
-    async fn accept_socket(&mut self) -> io::Result<(Box<dyn Socket>, IpAddr)> {
-        let (connection, from) = accept_without_delay(self).await?;
-        Ok((Box::new(crate::slow_readers::RetriedWrites::new(connection)), from))
+    async fn accept_resettable(&mut self, reset: ResetSwitch) -> io::Result<(Box<dyn Io>, IpAddr)> {
+        let (connection, from) = TcpListener::accept(self).await?;
+        connection.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        let connection = crate::slow_readers::RetriedWrites::new(connection);
+        Ok((Box::new(Resettable::new(connection, reset)), from.ip().to_canonical()))
     }
 
     fn address(&self) -> io::Result<Address> {
         Ok(self.local_addr()?.to_string())
     }
-}
-
-async fn accept_without_delay(listener: &TcpListener) -> io::Result<(TcpStream, IpAddr)> {
-    let (connection, from) = listener.accept().await?;
-    connection.set_nodelay(true)?;
-    Ok((connection, from.ip().to_canonical()))
 }

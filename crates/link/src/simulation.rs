@@ -1,26 +1,13 @@
 //! The network of a turmoil simulation.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::Ipv4Addr;
-use std::num::NonZeroU32;
 
 use async_trait::async_trait;
-use protocol::{Address, GatewayId};
+use protocol::Address;
 use turmoil::net::{TcpListener, TcpStream};
 
-use crate::{Io, Listener, Lock, Locks, Network};
-
-thread_local! {
-    /// Whether each lock that has been taken is still held. A simulation runs on one thread, and all its
-    /// hosts share their locks.
-    static LOCKED: RefCell<BTreeMap<GatewayId, bool>> = RefCell::default();
-    /// The gateways that last noted that they were linked.
-    static LINKED: RefCell<BTreeSet<GatewayId>> = RefCell::default();
-    /// The count that each gateway last noted.
-    static TICKS: RefCell<BTreeMap<GatewayId, u64>> = RefCell::default();
-}
+use crate::{Io, Listener, Network};
 
 /// The network of the turmoil simulation that the caller runs in.
 #[derive(Clone, Copy, Debug)]
@@ -37,51 +24,6 @@ impl Network for Simulated {
 
     async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
         Ok(Box::new(TcpStream::connect(address.as_str()).await?))
-    }
-
-    fn locks(&self) -> Option<&dyn Locks> {
-        Some(self)
-    }
-}
-
-impl Locks for Simulated {
-    fn machine(&self) -> NonZeroU32 {
-        NonZeroU32::MIN
-    }
-
-    fn take(&self, gateway: GatewayId) -> Option<Box<dyn Lock>> {
-        let was_held = LOCKED.with_borrow_mut(|it| it.insert(gateway, true)) == Some(true);
-        (!was_held).then(|| Box::new(SimulatedLock(gateway)) as _)
-    }
-
-    fn is_free(&self, gateway: GatewayId) -> bool {
-        LOCKED.with_borrow(|it| it.get(&gateway) == Some(&false))
-    }
-
-    fn was_linked(&self, gateway: GatewayId) -> bool {
-        LINKED.with_borrow(|it| it.contains(&gateway))
-    }
-
-    fn ticks(&self, gateway: GatewayId) -> Option<u64> {
-        TICKS.with_borrow(|it| it.get(&gateway).copied())
-    }
-}
-
-struct SimulatedLock(GatewayId);
-
-impl Lock for SimulatedLock {
-    fn note_linked(&self, is_linked: bool) {
-        LINKED.with_borrow_mut(|it| if is_linked { it.insert(self.0) } else { it.remove(&self.0) });
-    }
-
-    fn note_ticks(&self, ticks: u64) {
-        TICKS.with_borrow_mut(|it| it.insert(self.0, ticks));
-    }
-}
-
-impl Drop for SimulatedLock {
-    fn drop(&mut self) {
-        LOCKED.with_borrow_mut(|it| it.insert(self.0, false));
     }
 }
 

@@ -14,8 +14,6 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::Socket;
-
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// A connection that tries a waiting write again from time to time, whatever the kernel reports.
@@ -23,17 +21,11 @@ pub(crate) struct RetriedWrites {
     socket: TcpStream,
     /// Made when a write first has to wait. It stays elapsed until the socket is found full again.
     retry: Option<Pin<Box<Sleep>>>,
-    /// Whether a FIN has been queued.
-    pub(crate) is_shut_down: bool,
 }
 
 impl RetriedWrites {
     pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, retry: None, is_shut_down: false }
-    }
-
-    pub(crate) fn socket(&self) -> &TcpStream {
-        &self.socket
+        Self { socket, retry: None }
     }
 
     fn poll_retry(&mut self, context: &mut Context, bytes: &[IoSlice]) -> Poll<io::Result<usize>> {
@@ -45,6 +37,12 @@ impl RetriedWrites {
                 written => return Poll::Ready(Ok(written?)),
             }
         }
+    }
+}
+
+impl AsRef<TcpStream> for RetriedWrites {
+    fn as_ref(&self) -> &TcpStream {
+        &self.socket
     }
 }
 
@@ -90,7 +88,6 @@ impl AsyncWrite for RetriedWrites {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.is_shut_down |= !self.has_ended();
         Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }
