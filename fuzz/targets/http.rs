@@ -91,7 +91,8 @@ async fn play_anchors(rig: &mut Rig) {
                         }
                     });
                 }
-                rig.say(anchor, ToGateway::Answer { request_id, outcome: latest.clone() });
+                let outcome = latest.clone().map(|opened| vec![opened; opening.choices.into()]);
+                rig.say(anchor, ToGateway::Opened { request_id, outcome });
             }
             (anchor, FromGateway::Act { request_id, action, .. }) => {
                 match (action, &mut latest) {

@@ -3,22 +3,47 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use serde::Deserialize;
 use serde_json::{Value, json};
+use utoipa::{IntoParams, ToSchema};
 
 use crate::ApiError;
 use crate::state::Gateway;
 
-/// Say whether a new request would be served: an anchor is committing, and one has room. If not, why.
-#[utoipa::path(get, path = "/health", security(()), responses((status = OK, body = Value)))]
-pub(crate) async fn health(State(gateway): State<Arc<Gateway>>) -> Result<Json<Value>, ApiError> {
-    match gateway.upstream.anchors_serving() {
-        0 => Err(ApiError::unavailable(gateway.upstream.awaited())),
-        _ if gateway.upstream.is_full() => {
+/// The query of a health check.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Check {
+    /// With `new`, an anchor must also have room for a short request.
+    #[serde(rename = "for")]
+    #[param(inline)]
+    purpose: Option<Purpose>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Purpose {
+    New,
+}
+
+/// Say whether a stream could be resumed here, which needs an anchor that is committing. If not, why.
+#[utoipa::path(get, path = "/health", params(Check), security(()),
+    responses((status = OK, body = Value)))]
+pub(crate) async fn health(
+    State(gateway): State<Arc<Gateway>>,
+    query: Result<Query<Check>, QueryRejection>,
+) -> Result<Json<Value>, ApiError> {
+    let Query(Check { purpose }) =
+        query.map_err(|_| ApiError::invalid("for", "`for` must be `new`, or be left out"))?;
+    match (gateway.upstream.anchors_serving(), purpose) {
+        (0, _) => Err(gateway.unavailable()),
+        (_, Some(Purpose::New)) if gateway.upstream.is_full() => {
             let message = "no anchor has room for even a short request";
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "service_full", message))
         }
-        anchors => Ok(Json(json!({"status": "ok", "anchors_serving": anchors}))),
+        (anchors, _) => Ok(Json(json!({"status": "ok", "anchors_serving": anchors}))),
     }
 }

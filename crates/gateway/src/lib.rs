@@ -15,7 +15,6 @@
 //! | `admin` | the operator's API: the overview, a day of history, keys, the chat page's settings |
 //! | `pages` | the dashboard and the chat page |
 
-mod acknowledgements;
 mod admin;
 mod auth;
 mod cors;
@@ -77,9 +76,9 @@ pub struct Settings {
     pub patrons: bool,
     /// Those settings of the chat page that are not in the ledger.
     pub page: PageOptions,
-    /// The seed from which ids are made for streams that have no idempotency key. It must differ
-    /// between gateways and between runs, or their ids would collide.
-    pub seed: u64,
+    /// Makes the ids and keys that the gateway draws the same in every run, for a simulation. It must
+    /// differ between gateways. With `None` they come from the operating system.
+    pub seed: Option<u64>,
     /// The certificate to show to clients, if not the cluster's own.
     pub certificate: Option<Acceptor>,
     /// Take plain HTTP from other machines too, because something in front provides TLS.
@@ -100,7 +99,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The usual limits.
+    /// The usual limits, and a `seed` as for a test or a simulation.
     pub fn new(listen: Address, anchors: Vec<Address>, keys: Keyring, seed: u64) -> Self {
         Self {
             name: None,
@@ -112,7 +111,7 @@ impl Settings {
             keys,
             patrons: false,
             page: PageOptions::default(),
-            seed,
+            seed: Some(seed),
             certificate: None,
             behind_proxy: false,
             allowed_origins: Vec::new(),
@@ -140,7 +139,7 @@ pub fn run<Stop: Future<Output = ()>>(
     async move {
         let listener = network.listen(&settings.listen).await?;
         tracing::info!(address = listener.address()?, "the gateway is listening");
-        let upstream = Arc::new(Upstream::new(&settings, &*network, metrics.clone()));
+        let upstream = Arc::new(Upstream::new(&settings, metrics.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
         let authority = identity.authority().to_vec();
         let _connections = {
@@ -153,7 +152,7 @@ pub fn run<Stop: Future<Output = ()>>(
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
         let router = routes::router(gateway, metrics.clone(), &settings.allowed_origins);
-        let wind_up = upstream.finish_departures();
+        let wind_up = upstream.finish_cancelling();
         server::serve(listener, tls, router, &settings, &metrics, stop, wind_up).await;
         Ok(())
     }

@@ -15,6 +15,6 @@ pub(crate) mod request;
 pub(crate) mod responses;
 mod schema_numbers;
 mod spec;
-mod sse;
+pub(crate) mod sse;
 pub(crate) mod tokenize;
 mod tools;

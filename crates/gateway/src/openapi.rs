@@ -27,7 +27,8 @@ pub(crate) async fn openapi() -> impl IntoResponse {
     paths(
         health::health, openapi, models::list, models::retrieve_model, chat::complete,
         chat::erase, chat::complete_text, chat::erase_text, responses::create, responses::retrieve,
-        responses::cancel, responses::delete, tokenize::tokenize, tokenize::detokenize,
+        responses::cancel, responses::delete, responses::erase, tokenize::tokenize,
+        tokenize::detokenize,
     ),
     components(schemas(ErrorBody)),
     security(("key" = [])),

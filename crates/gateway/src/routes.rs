@@ -26,7 +26,7 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
         ("/v1/models/{*name}", get(models::retrieve_model)),
         ("/v1/chat/completions", post(chat::complete).delete(chat::erase)),
         ("/v1/completions", post(chat::complete_text).delete(chat::erase_text)),
-        ("/v1/responses", post(responses::create)),
+        ("/v1/responses", post(responses::create).delete(responses::erase)),
         ("/v1/responses/{id}", get(responses::retrieve).delete(responses::delete)),
         ("/v1/responses/{id}/cancel", post(responses::cancel)),
         ("/tokenize", post(tokenize::tokenize)),

@@ -1,5 +1,6 @@
 //! The HTTP server: accepting clients, TLS, timeouts and graceful shutdown.
 
+use std::convert::Infallible;
 use std::error::Error;
 use std::net::IpAddr;
 use std::pin::pin;
@@ -7,32 +8,32 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::HttpBody;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, Method, Request, StatusCode, Uri, header};
+use axum::http::{HeaderMap, Method, Request, StatusCode, Uri, Version, header};
 use axum::response::{IntoResponse, Redirect, Response};
-use futures::future::join;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use link::{Acceptor, Io, Listener, Socket};
+use link::{Acceptor, Io, Listener, ResetSwitch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::CancellationToken;
 
-use crate::acknowledgements::Acknowledgements;
 use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::limits::response_body::ChargedBody;
 use crate::metrics::Metrics;
+use crate::openai::sse::Framing;
 use crate::{ApiError, Settings};
 
 /// How long a client has to send a request's headers. An idle connection is closed after the same
 /// time.
 const HEADER_TIME_LIMIT: Duration = Duration::from_secs(30);
 /// A client that takes no byte for this long is disconnected.
-pub(crate) const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
+const STALL_TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Bounds a request's headers, and what is buffered for a slow reader.
 const BUFFER_BYTES: usize = 32 << 10;
 /// Accepting fails when file descriptors have run out, which a retry at once will not cure.
@@ -71,6 +72,7 @@ pub(crate) async fn serve(
     loop {
         metrics.connections.set(connections.len() as i64);
         let has_room = connections.len() < settings.max_connections + OVERLAP;
+        let reset = ResetSwitch::default();
         tokio::select! {
             biased;
             () = &mut stop => break,
@@ -78,10 +80,10 @@ pub(crate) async fn serve(
                 server.limits.shed_if_crowded(*resident_bytes.borrow());
             }
             Some(ended) = connections.join_next() => ended.expect("no request causes a panic"),
-            accepted = listener.accept_socket(), if has_room => match accepted {
-                Ok((socket, from)) => {
+            accepted = listener.accept_resettable(reset.clone()), if has_room => match accepted {
+                Ok((io, from)) => {
                     let watcher = shutdown.watcher();
-                    connections.spawn(server.clone().serve_connection(socket, from, watcher));
+                    connections.spawn(server.clone().serve_connection(io, from, reset, watcher));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a client");
@@ -96,47 +98,40 @@ pub(crate) async fn serve(
     if timeout(settings.drain, shutdown.shutdown()).await.is_err() {
         tracing::warn!("stopping with replies unfinished; raise --drain to wait longer");
     } else if timeout(settings.drain.saturating_sub(began.elapsed()), wind_up).await.is_err() {
-        tracing::warn!("stopping with responses not erased; raise --drain to wait longer");
+        tracing::warn!("stopping with streams not cancelled; raise --drain to wait longer");
     }
 }
 
 impl Server {
     async fn serve_connection(
         self: Arc<Self>,
-        socket: Box<dyn Socket>,
+        io: impl Io,
         from: IpAddr,
+        reset: ResetSwitch,
         shutdown: Watcher,
     ) {
         let client = ClientConnection::new(self.limits.clone(), from);
-        let acknowledgements = Acknowledgements::new(socket);
-        let (io, confirming) = acknowledgements.watch(&self.closed);
         let serving = async {
-            let handshake = timeout(HEADER_TIME_LIMIT, self.handshake(io, from));
+            let mut io = TimeoutStream::new(io);
+            io.set_write_timeout(Some(STALL_TIME_LIMIT));
+            let handshake = timeout(HEADER_TIME_LIMIT, self.tls.accept_if_offered(Box::pin(io)));
             let Some(accepted) = self.closed.run_until_cancelled(handshake).await else {
                 return Ok(());
             };
-            let (io, router) = accepted??;
-            let ended = serve_http(io, router, &client, &acknowledgements, shutdown).await;
-            acknowledgements.shut_down().await;
-            ended
+            let (io, is_tls) = accepted??;
+            let router = if is_tls || from.is_loopback() || self.behind_proxy {
+                self.router.clone()
+            } else {
+                Router::new().fallback(use_https)
+            };
+            serve_http(io, is_tls, router, &client, &reset, shutdown).await
         };
         tokio::select! {
             biased;
-            (ended, ()) = join(client.take_turns(serving), confirming) => if let Err(error) = ended {
+            ended = client.take_turns(serving) => if let Err(error) = ended {
                 tracing::debug!(%error, "a client's connection failed");
             },
             () = client.until_evicted() => tracing::debug!("evicted a client"),
-        }
-    }
-
-    async fn handshake(&self, io: impl Io, from: IpAddr) -> Result<(Box<dyn Io>, Router), Failure> {
-        let mut io = TimeoutStream::new(io);
-        io.set_write_timeout(Some(STALL_TIME_LIMIT));
-        let (io, is_tls) = self.tls.accept_if_offered(Box::pin(io)).await?;
-        if is_tls || from.is_loopback() || self.behind_proxy {
-            Ok((io, self.router.clone()))
-        } else {
-            Ok((io, Router::new().fallback(use_https)))
         }
     }
 }
@@ -160,19 +155,28 @@ async fn use_https(method: Method, uri: Uri, headers: HeaderMap) -> Response {
 
 async fn serve_http(
     io: impl Io,
+    is_tls: bool,
     router: Router,
     client: &ClientConnection,
-    acknowledgements: &Acknowledgements,
+    reset: &ResetSwitch,
     shutdown: Watcher,
 ) -> Result<(), Failure> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: Request<_>| {
+        let has_chunks = request.version() >= Version::HTTP_11;
+        // nginx takes even a reset for the proper end of a connection that has TLS.
+        request.extensions_mut().insert(Framing { shows_a_cut: has_chunks || !is_tls });
         request.extensions_mut().insert(client.clone());
         let (guard, answer) = (client.begin_request(), router.call(request));
-        async {
-            let response = answer.await;
+        async move {
+            let Ok(response) = answer.await;
             guard.pace().await;
-            response.map(|response| ChargedBody::wrap(response, guard, acknowledgements))
+            // With no chunks and no length, a body ends when its connection closes. Only a reset then
+            // shows that it was cut. hyper shuts the connection down only after the whole body.
+            if !has_chunks && response.body().size_hint().exact().is_none() {
+                reset.turn_on();
+            }
+            Ok::<_, Infallible>(ChargedBody::wrap(response, guard))
         }
     });
     let connection = http1::Builder::new()

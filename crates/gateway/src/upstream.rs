@@ -1,62 +1,56 @@
 //! The gateway's side of its links to anchors: opening streams, and following them through failovers.
 //! Nothing here knows of HTTP.
 
-mod abandonment;
+mod answers;
 mod backup;
+mod cancellations;
 mod catch_up;
 mod checked_parser;
 mod connection;
-mod departures;
 mod discovery;
 #[cfg(test)]
 pub(crate) mod fixtures;
-mod ids;
-mod openings;
 mod page;
-mod pauses;
+mod randomness;
 mod reply;
 mod reports;
 mod retry;
 mod router;
 mod transcript;
-mod unstored;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use link::{Links, Network};
+use link::Links;
 use protocol::changes::ChangeId;
 use protocol::cluster::Awaited;
 use protocol::keys::{KeyChange, KeyRefusal};
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{
-    FromGateway, OpenStream, Opened, Refusal, StreamAction, Tokenized, TokenizerTask,
+    FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, Tokenized, TokenizerTask,
 };
-use protocol::{AccountId, CallerId, Position, ReaderId, StreamId};
+use protocol::{AccountId, CallerId, Position, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::TaskTracker;
 
-pub(crate) use openings::Opening;
 pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
-pub(crate) use unstored::Receipt;
 
-use self::abandonment::IfAbandoned;
 use self::catch_up::CatchUps;
-use self::ids::Ids;
+use self::randomness::Randomness;
 use self::router::AnchorRouter;
 use crate::Settings;
 use crate::metrics::Metrics;
 
 /// How long a new request waits for a quorum: several elections' worth.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
-/// How often the gateway asks again for tokens that it missed, forgets requests that no client
-/// waits for, and notes whether it is linked, in its lock and to the anchors.
+/// How often the gateway asks again for tokens that it missed, sends cancellations that have had to
+/// wait, and forgets requests that no client waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// A link's queue has room for every choice of every client to be opened, followed, backed up,
 /// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
@@ -69,9 +63,9 @@ const SPARE_MESSAGES: usize = 4096;
 pub(crate) struct Reading {
     /// The stream's id comes from an idempotency key, so the client can find it by asking again.
     pub(crate) repeatable: bool,
-    /// The stream is erased as soon as the client has all of it, or can no longer come back for it.
-    pub(crate) unstored: bool,
-    /// How much of the reply the client has already.
+    /// The stream is to run on when the client hangs up, even if it is not repeatable.
+    pub(crate) background: bool,
+    /// How many tokens the client has already, of all the choices together.
     pub(crate) seen: Position,
 }
 
@@ -80,11 +74,9 @@ pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
     keys: Keyring,
     catch_ups: CatchUps,
-    /// Every reply keeps the gateway's lock alive in this, and so keeps it from being taken for dead.
-    /// Whoever needs the router too must take this first.
-    ids: Mutex<Ids>,
-    /// The openings and erasures, which go on when their clients have left.
-    outliving_clients: TaskTracker,
+    randomness: Randomness,
+    /// These go on when their clients have left.
+    openings: TaskTracker,
     requests_sent: AtomicUsize,
     pub(crate) metrics: Arc<Metrics>,
     /// The most messages that may wait for one anchor.
@@ -92,13 +84,13 @@ pub(crate) struct Upstream {
 }
 
 impl Upstream {
-    pub(crate) fn new(settings: &Settings, network: &dyn Network, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
-            ids: Mutex::new(Ids::new(settings.seed, network)),
-            outliving_clients: TaskTracker::new(),
+            randomness: Randomness::new(settings.seed),
+            openings: TaskTracker::new(),
             requests_sent: AtomicUsize::new(0),
             metrics,
             outbox_capacity: SPARE_MESSAGES
@@ -128,22 +120,20 @@ impl Upstream {
         let upstream = self.clone();
         tasks.spawn(async move {
             loop {
-                let ((), woke) = pauses::watch(sleep(SWEEP_EVERY)).await;
-                if woke.is_some() {
-                    upstream.router().note_pause();
-                }
-                upstream.router().repair_gaps();
-                upstream.router().sweep_requests();
-                upstream.router().send_waiting_cancellations();
-                let is_linked = upstream.anchors_serving() > 0;
-                let mut ids = upstream.ids();
-                ids.note_linked(is_linked);
-                if is_linked {
-                    upstream.router().send_to_all(|connection| ids.say_ticks(connection));
-                }
+                sleep(SWEEP_EVERY).await;
+                upstream.router().sweep();
             }
         });
         tasks
+    }
+
+    /// Waits until the streams of the clients that have hung up are cancelled, as far as they can be.
+    pub(crate) async fn finish_cancelling(&self) {
+        self.openings.close();
+        self.openings.wait().await;
+        while self.router().is_cancelling() {
+            sleep(SWEEP_EVERY).await;
+        }
     }
 
     pub(crate) fn anchors_serving(&self) -> usize {
@@ -182,31 +172,32 @@ impl Upstream {
 
     /// An id that no gateway has made before.
     pub(crate) fn fresh_id(&self) -> StreamId {
-        self.ids().fresh_stream()
+        StreamId(u128::from_le_bytes(self.randomness.draw()))
     }
 
-    pub(crate) fn fresh_reader(&self) -> ReaderId {
-        ReaderId(self.fresh_id().0 as u64)
+    /// A key that no one can derive again.
+    pub(crate) fn fresh_seal(&self) -> SealKey {
+        SealKey(self.randomness.draw())
     }
 
-    /// Starts the stream that `opening` describes, or finds it, and follows it.
+    /// Starts the choices that `opening` describes, or finds them, and follows each.
     ///
-    /// `pay` is told how many tokens the stream has already, before any is fetched, and may refuse. It is
+    /// `pay` is told how many tokens they have already, before any is fetched, and may refuse. It is
     /// kept until the opening is done, even if the client hangs up, so it can hold the client's permit.
     pub(crate) async fn open<E: Send + 'static, F: Future<Output = Result<(), E>> + Send>(
         self: &Arc<Self>,
         opening: OpenStream,
         reading: Reading,
         pay: impl FnOnce(Position) -> F + Send + 'static,
-    ) -> Result<Result<Reply, E>, Refusal> {
+    ) -> Result<Result<Vec<Reply>, E>, Refusal> {
         let (upstream, asked) = (self.clone(), Instant::now());
-        // Run in a separate task, which finishes even if the client leaves meanwhile. Its `Reply`
-        // is then dropped, and that cancels the stream.
-        let task = self.outliving_clients.spawn(async move {
-            let _opening = Opening::new(upstream.clone(), opening.stream);
-            let opened = upstream.start_or_find(&opening, reading, asked).await?;
-            let paid = pay(opened.committed).await;
-            Ok(paid.map(|()| upstream.follow(&opening, opened, reading, asked)))
+        // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
+        // are then dropped, as they would be if it had left later.
+        let task = self.openings.spawn(async move {
+            let choices = upstream.start_or_find(&opening, reading, asked).await?;
+            let paid = pay(committed(&choices)).await;
+            let follow = |(index, opened)| upstream.follow(&opening, index, opened, reading, asked);
+            Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))
         });
         task.await.unwrap_or(Err(Refusal::Unavailable))
     }
@@ -216,42 +207,42 @@ impl Upstream {
         opening: &OpenStream,
         Reading { repeatable, seen, .. }: Reading,
         asked: Instant,
-    ) -> Result<Opened, Refusal> {
+    ) -> Result<Vec<Opened>, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
-        let opened = self.ask_for_a_reader(opening.stream, request).await;
-        if !repeatable && opened == Err(Refusal::Unavailable) {
-            // The ledger may have opened the stream although no answer came, so cancel it.
-            self.router().cancel(opening.stream, asked);
+        let choices = retry::ask::<Vec<Opened>>(self, request, self.round_robin()).await;
+        if !repeatable && choices == Err(Refusal::Unavailable) {
+            // The ledger may have opened the streams although no answer came, so cancel them.
+            for stream in opening.stream.choices().take(opening.choices.into()) {
+                self.router().cancel(stream, asked);
+            }
         }
-        let opened = opened?;
-        if opening.model.as_ref().is_some_and(|wanted| *wanted != opened.model) {
+        let choices = choices?;
+        if opening.model.as_ref().is_some_and(|it| choices.iter().any(|one| one.model != *it)) {
             return Err(Refusal::Conflict);
         }
-        if seen > opened.committed {
-            let message = format!("this stream has only {} tokens so far", opened.committed);
+        if seen > committed(&choices) {
+            let message = format!("this stream has only {} tokens so far", committed(&choices));
             return Err(Refusal::Invalid { field: "Last-Event-ID".to_owned(), message });
         }
-        Ok(opened)
+        Ok(choices)
     }
 
     fn follow(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         opening: &OpenStream,
+        choice: u8,
         opened: Opened,
-        Reading { repeatable, unstored, seen }: Reading,
+        Reading { repeatable, background, seen }: Reading,
         asked: Instant,
     ) -> Reply {
-        let OpenStream { stream, caller, resuming, background, .. } = *opening;
-        let unresumable_since = (!repeatable && !background).then_some(asked);
-        let if_abandoned = IfAbandoned::for_request(&opened);
-        let transcript =
-            self.router().follow(stream, opened.owner, unresumable_since, if_abandoned);
-        let began = (!resuming).then_some(asked);
+        let OpenStream { stream, caller, resuming, choices, .. } = *opening;
+        let (stream, began) = (stream.choice(choice), (!resuming).then_some(asked));
+        // Which tokens of several choices have been seen is known only once they are read by turns.
+        let seen = if choices == 1 { seen } else { Position(0) };
+        let transcript = self.router().follow(stream, &opened);
         let mut reply =
-            Reply::new(self, stream, &opening.chat.stop, opened, transcript, seen, began);
-        if unstored {
-            reply.erase_afterwards(opening.reader, asked);
-        }
+            Reply::new(self.clone(), stream, &opening.chat.stop, opened, transcript, seen, began);
+        reply.cancelling_client = (!repeatable && !background).then_some(asked);
         reply.charged_to = Some(caller.account());
         reply.caller = caller;
         reply
@@ -266,8 +257,7 @@ impl Upstream {
         stop: &[String],
         caller: CallerId,
     ) -> Reply {
-        let if_abandoned = IfAbandoned::for_read(&opened);
-        let transcript = self.router().follow(stream, opened.owner, None, if_abandoned);
+        let transcript = self.router().follow(stream, &opened);
         let mut reply =
             Reply::new(self.clone(), stream, stop, opened, transcript, Position(0), None);
         reply.caller = caller;
@@ -276,37 +266,24 @@ impl Upstream {
 
     /// Ends a stream and the other choices of its completion, and has the ledger forget them,
     /// whether or not they were ever opened.
-    pub(crate) async fn erase(
-        &self,
-        stream: StreamId,
-        caller: Option<CallerId>,
-    ) -> Result<(), Refusal> {
-        match self.act(stream, StreamAction::Erase, caller).await {
+    pub(crate) async fn erase(&self, stream: StreamId, caller: CallerId) -> Result<(), Refusal> {
+        match self.act(stream, StreamAction::Erase, caller, None).await {
             Ok(_) | Err(Refusal::Erased) => Ok(()),
             Err(refusal) => Err(refusal),
         }
     }
 
     /// Finds, cancels or erases a stream, and returns what the ledger then holds of it. The ledger
-    /// refuses a `caller` whose key has been revoked.
+    /// refuses a `caller` whose key has been revoked, and describes a sealed stream only for its `seal`.
     pub(crate) async fn act(
         &self,
         stream: StreamId,
         action: StreamAction,
-        caller: Option<CallerId>,
+        caller: CallerId,
+        seal: Option<SealKey>,
     ) -> Result<Opened, Refusal> {
-        let request = |request_id| FromGateway::Act { request_id, stream, action, caller };
-        match action {
-            StreamAction::Hold(..) | StreamAction::Attach(_) => {
-                self.ask_for_a_reader(stream, request).await
-            }
-            _ => retry::ask(self, request, self.round_robin()).await,
-        }
-    }
-
-    /// The action that finds a stream whose tokens a client is going to read.
-    pub(crate) fn hold(&self, reader: Option<ReaderId>) -> StreamAction {
-        StreamAction::Hold(self.ids().gateway(), reader)
+        let request = |request_id| FromGateway::Act { request_id, stream, action, caller, seal };
+        retry::ask(self, request, self.round_robin()).await
     }
 
     /// Has any anchor run its tokenizer.
@@ -348,13 +325,14 @@ impl Upstream {
         self.requests_sent.fetch_add(1, Ordering::Relaxed)
     }
 
-    fn ids(&self) -> MutexGuard<'_, Ids> {
-        self.ids.lock().expect("nothing panics while it holds the ids")
-    }
-
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {
         self.router.lock().expect("nothing panics while it holds the router")
     }
+}
+
+/// The tokens of all the choices together.
+fn committed(choices: &[Opened]) -> Position {
+    Position(choices.iter().map(|opened| opened.committed.0).sum())
 }
 
 /// The id of the stream for a caller's idempotency key. Another caller who uses the same key gets a

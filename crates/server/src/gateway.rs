@@ -118,7 +118,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),
         keys: secrets.keyring().context("cannot use --secrets")?,
         patrons: flags.patrons,
-        seed: rand::random(),
+        seed: None,
         max_connections: flags.max_connections.get().into(),
         drain: flags.drain,
         resident_bytes,

@@ -243,8 +243,8 @@ impl Permit {
     }
 
     /// Waits for a turn to make a costly request to the ledger: reading a stored response or
-    /// running the tokenizer, whose answers are of unknown size until they have come, or opening a
-    /// completion's second or later choice. The limit on a key's requests does not bound these.
+    /// running the tokenizer, whose answers are of unknown size until they have come. The limit on a
+    /// key's requests does not bound these.
     pub(crate) async fn turn_at_ledger(&self) -> Result<OwnedSemaphorePermit, ApiError> {
         let ledger_turns = self.quotas.table().account(self).ledger_turns.clone();
         let turn = timeout(LEDGER_WAIT, ledger_turns.acquire_owned()).await;
@@ -322,7 +322,7 @@ fn no_room(kind: RequestKind) -> ApiError {
 }
 
 fn asking_too_much() -> ApiError {
-    busy("you are asking for stored replies, tokens or choices too fast")
+    busy("you are asking for stored replies or tokens too fast")
 }
 
 fn busy(reason: &str) -> ApiError {

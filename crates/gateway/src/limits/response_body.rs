@@ -8,8 +8,6 @@ use axum::response::Response;
 use hyper::body::{Frame, SizeHint};
 
 use super::connections::RequestGuard;
-use crate::acknowledgements::Acknowledgements;
-use crate::upstream::Receipt;
 
 /// The most that hyper is given at a time.
 const PIECE_BYTES: usize = 32 << 10;
@@ -21,32 +19,12 @@ pub(crate) struct ChargedBody {
     body: Body,
     /// What is left of the latest frame.
     unsent: Bytes,
-    /// For a response that is not to be stored. It is passed on once hyper has taken the whole body.
-    receipt: Option<(Receipt, Acknowledgements)>,
-    is_exhausted: bool,
     _guard: RequestGuard,
 }
 
 impl ChargedBody {
-    pub(crate) fn wrap(
-        mut response: Response,
-        guard: RequestGuard,
-        acknowledgements: &Acknowledgements,
-    ) -> Response<Self> {
-        let receipt = response.extensions_mut().remove().map(|it| (it, acknowledgements.clone()));
-        let unsent = Bytes::new();
-        response.map(|body| Self { body, unsent, receipt, is_exhausted: false, _guard: guard })
-    }
-}
-
-impl Drop for ChargedBody {
-    fn drop(&mut self) {
-        if let Some((receipt, acknowledgements)) = self.receipt.take()
-            && self.is_end_stream()
-            && receipt.client_can_return()
-        {
-            acknowledgements.expect(receipt);
-        }
+    pub(crate) fn wrap(response: Response, guard: RequestGuard) -> Response<Self> {
+        response.map(|body| Self { body, unsent: Bytes::new(), _guard: guard })
     }
 }
 
@@ -65,10 +43,7 @@ impl HttpBody for ChargedBody {
                 Some(Ok(frame)) if is_large(&frame) => {
                     self.unsent = frame.into_data().expect("it has data");
                 }
-                other => {
-                    self.is_exhausted = other.is_none();
-                    return Poll::Ready(other);
-                }
+                other => return Poll::Ready(other),
             }
         }
         // Each piece is a copy, since a slice would keep the whole frame in memory.
@@ -78,7 +53,7 @@ impl HttpBody for ChargedBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.unsent.is_empty() && (self.is_exhausted || self.body.is_end_stream())
+        self.unsent.is_empty() && self.body.is_end_stream()
     }
 
     /// hyper asks this before it takes any frame, to write `Content-Length`.

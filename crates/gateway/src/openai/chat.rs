@@ -6,6 +6,7 @@ mod response;
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
@@ -19,11 +20,11 @@ use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
 use crate::openai::headers::{
-    self, IDEMPOTENCY_KEY, LAST_EVENT_ID, ResumeHeaders, idempotency_key, last_event_id,
+    self, LAST_EVENT_ID, ResumeHeaders, idempotency_key, key_to_erase, last_event_id,
 };
 use crate::openai::json;
 use crate::openai::open::check_model;
-use crate::openai::sse;
+use crate::openai::sse::{self, Framing};
 use crate::state::Gateway;
 use crate::upstream::{Reading, keyed_stream};
 
@@ -33,11 +34,12 @@ use crate::upstream::{Reading, keyed_stream};
     responses((status = OK, content((Completion = "application/json"), (CompletionEvent = "text/event-stream")))))]
 pub(crate) async fn complete(
     State(gateway): State<Arc<Gateway>>,
+    Extension(framing): Extension<Framing>,
     caller: Caller,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    answer(&gateway, caller, &headers, body, Endpoint::ChatCompletions).await
+    answer(&gateway, framing, caller, &headers, body, Endpoint::ChatCompletions).await
 }
 
 /// Continue a text, with no chat template.
@@ -46,15 +48,17 @@ pub(crate) async fn complete(
     responses((status = OK, content((Completion = "application/json"), (CompletionEvent = "text/event-stream")))))]
 pub(crate) async fn complete_text(
     State(gateway): State<Arc<Gateway>>,
+    Extension(framing): Extension<Framing>,
     caller: Caller,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
-    answer(&gateway, caller, &headers, body, Endpoint::Completions).await
+    answer(&gateway, framing, caller, &headers, body, Endpoint::Completions).await
 }
 
 async fn answer(
     gateway: &Gateway,
+    framing: Framing,
     caller: Caller,
     headers: &HeaderMap,
     body: Body,
@@ -70,6 +74,7 @@ async fn answer(
     // minutes.
     drop(body);
     let streamed = request.streamed;
+    framing.check(streamed)?;
     let key = idempotency_key(headers)?;
     let seen = last_event_id(headers)?;
     if seen > Position(0) && (key.is_none() || !streamed) {
@@ -100,10 +105,7 @@ pub(crate) async fn erase(
     Caller { id: caller, .. }: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
-    let key = idempotency_key(&headers)?.ok_or_else(|| {
-        ApiError::invalid(IDEMPOTENCY_KEY, "send the `Idempotency-Key` of the stream to erase")
-    })?;
-    gateway.upstream.erase(keyed_stream(caller, key), Some(caller)).await?;
+    gateway.upstream.erase(keyed_stream(caller, key_to_erase(&headers)?), caller).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

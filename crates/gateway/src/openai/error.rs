@@ -135,9 +135,7 @@ impl From<Refusal> for ApiError {
 impl From<StreamError> for ApiError {
     fn from(broken: StreamError) -> Self {
         let (status, code) = match broken {
-            StreamError::Cancelled | StreamError::Abandoned => {
-                (StatusCode::GONE, "stream_cancelled")
-            }
+            StreamError::Cancelled => (StatusCode::GONE, "stream_cancelled"),
             StreamError::InvalidLogits => (StatusCode::INTERNAL_SERVER_ERROR, "invalid_logits"),
             // Not a 5xx, which OpenAI's SDKs would send again as a new stream.
             StreamError::Deadly => (StatusCode::UNPROCESSABLE_ENTITY, "stream_crashed_servers"),

@@ -27,7 +27,12 @@ pub(crate) struct ResumeHeaders {
 }
 
 pub(crate) fn bearer_token(request: &Parts) -> Option<&str> {
-    let credentials = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+    secret(&request.headers)
+}
+
+/// The API key, operator key or patron's secret that a request was sent with.
+pub(crate) fn secret(headers: &HeaderMap) -> Option<&str> {
+    let credentials = headers.get(header::AUTHORIZATION)?.to_str().ok()?;
     let (scheme, token) = credentials.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
@@ -40,6 +45,13 @@ pub(crate) fn idempotency_key(headers: &HeaderMap) -> Result<Option<&[u8]>, ApiE
         }
         key => Ok(key),
     }
+}
+
+/// The idempotency key of a request that erases the stream which that key names.
+pub(crate) fn key_to_erase(headers: &HeaderMap) -> Result<&[u8], ApiError> {
+    idempotency_key(headers)?.ok_or_else(|| {
+        ApiError::invalid(IDEMPOTENCY_KEY, "send the `Idempotency-Key` of the stream to erase")
+    })
 }
 
 pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Position, ApiError> {

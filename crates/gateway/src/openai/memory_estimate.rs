@@ -63,21 +63,21 @@ pub(super) fn overhead(messages: &[Message]) -> usize {
     2 * (size_of_val(messages) + calls)
 }
 
-/// Reserves the memory and traffic for opening `choices` streams and reading their replies.
+/// Reserves the memory and traffic for opening a completion's choices and reading their replies.
 pub(super) fn pay_for(
     permit: &Permit,
     opening: &OpenStream,
-    choices: u8,
     whole_copies: usize,
 ) -> Result<(), ApiError> {
-    let (sent, choices) = (protocol::encoded_len(opening), usize::from(choices));
+    let (sent, choices) = (protocol::encoded_len(opening), usize::from(opening.choices));
     let attempts = (1 + MAX_UNANSWERED) * (sent + overhead(&opening.chat.messages));
-    let bytes = choices * (attempts + ReplySize::of(&opening.chat).memory(whole_copies));
+    let bytes = attempts + choices * ReplySize::of(&opening.chat).memory(whole_copies);
     if bytes > LARGEST_SHARE {
         let message = "the reply could be too large for a gateway to hold; ask for fewer tokens, \
                        choices or log probabilities, or stream it";
         return Err(ApiError::invalid("max_tokens", message));
     }
+    // The ledger keeps the prompt once for each choice.
     permit.charge_traffic(choices * sent)?;
     permit.reserve_memory(bytes)
 }

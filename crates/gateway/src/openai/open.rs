@@ -3,7 +3,6 @@
 use model::{Chat, Message, Role};
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, StreamId};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::memory_estimate::ReplySize;
 use super::request::{ChatRequest, FieldNames};
@@ -79,64 +78,31 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
     Ok(())
 }
 
-/// Which of a completion's choices a stream is. When they are read again, the first pays for all
-/// of them, as if all were as long as itself. If each paid only for itself, a crowd of resumes would
-/// each pay for some of their choices in time, and none for all.
-pub(super) enum WhichChoice {
-    First {
-        of: u8,
-    },
-    /// The `turn` is kept until the ledger has answered, even if the client hangs up.
-    Later {
-        turn: OwnedSemaphorePermit,
-        prepaid: Position,
-    },
-}
-
-impl WhichChoice {
-    pub(super) const ONLY: Self = Self::First { of: 1 };
-
-    /// How many tokens are to be paid for, if the stream already has `committed`.
-    fn unpaid(self, committed: Position) -> Position {
-        match self {
-            Self::First { of } => Position(committed.0.saturating_mul(of.into())),
-            Self::Later { turn, prepaid } => {
-                drop(turn);
-                Position(committed.0.saturating_sub(prepaid.0))
-            }
-        }
-    }
-}
-
-/// Starts or finds a stream. `names` lets an error name the field at fault as the client's API
-/// spells it.
+/// Starts or finds the stream of every choice. `names` lets an error name the field at fault as the
+/// client's API spells it.
 pub(super) async fn open(
     gateway: &Gateway,
     Caller { permit, .. }: &Caller,
     opening: OpenStream,
     names: FieldNames,
     reading: Reading,
-    choice: WhichChoice,
-) -> Result<Reply, ApiError> {
+) -> Result<Vec<Reply>, ApiError> {
     let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
-    let is_later = matches!(choice, WhichChoice::Later { .. });
     let pay = move |committed| async move {
-        let unpaid = choice.unpaid(committed);
         // Only a request with an idempotency key can find earlier tokens to read again. Any other
         // stream is read once, as it is generated.
-        payer.pay_for_read(if reading.repeatable { size.replay_traffic(unpaid) } else { 0 }).await
+        let bytes = if reading.repeatable { size.replay_traffic(committed) } else { 0 };
+        payer.pay_for_read(bytes).await
     };
-    let reply = gateway.upstream.open(opening, reading, pay).await;
-    let reply = reply.map_err(|refusal| match refusal {
+    let replies = gateway.upstream.open(opening, reading, pay).await;
+    let replies = replies.map_err(|refusal| match refusal {
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
-        // The model has changed since the first choice. The client's next try will have a new id.
-        Refusal::Erased if is_later && !reading.repeatable => Refusal::Unavailable.into(),
         Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
         refusal => refusal.into(),
     })??;
-    if reading.repeatable && reply.opened.committed > Position(0) {
+    if reading.repeatable && replies.iter().any(|it| it.opened.committed > Position(0)) {
         permit.recount_as_repeat();
     }
-    Ok(reply)
+    Ok(replies)
 }

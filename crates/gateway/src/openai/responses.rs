@@ -14,10 +14,10 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use protocol::serving::{OpenStream, StreamAction};
+use protocol::serving::{OpenStream, SealKey, StreamAction};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -30,12 +30,14 @@ use self::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
-use crate::openai::headers::{ResumeHeaders, idempotency_key, stream_headers};
+use crate::openai::headers::{
+    ResumeHeaders, idempotency_key, key_to_erase, secret, stream_headers,
+};
 use crate::openai::json;
 use crate::openai::memory_estimate::pay_for;
-use crate::openai::open::{WhichChoice, check_model, open, opening};
+use crate::openai::open::{check_model, open, opening};
 use crate::openai::request::ChatRequest;
-use crate::openai::sse;
+use crate::openai::sse::{self, Framing};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 
@@ -45,6 +47,7 @@ use crate::upstream::{Reading, Reply};
     responses((status = OK, content((ResponseObject = "application/json"), (ResponseEvent = "text/event-stream")))))]
 pub(crate) async fn create(
     State(gateway): State<Arc<Gateway>>,
+    Extension(framing): Extension<Framing>,
     caller: Caller,
     headers: HeaderMap,
     body: Body,
@@ -54,36 +57,37 @@ pub(crate) async fn create(
         request::read(&json::parse(&body::read(body, &caller.permit).await?)?)?;
     let (streamed, background, key) =
         (request.streamed, label.background, idempotency_key(&headers)?);
+    framing.check(streamed)?;
     check_model(&gateway, &request, key.is_some()).await?;
     let name = ResponseId::new(&gateway.upstream, caller.id, key);
+    let seal = (!label.store).then(|| match secret(&headers).zip(key) {
+        Some((secret, key)) => label.seal(secret, key),
+        None => gateway.upstream.fresh_seal(),
+    });
     let model = request.model.clone().filter(|name| name != ANY_MODEL);
     let started = match history::resolve(&gateway, &caller, inputs).await {
         Ok((messages, privacy)) => {
             add_conversation(&mut request, &mut label, messages, privacy)?;
-            match start(&gateway, &caller, request, &label, name, key.is_some()).await {
+            match start(&gateway, &caller, request, &label, name, seal, key.is_some()).await {
                 Err(error) if !error.is_conflict() => return Err(error),
                 started => started,
             }
         }
         Err(error) => Err(error),
     };
-    let (mut reply, head) = match started {
+    let (reply, head) = match started {
         Ok(reply) => {
             let opened = reply.opened.clone();
             (reply, ResponseHead { name, label, opened })
         }
-        // If the request is a repeat, a response that it refers to may have been deleted or revived
-        // since the first request was answered. So compare the requests as they were sent.
+        // If the request is a repeat, a response that it refers to may have been deleted since the
+        // first request was answered. So compare the requests as they were sent.
         Err(error) if key.is_some() => {
             let earlier = StoredResponse::new(&gateway, name, &caller);
-            earlier.repeat(&label, model, streamed).await?.ok_or(error)?
+            earlier.repeat(&label, seal, model, streamed).await?.ok_or(error)?
         }
         Err(error) => return Err(error),
     };
-    if let Some(receipt) = &reply.receipt {
-        receipt.attach().await?;
-    }
-    let receipt = reply.receipt.take().map(Extension);
     let stream_headers = stream_headers(&head.opened);
     let response = if streamed {
         sse::respond(ResponseEvents::new(reply, head, 0))
@@ -92,7 +96,7 @@ pub(crate) async fn create(
     } else {
         Json(read_to_end(reply, head).await?.object()).into_response()
     };
-    Ok((stream_headers, receipt, response).into_response())
+    Ok((stream_headers, response).into_response())
 }
 
 async fn start(
@@ -101,20 +105,16 @@ async fn start(
     request: ChatRequest,
     label: &StoredSettings,
     name: ResponseId,
+    seal: Option<SealKey>,
     repeatable: bool,
 ) -> Result<Reply, ApiError> {
     let (names, whole_copies) = (request.names, whole_copies(request.streamed));
     let (opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
-    let opening = OpenStream {
-        background: label.background,
-        reader: (repeatable && !label.store).then(|| gateway.upstream.fresh_reader()),
-        label: protocol::encode(label).into(),
-        ..opening
-    };
-    pay_for(&caller.permit, &opening, 1, whole_copies)?;
-    let reading = Reading { repeatable, unstored: !label.store, ..Reading::default() };
-    let reply = open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await;
-    reply.map_err(|error| objection.explain(error))
+    let opening = OpenStream { seal, label: protocol::encode(label).into(), ..opening };
+    pay_for(&caller.permit, &opening, whole_copies)?;
+    let reading = Reading { repeatable, background: label.background, ..Reading::default() };
+    let replies = open(gateway, caller, opening, names, reading).await;
+    Ok(replies.map_err(|error| objection.explain(error))?.swap_remove(0))
 }
 
 /// The query of a retrieval.
@@ -131,6 +131,7 @@ pub(crate) struct Retrieval {
 #[utoipa::path(get, path = "/v1/responses/{id}", params(("id" = String, Path), Retrieval),
     responses((status = OK, content((ResponseObject = "application/json"), (ResponseEvent = "text/event-stream")))))]
 pub(crate) async fn retrieve(
+    Extension(framing): Extension<Framing>,
     stored: StoredResponse,
     query: Result<Query<Retrieval>, QueryRejection>,
 ) -> Result<Response, ApiError> {
@@ -139,10 +140,11 @@ pub(crate) async fn retrieve(
         let field = if message.contains("starting_after") { "starting_after" } else { "stream" };
         ApiError::invalid(field, message)
     })?;
+    framing.check(query.stream)?;
+    let head = stored.act(StreamAction::Find).await?;
     if !query.stream {
-        return stored.describe(stored.act(StreamAction::Find).await?).await;
+        return stored.describe(head).await;
     }
-    let (head, opening) = stored.hold().await?;
     let seen = query.starting_after.map_or(0, |last| u64::from(last) + 1);
     let beyond_the_end = |total: u64| {
         let message = format!("this response's latest event is number {}", total - 1);
@@ -154,7 +156,6 @@ pub(crate) async fn retrieve(
     }
     let (stream_headers, reply) =
         (stream_headers(&head.opened), stored.reread(&head, whole_copies(true)).await?);
-    drop(opening);
     let mut events = ResponseEvents::new(reply, head, seen);
     if total.is_none() {
         events.skip_seen().await.map_err(beyond_the_end)?;
@@ -187,4 +188,17 @@ pub(crate) async fn delete(stored: StoredResponse) -> Result<Json<Deleted>, ApiE
     stored.act(StreamAction::Find).await?;
     stored.erase().await?;
     Ok(Json(Deleted { id: stored.name.to_string(), object: "response", deleted: true }))
+}
+
+/// End the response of an `Idempotency-Key`, and erase it, whether or not it is stored.
+#[utoipa::path(delete, path = "/v1/responses", params(ResumeHeaders),
+    operation_id = "erase_response", responses((status = NO_CONTENT)))]
+pub(crate) async fn erase(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    headers: HeaderMap,
+) -> Result<StatusCode, ApiError> {
+    let name = ResponseId::keyed(caller.id, key_to_erase(&headers)?);
+    StoredResponse::new(&gateway, name, &caller).erase().await?;
+    Ok(StatusCode::NO_CONTENT)
 }

@@ -4,10 +4,12 @@ use std::io;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
+use crate::ApiError;
 use crate::upstream::StreamError;
 
 /// A comment that keeps an idle connection open. It ends with only one newline: once OpenAI's
@@ -18,6 +20,25 @@ const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(3);
 /// How long to wait between sending an error event and cutting the connection. Without a pause,
 /// hyper would discard the event before writing it.
 const PAUSE_BEFORE_ABORT: Duration = Duration::from_millis(50);
+
+/// How a request's connection would carry a body of unknown length. Every request has this extension.
+#[derive(Clone, Copy)]
+pub(crate) struct Framing {
+    /// Whether a client that is behind a proxy could tell a body that was cut from a whole one.
+    pub(crate) shows_a_cut: bool,
+}
+
+impl Framing {
+    /// Refuses a `streamed` request, before anything is started, if half a reply could pass for all of it.
+    pub(crate) fn check(self, streamed: bool) -> Result<(), ApiError> {
+        if self.shows_a_cut || !streamed {
+            return Ok(());
+        }
+        let message = "a stream over TLS needs HTTP/1.1, or a reply that was cut would look complete; \
+                       in nginx, set `proxy_http_version 1.1;`";
+        Err(ApiError::new(StatusCode::BAD_REQUEST, "http_1_1_required", message).about("stream"))
+    }
+}
 
 /// The events that were ready together.
 pub(crate) struct Batch {

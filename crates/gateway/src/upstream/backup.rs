@@ -3,11 +3,10 @@
 //! A link that has failed silently is noticed only after 400 ms. Meanwhile the stream's tokens come
 //! through its backup, so its clients see no pause. The transcript drops whichever copy comes second.
 
-use protocol::serving::FromGateway;
+use protocol::serving::{FromGateway, SealKey};
 use protocol::{Position, StreamId};
 
-use super::connection::{AnchorConnection, ConnectionId};
-use super::router::serving;
+use super::connection::{AnchorConnection, ConnectionId, serving};
 
 /// The connection that backs up one followed stream, if any does.
 #[derive(Default)]
@@ -17,7 +16,7 @@ impl Backup {
     /// Makes sure that a serving anchor other than the one on `via` sends the stream, if there is one.
     pub(super) fn maintain(
         &mut self,
-        (stream, from): (StreamId, Position),
+        (stream, from, key): (StreamId, Position, Option<SealKey>),
         via: ConnectionId,
         connections: &mut [AnchorConnection],
     ) {
@@ -32,7 +31,7 @@ impl Backup {
         let chosen = serving(connections, via.0 + 1).find(is_fit);
         self.end(stream, connections);
         if let Some(connection) = chosen {
-            connections[connection.0].send(FromGateway::Backup { stream, from });
+            connections[connection.0].send(FromGateway::Backup { stream, from, key });
         }
         self.0 = chosen;
     }

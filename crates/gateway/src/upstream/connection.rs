@@ -8,7 +8,7 @@ use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
 use protocol::cluster::{LedgerId, MembershipId};
 use protocol::serving::{FromGateway, Status, ToGateway};
-use protocol::{Address, AnchorId, GatewayId};
+use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,8 +28,8 @@ pub(super) struct ConnectionId(pub(super) usize);
 pub(super) struct AnchorConnection {
     pub(super) outbox: Option<mpsc::Sender<FromGateway>>,
     pub(super) status: Option<Status>,
-    /// When its anchor first said on this link that it serves.
-    pub(super) first_served: Option<Instant>,
+    /// When its link was made.
+    pub(super) linked: Option<Instant>,
     /// The last status instead, if that was of a ledger which the gateway does not follow.
     pub(super) disowned: Option<Status>,
     /// The chat page's settings, as its anchor has them.
@@ -97,6 +97,11 @@ impl AnchorConnection {
         }
     }
 
+    /// Whether its link has lasted since before `time`.
+    pub(super) fn predates(&self, time: Instant) -> bool {
+        self.linked.is_some_and(|linked| linked <= time)
+    }
+
     /// Whether its queue is less than half full.
     pub(super) fn has_room(&self) -> bool {
         self.outbox.as_ref().is_some_and(|it| it.capacity() > it.max_capacity() / 2)
@@ -107,6 +112,16 @@ impl AnchorConnection {
     pub(super) fn send(&mut self, message: FromGateway) {
         self.outbox.take_if(|outbox| outbox.try_send(message).is_err());
     }
+}
+
+/// The connections whose anchors are serving, starting at index `first` and wrapping around.
+pub(super) fn serving(
+    connections: &[AnchorConnection],
+    first: usize,
+) -> impl Iterator<Item = ConnectionId> {
+    let circle = (0..connections.len())
+        .map(move |step| (first % connections.len() + step) % connections.len());
+    circle.filter(|&index| connections[index].serving().is_some()).map(ConnectionId)
 }
 
 /// Keeps one connection up, for ever.
@@ -123,8 +138,8 @@ pub(super) async fn maintain(
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
                 let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
-                greet(&upstream, connection, outbox);
-                let failure = pump(&upstream, &links, connection, link, queued).await;
+                upstream.router().connected(connection, outbox);
+                let failure = pump(&upstream, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
                 failure
             }
@@ -139,29 +154,9 @@ pub(super) async fn maintain(
     }
 }
 
-/// Holds the ids until the router has the link, so that the anchor cannot miss a new one.
-fn greet(upstream: &Upstream, connection: ConnectionId, outbox: mpsc::Sender<FromGateway>) {
-    let ids = upstream.ids();
-    outbox.try_send(ids.hello(connection)).expect("the queue is empty");
-    upstream.router().connected(connection, outbox);
-}
-
-/// Takes a new id in place of `shared`, unless that has been done. The anchors then have the new one
-/// hold every stream that is followed here.
-fn part_from_copy(upstream: &Upstream, links: &Links, shared: GatewayId, nonce: u64) {
-    let mut ids = upstream.ids();
-    if ids.gateway() == shared {
-        tracing::warn!("another process has this gateway's id, so it takes a new one");
-        ids.renew(nonce, links);
-        upstream.router().note_new_id();
-        upstream.router().send_to_all(|connection| ids.hello(connection));
-    }
-}
-
 /// Carries messages both ways until the link fails.
 async fn pump(
     upstream: &Upstream,
-    links: &Links,
     connection: ConnectionId,
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
@@ -183,18 +178,6 @@ async fn pump(
                     // no link would get to send anything, and the anchors would close them as silent.
                     yield_now().await;
                     acknowledge.send_modify(|last| *last = (last.0 + 1, began.elapsed()));
-                }
-                Ok(ToGateway::Neighbours(gateways)) => {
-                    let exits = gateways.into_iter().filter_map(|it| links.exit_of(it)).collect();
-                    upstream.router().report_exits(connection, exits);
-                }
-                Ok(ToGateway::Copied { gateway, nonce }) => {
-                    part_from_copy(upstream, links, gateway, nonce);
-                }
-                Ok(ToGateway::Heard { gateway, ticks, nonce }) => {
-                    if !upstream.ids().has_said(&ticks) {
-                        part_from_copy(upstream, links, gateway, nonce);
-                    }
                 }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,

@@ -25,7 +25,7 @@ pub(crate) fn stops<T>(action: impl FnOnce() -> T) -> bool {
 
 pub(super) fn upstream() -> Arc<Upstream> {
     let settings = Settings::new("gateway".into(), Vec::new(), Default::default(), 1);
-    Upstream::new(&settings, &link::Tcp, Arc::new(Metrics::new(&mut Default::default()))).into()
+    Upstream::new(&settings, Arc::new(Metrics::new(&mut Default::default()))).into()
 }
 
 /// A finished transcript with a token for each of `texts`.
@@ -59,11 +59,11 @@ fn reply_in(format: ReplyFormat, texts: &[&str]) -> Reply {
         created: 0,
         committed: Position::after(texts),
         ended: true,
-        abandoned: false,
-        held_by_asker: false,
         privacy: Privacy::Private,
         format,
         label: Default::default(),
+        sealed: false,
+        key: None,
     };
     let (_, transcript) = watch::channel(transcript(texts));
     Reply::new(upstream(), StreamId(1), &[], opened, transcript, Position(0), None)

@@ -6,7 +6,7 @@ use model::{Finish, ReplyParts, ReplyText, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
-use protocol::{CallerId, Position, ReaderId, StreamId};
+use protocol::{CallerId, Position, StreamId};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::yield_now;
@@ -15,18 +15,16 @@ use tokio::time::Instant;
 use super::Upstream;
 use super::checked_parser::CheckedParser;
 use super::transcript::{PackedPiece, StreamError, Transcript};
-use super::unstored::Receipt;
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
 
-/// A stream that one client is reading. Dropping this stops following the stream, and cancels it
-/// unless a client could resume it.
+/// A stream that one client is reading. Dropping this stops following the stream.
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
-    /// Set for a stream that is not to be stored.
-    pub(crate) receipt: Option<Receipt>,
+    /// When its client arrived, if that client cancels the stream by hanging up.
+    pub(super) cancelling_client: Option<Instant>,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
     /// Who reads it.
@@ -123,7 +121,7 @@ impl Reply {
             calls: 0,
             reasoning_tokens: 0,
             opened,
-            receipt: None,
+            cancelling_client: None,
             charged_to: None,
             caller: CallerId::default(),
             upstream,
@@ -137,12 +135,6 @@ impl Reply {
         };
         reply.checksum = reply.compute_checksum();
         reply
-    }
-
-    /// Has the stream erased once its receipt is dropped. If the ledger expects a `reader` and the receipt
-    /// was not confirmed, its client has the grace period to come back first.
-    pub(crate) fn erase_afterwards(&mut self, reader: Option<ReaderId>, arrived: Instant) {
-        self.receipt = Some(Receipt::new(self.upstream.clone(), self.stream, reader, arrived));
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
@@ -254,7 +246,6 @@ impl Reply {
                 matches!(
                     progress.end,
                     Some(Err(StreamError::Cancelled
-                        | StreamError::Abandoned
                         | StreamError::Deadly
                         | StreamError::Contradicted
                         | StreamError::GrammarLimit
@@ -284,7 +275,12 @@ impl Reply {
 
 impl Drop for Reply {
     fn drop(&mut self) {
-        self.upstream.router().leave(self.stream, &self.transcript);
+        let mut router = self.upstream.router();
+        router.leave(self.stream, &self.transcript);
+        let is_running = self.transcript.borrow().end().is_none();
+        if let Some(arrived) = self.cancelling_client.filter(|_| is_running) {
+            router.cancel(self.stream, arrived);
+        }
     }
 }
 

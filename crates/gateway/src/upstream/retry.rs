@@ -8,15 +8,11 @@
 
 use std::time::Duration;
 
-use protocol::changes::ChangeCount;
-use protocol::keys::KeyRefusal;
-use protocol::page::PageRefusal;
-use protocol::serving::{FromGateway, Opened, Refusal, Tokenized};
+use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::connection::ConnectionId;
-use super::router::AnchorRouter;
+use super::answers::{Expected, News, Outcome};
 use super::{QUORUM_TIMEOUT, Upstream};
 
 /// An anchor that takes this long may be paused, so another is asked as well.
@@ -30,64 +26,6 @@ pub(crate) const MAX_UNANSWERED: usize = 3;
 /// crash at any moment, but a second within seconds suggests that the request is the cause.
 const MAX_LOST: usize = 2;
 
-/// What became of one attempt.
-pub(super) enum News {
-    Answered(Result<Outcome, Refusal>),
-    /// The anchor's tokenizer still has it.
-    Working,
-    /// The link broke before the answer came. This was its anchor's `boot_id`.
-    Lost(Option<u64>),
-}
-
-/// What an anchor answered, to whichever kind of request.
-pub(super) enum Outcome {
-    Opened(Opened),
-    Tokenized(Tokenized),
-    KeysChanged(Result<(), KeyRefusal>),
-    PageChanged(Result<(), PageRefusal>),
-    CaughtUp(ChangeCount),
-}
-
-/// The answer that one kind of request expects.
-pub(super) trait Expected: Sized {
-    /// Whether the request holds anything from a caller, and so might crash an anchor.
-    const IS_RISKY: bool = true;
-
-    fn of(outcome: Outcome) -> Option<Self>;
-}
-
-impl Expected for Opened {
-    fn of(outcome: Outcome) -> Option<Self> {
-        if let Outcome::Opened(opened) = outcome { Some(opened) } else { None }
-    }
-}
-
-impl Expected for Tokenized {
-    fn of(outcome: Outcome) -> Option<Self> {
-        if let Outcome::Tokenized(tokenized) = outcome { Some(tokenized) } else { None }
-    }
-}
-
-impl Expected for Result<(), KeyRefusal> {
-    fn of(outcome: Outcome) -> Option<Self> {
-        if let Outcome::KeysChanged(changed) = outcome { Some(changed) } else { None }
-    }
-}
-
-impl Expected for Result<(), PageRefusal> {
-    fn of(outcome: Outcome) -> Option<Self> {
-        if let Outcome::PageChanged(changed) = outcome { Some(changed) } else { None }
-    }
-}
-
-impl Expected for ChangeCount {
-    const IS_RISKY: bool = false;
-
-    fn of(outcome: Outcome) -> Option<Self> {
-        if let Outcome::CaughtUp(count) = outcome { Some(count) } else { None }
-    }
-}
-
 /// Asks the anchors in turn, from the `first`, until one gives a definite answer or time runs out.
 /// `request` is given each attempt's id.
 pub(super) async fn ask<T: Expected>(
@@ -95,18 +33,7 @@ pub(super) async fn ask<T: Expected>(
     request: impl Fn(u64) -> FromGateway,
     first: usize,
 ) -> Result<T, Refusal> {
-    ask_through(upstream, request, first, |_, _| true).await
-}
-
-/// The same, through only those connections that are fit at each attempt.
-pub(super) async fn ask_through<T: Expected>(
-    upstream: &Upstream,
-    request: impl Fn(u64) -> FromGateway,
-    first: usize,
-    is_fit: impl Fn(&AnchorRouter, ConnectionId) -> bool,
-) -> Result<T, Refusal> {
-    let outcome =
-        timeout(QUORUM_TIMEOUT, retry(upstream, request, first, is_fit, T::IS_RISKY)).await;
+    let outcome = timeout(QUORUM_TIMEOUT, retry(upstream, request, first, T::IS_RISKY)).await;
     T::of(outcome.unwrap_or(Err(Refusal::Unavailable))?).ok_or(Refusal::Unavailable)
 }
 
@@ -114,7 +41,6 @@ async fn retry(
     upstream: &Upstream,
     request: impl Fn(u64) -> FromGateway,
     mut next: usize,
-    is_fit: impl Fn(&AnchorRouter, ConnectionId) -> bool,
     is_risky: bool,
 ) -> Result<Outcome, Refusal> {
     let (sender, mut news) = mpsc::unbounded_channel();
@@ -122,10 +48,9 @@ async fn retry(
     loop {
         let mut next_attempt = Instant::now() + RETRY_AFTER;
         lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
-        let is_free = |router: &_, it| !unanswered.contains(&it) && is_fit(router, it);
         if unanswered.len() < MAX_UNANSWERED
             && lost.len() < MAX_LOST
-            && let Some(connection) = upstream.router().ask(&request, next, is_free, &sender)
+            && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &sender)
         {
             unanswered.push(connection);
             next = connection.0 + 1;

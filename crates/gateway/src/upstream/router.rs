@@ -5,22 +5,19 @@ mod membership;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{Delivery, End, FromGateway, Refusal, ToGateway};
+use protocol::serving::{Delivery, FromGateway, Opened, Refusal, SealKey, ToGateway};
 use protocol::{Address, AnchorId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::KnownPage;
-use super::abandonment::IfAbandoned;
+use super::answers::{News, Outcome};
 use super::backup::Backup;
-use super::connection::{AnchorConnection, ConnectionId};
-use super::departures::Departures;
-use super::openings::Wait;
-use super::retry::{News, Outcome};
+use super::cancellations::Cancellations;
+use super::connection::{AnchorConnection, ConnectionId, serving};
 use super::transcript::{Merge, StreamError, Transcript};
 use crate::Settings;
 use crate::metrics::Metrics;
@@ -29,7 +26,7 @@ use crate::metrics::Metrics;
 type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 
 pub(super) struct AnchorRouter {
-    pub(super) connections: Vec<AnchorConnection>,
+    connections: Vec<AnchorConnection>,
     /// The ledger that this gateway serves. Anchors of any other cluster, or from before a forced
     /// recovery, are ignored.
     ledger: Option<LedgerId>,
@@ -55,16 +52,13 @@ pub(super) struct AnchorRouter {
     discovered: watch::Sender<BTreeSet<Address>>,
     /// The streams that clients are reading and that have not ended.
     follows: BTreeMap<StreamId, Follow>,
-    /// The clients that wait for streams to be opened, by [`StreamId::completion`].
-    pub(super) openings: BTreeMap<StreamId, Wait>,
-    pub(super) departures: Departures,
+    cancellations: Cancellations,
     /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its
     /// connection goes down.
     unanswered: BTreeMap<u64, (ConnectionId, Asker)>,
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_request_id: u64,
-    links_broken: u64,
     model: watch::Sender<Option<String>>,
     page: Arc<KnownPage>,
     metrics: Arc<Metrics>,
@@ -74,9 +68,8 @@ pub(super) struct AnchorRouter {
 struct Follow {
     transcript: watch::Sender<Transcript>,
     readers: usize,
-    /// When its client arrived, if that could not come back after leaving.
-    unresumable_since: Option<Instant>,
-    if_abandoned: IfAbandoned,
+    /// What the anchors need to send it, if it is sealed.
+    key: Option<SealKey>,
     owner: AnchorId,
     /// The latest epoch that any anchor has reported. It is kept because an anchor that lags may
     /// report an earlier owner.
@@ -84,8 +77,7 @@ struct Follow {
     /// The connection that was last asked for its tokens, if that is still up.
     via: Option<ConnectionId>,
     backup: Backup,
-    /// The stream must be asked for again. Either the last delivery began beyond the end of the
-    /// transcript, so that some tokens were missed, or its readers wait while it is abandoned.
+    /// The last delivery began beyond the end of the transcript, so some tokens must be asked for again.
     gap: bool,
 }
 
@@ -105,12 +97,10 @@ impl AnchorRouter {
             unlisted: BTreeMap::new(),
             discovered: watch::Sender::default(),
             follows: BTreeMap::new(),
-            openings: BTreeMap::new(),
-            departures: Departures::default(),
+            cancellations: Cancellations::default(),
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
-            links_broken: 0,
             model: watch::Sender::new(None),
             page: Arc::default(),
             metrics,
@@ -132,15 +122,6 @@ impl AnchorRouter {
     /// Whether that run of an anchor is linked, which shows that it has not crashed.
     pub(super) fn is_linked_to(&self, boot_id: Option<u64>) -> bool {
         boot_id.is_some() && self.connections.iter().any(|it| it.boot_id() == boot_id)
-    }
-
-    pub(super) fn links_broken(&self) -> u64 {
-        self.links_broken
-    }
-
-    /// Whether an anchor would abandon a stream that had no reader for this long.
-    pub(super) fn is_beyond_grace(&self, absence: Duration) -> bool {
-        self.connections.iter().filter_map(|it| it.status.as_ref()).any(|it| it.grace <= absence)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -186,11 +167,11 @@ impl AnchorRouter {
         outbox: mpsc::Sender<FromGateway>,
     ) {
         self.connections[connection.0].outbox = Some(outbox);
+        self.connections[connection.0].linked = Some(Instant::now());
     }
 
     /// If the break `was_expected`, the requests that were outstanding are not suspected of causing it.
     pub(super) fn disconnected(&mut self, connection: ConnectionId, was_expected: bool) {
-        self.links_broken += 1;
         let boot_id = std::mem::take(&mut self.connections[connection.0]).boot_id();
         for (_, (_, answers)) in
             self.unanswered.extract_if(.., |_, (asked, _)| *asked == connection)
@@ -203,7 +184,7 @@ impl AnchorRouter {
             answers.send((connection, news)).ok();
         }
         self.surveys.retain(|_, (asked, _)| *asked != connection);
-        self.take_back_cancellations(connection);
+        self.cancellations.take_back(connection);
         for follow in self.follows.values_mut() {
             follow.via.take_if(|via| *via == connection);
             follow.backup.lose(connection);
@@ -213,14 +194,12 @@ impl AnchorRouter {
 
     pub(super) fn handle(&mut self, connection: ConnectionId, message: ToGateway) {
         match message {
-            ToGateway::Status(status) => {
-                if status.serving {
-                    self.connections[connection.0].first_served.get_or_insert_with(Instant::now);
-                }
-                self.handle_status(connection, status);
+            ToGateway::Status(status) => self.handle_status(connection, status),
+            ToGateway::Opened { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Opened))
             }
             ToGateway::Answer { request_id, outcome } => {
-                self.answer(request_id, outcome.map(Outcome::Opened))
+                self.answer(request_id, outcome.map(Outcome::Found))
             }
             ToGateway::Tokenized { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Tokenized))
@@ -255,18 +234,13 @@ impl AnchorRouter {
             }
             _ if !self.connections[connection.0].is_ours() => {}
             ToGateway::Deliveries(deliveries) => {
-                deliveries.into_iter().for_each(|delivery| self.deliver(connection, delivery));
+                deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
             }
             ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Migrated(migrations) => {
                 migrations
                     .into_iter()
                     .for_each(|(stream, epoch, owner)| self.migrated(stream, epoch, owner));
-            }
-            ToGateway::Abandoned(streams) => self.release_unwanted(connection, streams),
-            ToGateway::Neighbours(_) => unreachable!("a connection looks at their locks"),
-            ToGateway::Copied { .. } | ToGateway::Heard { .. } => {
-                unreachable!("a connection takes the new id")
             }
             ToGateway::Grants(_) => unreachable!("a connection gives these to the keyring"),
             ToGateway::Gone(stream) => {
@@ -283,16 +257,15 @@ impl AnchorRouter {
         }
     }
 
-    /// Sends `request` on the first serving connection from `first` onward that `is_fit`.
+    /// Sends `request` on the first serving connection from `first` onward that has not been `asked`.
     pub(super) fn ask(
         &mut self,
         request: impl Fn(u64) -> FromGateway,
         first: usize,
-        is_fit: impl Fn(&Self, ConnectionId) -> bool,
+        asked: &[ConnectionId],
         answers: &Asker,
     ) -> Option<ConnectionId> {
-        let connection =
-            serving(&self.connections, first).find(|&connection| is_fit(self, connection))?;
+        let connection = serving(&self.connections, first).find(|it| !asked.contains(it))?;
         let request_id = self.next_request_id;
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));
@@ -316,53 +289,45 @@ impl AnchorRouter {
 
     /// Sends this gateway's report to every anchor that it has a link to.
     pub(super) fn publish(&mut self, report: &GatewayReport) {
-        self.send_to_all(|_| FromGateway::Publish(report.clone()));
-    }
-
-    pub(super) fn send_to_all(&mut self, mut message: impl FnMut(ConnectionId) -> FromGateway) {
-        for (index, connection) in self.connections.iter_mut().enumerate() {
-            if connection.outbox.is_some() {
-                connection.send(message(ConnectionId(index)));
-            }
+        for connection in self.connections.iter_mut().filter(|it| it.outbox.is_some()) {
+            connection.send(FromGateway::Publish(report.clone()));
         }
     }
 
-    /// Forgets the requests that no one waits for any more.
-    pub(super) fn sweep_requests(&mut self) {
+    /// Does what is due from time to time, and forgets the requests that no one waits for any more.
+    pub(super) fn sweep(&mut self) {
+        self.repair_gaps();
+        self.cancellations.sweep(&mut self.connections);
         self.unanswered.retain(|_, (_, answers)| !answers.is_closed());
         self.surveys.retain(|_, (_, reports)| !reports.is_closed());
     }
 
-    pub(super) fn send(&mut self, connection: ConnectionId, message: FromGateway) {
-        self.connections[connection.0].send(message);
+    /// Ends the stream of a client that `arrived` then, and has hung up.
+    pub(super) fn cancel(&mut self, stream: StreamId, arrived: Instant) {
+        self.cancellations.add(stream, arrived, &mut self.connections);
     }
 
-    /// Whether a client reads this stream, and would have it revived.
-    pub(super) fn would_revive(&self, stream: StreamId) -> bool {
-        self.follows.get(&stream).is_some_and(Follow::may_revive)
+    pub(super) fn is_cancelling(&self) -> bool {
+        self.cancellations.is_sending(&self.connections)
     }
 
     /// Adds a reader to a stream. It must later [`leave`](Self::leave).
     pub(super) fn follow(
         &mut self,
         stream: StreamId,
-        owner: AnchorId,
-        unresumable_since: Option<Instant>,
-        if_abandoned: IfAbandoned,
+        opened: &Opened,
     ) -> watch::Receiver<Transcript> {
         let follow = self.follows.entry(stream).or_insert_with(|| Follow {
             transcript: watch::Sender::default(),
             readers: 0,
-            unresumable_since,
-            if_abandoned,
-            owner,
+            key: opened.key,
+            owner: opened.owner,
             epoch: Epoch::default(),
             via: None,
             backup: Backup::default(),
             gap: false,
         });
         follow.readers += 1;
-        follow.if_abandoned = follow.if_abandoned.max(if_abandoned);
         follow.route(stream, &mut self.connections);
         follow.back_up(stream, &mut self.connections);
         let transcript = follow.transcript.subscribe();
@@ -379,18 +344,14 @@ impl AnchorRouter {
         let follow = self.follows.get_mut(&stream).expect("a follow lasts until it ends");
         follow.readers -= 1;
         if follow.readers == 0 {
-            let unresumable_since = follow.unresumable_since;
             self.unfollow(stream);
-            if let Some(arrived) = unresumable_since {
-                self.cancel(stream, arrived);
-            }
         }
     }
 
     /// Asks again for the tokens that each stream has missed. This runs on a timer: asking as soon
     /// as a gap is seen would repeat the request for every delivery that was already on its way.
     /// It also replaces backups that have ended.
-    pub(super) fn repair_gaps(&mut self) {
+    fn repair_gaps(&mut self) {
         for (&stream, follow) in &mut self.follows {
             if let (true, Some(connection)) = (follow.gap, follow.via) {
                 follow.ask(stream, connection, &mut self.connections);
@@ -422,28 +383,15 @@ impl AnchorRouter {
 
     /// Adds delivered tokens to their stream's transcript. They may come from any connection, since
     /// committed tokens are the same on every anchor.
-    fn deliver(&mut self, connection: ConnectionId, mut delivery: Delivery) {
+    fn deliver(&mut self, delivery: Delivery) {
         let stream = delivery.stream;
         let Some(follow) = self.follows.get_mut(&stream) else { return };
-        follow.if_abandoned.note_length(delivery.from + delivery.pieces.len());
-        let may_go_on =
-            |end: &mut End| *end == End::Abandoned && follow.if_abandoned != IfAbandoned::Fail;
-        let is_stopped = delivery.end.take_if(may_go_on).is_some();
-        if is_stopped && follow.via != Some(connection) {
-            follow.backup.lose(connection);
-        }
         let mut merge = Merge::Repeat;
         follow.transcript.send_if_modified(|transcript| {
             merge = transcript.add(delivery);
             matches!(merge, Merge::Grew | Merge::Ended)
         });
-        let is_stopped = is_stopped && follow.via == Some(connection);
-        if is_stopped && follow.may_revive() {
-            let from = follow.transcript.borrow().length();
-            self.connections[connection.0].send(FromGateway::Revive { stream, from });
-        }
         match merge {
-            Merge::Repeat | Merge::Grew if is_stopped && !follow.may_revive() => follow.gap = true,
             Merge::Repeat => {}
             Merge::Grew => follow.gap = false,
             Merge::Gap => follow.gap = true,
@@ -471,10 +419,6 @@ impl AnchorRouter {
 }
 
 impl Follow {
-    fn may_revive(&self) -> bool {
-        self.if_abandoned == IfAbandoned::Revive
-    }
-
     /// Follows the stream through a serving anchor, unless it already is or there is none. Returns
     /// whether it changed anchors.
     fn route(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) -> bool {
@@ -487,10 +431,10 @@ impl Follow {
         true
     }
 
-    /// A stream that had ended before it was followed is sent all at once, and needs no backup.
     fn back_up(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) {
-        if let Some(via) = self.via.filter(|_| self.may_revive()) {
-            self.backup.maintain((stream, self.transcript.borrow().length()), via, connections);
+        if let Some(via) = self.via {
+            let from = self.transcript.borrow().length();
+            self.backup.maintain((stream, from, self.key), via, connections);
         }
     }
 
@@ -512,18 +456,8 @@ impl Follow {
         connections: &mut [AnchorConnection],
     ) {
         let from = self.transcript.borrow().length();
-        connections[connection.0].send(FromGateway::Follow { stream, from });
+        connections[connection.0].send(FromGateway::Follow { stream, from, key: self.key });
         self.via = Some(connection);
         self.gap = false;
     }
-}
-
-/// The connections whose anchors are serving, starting at index `first` and wrapping around.
-pub(super) fn serving(
-    connections: &[AnchorConnection],
-    first: usize,
-) -> impl Iterator<Item = ConnectionId> {
-    let circle = (0..connections.len())
-        .map(move |step| (first % connections.len() + step) % connections.len());
-    circle.filter(|&index| connections[index].serving().is_some()).map(ConnectionId)
 }

@@ -11,10 +11,8 @@ use serde::Serialize;
 /// Why a reply will never be complete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
 pub(crate) enum StreamError {
-    #[error("this stream was cancelled or abandoned before it finished")]
+    #[error("this stream was cancelled before it finished")]
     Cancelled,
-    #[error("this stream was abandoned, and can go on only for a client that is still connected")]
-    Abandoned,
     #[error("every server that ran this request crashed, so it was ended; do not send it again")]
     Deadly,
     #[error("this stream has been erased")]
@@ -99,8 +97,7 @@ impl Transcript {
         let grows = pieces.len() > known.len();
         let agrees = known.iter().zip(&pieces).all(|(known, piece)| known.unpack() == *piece);
         let ends_in_time = match end {
-            // A replica that lags may not know yet that the stream has been revived.
-            None | Some(End::Abandoned) => true,
+            None => true,
             Some(End::Cancelled | End::Deadly | End::Finished(Finish::GrammarLimit, _)) => {
                 pieces.len() >= known.len()
             }
@@ -118,7 +115,6 @@ impl Transcript {
                 StreamError::of(finish).map_or(Ok((finish, drafts)), Err)
             }
             End::Cancelled => Err(StreamError::Cancelled),
-            End::Abandoned => Err(StreamError::Abandoned),
             End::Deadly => Err(StreamError::Deadly),
         }));
         match (*self.end, grows) {

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use protocol::serving::{End, FromGateway, ToGateway};
+use protocol::serving::{FromGateway, ToGateway};
 use protocol::{AnchorId, Epoch, Position, StreamId};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::rig::{FINISHED, Health, OWNER, Rig, tokens};
 
 fn backup(stream: StreamId, from: u32) -> FromGateway {
-    FromGateway::Backup { stream, from: Position(from) }
+    FromGateway::Backup { stream, from: Position(from), key: None }
 }
 
 #[tokio::test(start_paused = true)]
@@ -41,14 +41,4 @@ async fn a_backup_moves_when_it_fails_or_takes_over_and_ends_when_the_client_lea
     assert_eq!(rig.backups_heard().await, [(0, ended.clone()), (OWNER, backup(stream, 1))]);
     drop(response);
     assert_eq!(rig.backups_heard().await, [(OWNER, ended)]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_backup_that_found_its_stream_abandoned_is_asked_again() {
-    let mut rig = Rig::start().await;
-    let (stream, _response) = rig.stream(&[]).await;
-    rig.backups_heard().await;
-    rig.deliver(2, stream, 0, &["a"], Some(End::Abandoned));
-    sleep(Duration::from_millis(200)).await;
-    assert_eq!(rig.backups_heard().await, [(2, backup(stream, 1))]);
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use protocol::serving::{FromGateway, Refusal, ToGateway};
+use protocol::serving::FromGateway;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::rig::{Event, FINISHED, Health, Ledger, Rig, body};
+use crate::rig::{Event, FINISHED, Health, Ledger, Rig, body, opened};
 
 const CHAT: &str = "POST /v1/chat/completions";
 const KEY: (&str, &str) = ("idempotency-key", "three");
@@ -16,19 +16,15 @@ fn request(fields: Value) -> Value {
 }
 
 #[tokio::test(start_paused = true)]
-async fn choices_take_turns_whichever_is_faster_and_their_seeds_follow_the_firsts() {
+async fn choices_are_opened_together_and_take_turns_whichever_is_faster() {
     let mut rig = Rig::start().await;
     let response = rig.ask(&[], json!({"n": 2, "stream_options": {"include_usage": true}}));
-    let first = rig.admit().await;
-    let asked = rig.all_heard().await.into_iter().find_map(|(anchor, message)| match message {
-        FromGateway::Open { request_id, opening } => Some((anchor, request_id, opening)),
-        _ => None,
-    });
-    let (anchor, request_id, second) = asked.unwrap();
-    assert_eq!((second.chat.seed, second.choices), (Some(crate::rig::opened().seed + 1), 2));
-    rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(crate::rig::opened()) });
+    let asked = rig.hear_open().await;
+    let first = asked.opening.stream;
+    assert_eq!(asked.opening.choices, 2);
+    rig.answer(&asked, Ok(opened()));
     let mut response = response.await.unwrap();
-    rig.deliver(0, second.stream, 0, &["x", "y", "z"], FINISHED);
+    rig.deliver(0, first.choice(1), 0, &["x", "y", "z"], FINISHED);
     rig.all_heard().await;
     rig.deliver(0, first, 0, &["a"], FINISHED);
 
@@ -97,20 +93,20 @@ async fn a_gateway_with_few_connections_follows_every_choice_again_after_losing_
     }
 }
 
-/// Bug 570. A change of model between two choices erases the first.
 #[tokio::test(start_paused = true)]
-async fn a_request_with_no_key_is_told_to_try_again_if_its_first_choice_is_erased_meanwhile() {
-    for (headers, status) in [(&[][..], 503), (&[KEY][..], 410)] {
+async fn hanging_up_cancels_every_choice_even_before_they_are_known_to_have_opened() {
+    for is_answered in [true, false] {
         let mut rig = Rig::start().await;
-        let response = rig.ask(headers, json!({"n": 2}));
-        rig.admit().await;
-        let second =
-            rig.all_heard().await.into_iter().find_map(|(anchor, message)| match message {
-                FromGateway::Open { request_id, .. } => Some((anchor, request_id)),
-                _ => None,
-            });
-        let (anchor, request_id) = second.unwrap();
-        rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Erased) });
-        assert_eq!(response.await.unwrap().status, status);
+        let response = rig.ask(&[], json!({"n": 3}));
+        let asked = rig.hear_open().await;
+        response.abort();
+        if is_answered {
+            rig.answer(&asked, Ok(opened()));
+        }
+        sleep(Duration::from_secs(10)).await;
+        let heard = rig.all_heard().await;
+        for stream in asked.opening.stream.choices().take(3) {
+            assert!(heard.iter().any(|(_, it)| *it == FromGateway::Cancel(stream)));
+        }
     }
 }

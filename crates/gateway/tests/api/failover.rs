@@ -21,7 +21,7 @@ async fn a_follow_moves_within_400_ms_when_its_anchor_dies_or_hangs() {
 
         let (survivor, follow) = rig.hear().await;
         assert!(failed.elapsed() <= Duration::from_millis(limit_ms));
-        assert_eq!(follow, FromGateway::Follow { stream, from: Position(2) });
+        assert_eq!(follow, FromGateway::Follow { stream, from: Position(2), key: None });
         rig.deliver(survivor, stream, 2, &[b"\xa9"], FINISHED);
         assert_eq!(tokens(&response.events().await), [(1, "caf"), (2, ""), (3, "é")]);
     }
@@ -36,7 +36,7 @@ async fn a_follow_leaves_an_anchor_that_stops_serving_and_no_longer_believes_it(
     rig.set_serving(OWNER, false);
     let mut heard = rig.all_heard().await;
     heard.sort_by_key(|(anchor, _)| *anchor);
-    let follow = FromGateway::Follow { stream, from: Position(0) };
+    let follow = FromGateway::Follow { stream, from: Position(0), key: None };
     assert_eq!(heard, [(OWNER, FromGateway::Unfollow(stream)), (2, follow)]);
 
     rig.say(OWNER, ToGateway::Gone(stream));
@@ -52,7 +52,7 @@ async fn a_follow_goes_with_its_stream_to_a_new_owner_and_not_back_on_older_news
     rig.say(OWNER, ToGateway::Migrated(vec![(stream, Epoch(2), AnchorId(2))]));
     let mut heard = rig.all_heard().await;
     heard.sort_by_key(|(anchor, _)| *anchor);
-    let follow = FromGateway::Follow { stream, from: Position(0) };
+    let follow = FromGateway::Follow { stream, from: Position(0), key: None };
     assert_eq!(heard, [(OWNER, FromGateway::Unfollow(stream)), (2, follow)]);
     rig.say(2, ToGateway::Migrated(vec![(stream, Epoch(1), AnchorId(0))]));
     assert_eq!(rig.all_heard().await, []);
@@ -68,7 +68,10 @@ async fn repeats_are_dropped_and_a_gap_is_asked_for_again_once() {
     rig.deliver(OWNER, stream, 4, &["e"], None);
     rig.deliver(OWNER, stream, 5, &["f"], FINISHED);
 
-    assert_eq!(rig.hear().await, (OWNER, FromGateway::Follow { stream, from: Position(3) }));
+    assert_eq!(
+        rig.hear().await,
+        (OWNER, FromGateway::Follow { stream, from: Position(3), key: None })
+    );
     assert_eq!(rig.all_heard().await, []);
     rig.deliver(OWNER, stream, 3, &["d", "e", "f"], FINISHED);
     let events = response.events().await;
@@ -87,7 +90,7 @@ async fn a_running_stream_waits_through_a_long_outage_with_keep_alives() {
 
     let revived = Instant::now();
     rig.set_health(2, Health::Up);
-    assert_eq!(rig.hear().await, (2, FromGateway::Follow { stream, from: Position(1) }));
+    assert_eq!(rig.hear().await, (2, FromGateway::Follow { stream, from: Position(1), key: None }));
     assert!(revived.elapsed() < Duration::from_millis(200));
     assert_eq!(rig.get("/health").await.status, 200);
     rig.deliver(2, stream, 1, &["b"], FINISHED);

@@ -57,7 +57,7 @@ async fn status(headers: &[(String, Vec<u8>)], body: &[u8]) -> u16 {
             read = client.read_buf(&mut response) => if read.unwrap() == 0 { break },
             (anchor, said) = rig.hear() => match said {
                 FromGateway::Open { request_id, .. } => {
-                    rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(opened()) });
+                    rig.say(anchor, ToGateway::Opened { request_id, outcome: Ok(vec![opened()]) });
                 }
                 FromGateway::Follow { stream, .. } => rig.deliver(anchor, stream, 0, &["a"], FINISHED),
                 _ => {}

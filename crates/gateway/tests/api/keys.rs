@@ -54,7 +54,7 @@ async fn the_ledger_is_told_who_erases_a_stream_and_may_refuse_the_key() {
     let mut rig = Rig::start().await;
     let response = rig.send("DELETE /v1/chat/completions", &[("idempotency-key", "1")], vec![]);
     let (anchor, FromGateway::Act { request_id, caller, .. }) = rig.hear().await else { panic!() };
-    assert_eq!(caller, Some(api_key("key").caller()));
+    assert_eq!(caller, api_key("key").caller());
     rig.say(anchor, ToGateway::Answer { request_id, outcome: Err(Refusal::Revoked) });
     assert_eq!(response.await.unwrap().status, 401);
 }

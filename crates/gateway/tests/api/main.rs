@@ -2,8 +2,6 @@
 //!
 //! The network is in memory and the clock is tokio's paused one, so the times here are exact.
 
-mod abandonment;
-mod acknowledgements;
 mod backups;
 mod choices;
 mod clients;
@@ -24,7 +22,7 @@ mod requests;
 mod responses;
 mod resume_quotas;
 mod resuming;
-mod revival;
 mod rig;
+mod sealing;
 mod threads;
 mod tools;

@@ -21,7 +21,7 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
         for (anchor, cluster, generation) in changes {
             rig.say(anchor, serving(anchor, cluster, generation));
         }
-        let follow = (2, FromGateway::Follow { stream, from: Position(0) });
+        let follow = (2, FromGateway::Follow { stream, from: Position(0), key: None });
         assert!(rig.all_heard().await.contains(&follow));
         rig.deliver(OWNER, stream, 0, &["theirs"], FINISHED);
         settle().await;
@@ -43,7 +43,7 @@ async fn when_the_ledger_has_split_the_side_that_serves_is_followed() {
     rig.all_heard().await;
     rig.say(2, status(2, 1, Some(Awaited::Choice(vec![AnchorId(0), AnchorId(1)]))));
     let heard = rig.all_heard().await;
-    let follow = FromGateway::Follow { stream, from: Position(0) };
+    let follow = FromGateway::Follow { stream, from: Position(0), key: None };
     let (anchor, _) = heard.iter().find(|(_, message)| *message == follow).expect("it is followed");
     rig.deliver(*anchor, stream, 0, &["kept"], FINISHED);
     assert_eq!(tokens(&response.events().await), [(1, "kept")]);
@@ -60,7 +60,9 @@ async fn a_removed_anchor_that_serves_again_from_an_old_disk_is_not_believed() {
     rig.say(2, listing(&[0, OWNER, 2]));
     rig.say(2, listing(&[2]));
     assert!(
-        rig.all_heard().await.contains(&(2, FromGateway::Follow { stream, from: Position(0) }))
+        rig.all_heard()
+            .await
+            .contains(&(2, FromGateway::Follow { stream, from: Position(0), key: None }))
     );
 
     rig.set_serving(OWNER, true);

@@ -158,18 +158,18 @@ async fn of_a_crowd_that_resumes_many_long_choices_at_once_some_are_served() {
     };
     let served = answers.into_iter().flatten().filter(|answer| answer.status == 200).count();
     assert!((8..16).contains(&served), "{served} were served");
-    assert_eq!(opens, 48 + 15 * served, "a resume was refused after it had paid for a choice");
+    assert_eq!(opens, 48, "each resume finds all its choices at once");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_keys_further_choices_take_turns_at_the_ledger() {
+async fn further_choices_make_no_further_requests_to_the_ledger() {
     let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
     let clients: Vec<_> = (0..20).map(|_| rig.ask(&[], json!({"n": 16}))).collect();
     while let heard = rig.all_heard().await
         && !heard.is_empty()
     {
         let opens = heard.iter().filter(|it| matches!(it.1, FromGateway::Open { .. })).count();
-        assert!(opens <= clients.len() + 16, "{opens} streams were asked for at once");
+        assert!(opens <= clients.len(), "{opens} streams were asked for at once");
         heard.into_iter().for_each(|(anchor, message)| ledger.handle(&rig, anchor, message));
     }
     assert_eq!(ledger.streams.len(), 20 * 16);

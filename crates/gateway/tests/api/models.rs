@@ -40,8 +40,8 @@ async fn a_request_for_any_model_that_waits_through_a_change_names_the_new_one()
     settle().await;
     rig.say(OWNER, ToGateway::Status(Status { model: "newer".into(), ..status(OWNER, true) }));
     let (_, FromGateway::Open { request_id, opening }) = rig.hear().await else { panic!() };
-    let outcome = Ok(Opened { model: "newer".into(), ..opened() });
-    rig.say(OWNER, ToGateway::Answer { request_id, outcome });
+    let outcome = Ok(vec![Opened { model: "newer".into(), ..opened() }]);
+    rig.say(OWNER, ToGateway::Opened { request_id, outcome });
     rig.hear().await;
     rig.deliver(OWNER, opening.stream, 0, &["Hello"], FINISHED);
     assert_eq!(response.await.unwrap().json().await["model"], "newer");

@@ -118,6 +118,7 @@ impl SpecChecker {
             ("post", "/v1/responses/{id}/cancel"),
             ("get", "/v1/responses/{id}?stream=true"),
             ("delete", "/v1/responses/{id}"),
+            ("delete", "/v1/responses"),
             ("delete", "/v1/chat/completions"),
             ("delete", "/v1/completions"),
         ] {

@@ -49,7 +49,7 @@ async fn a_new_request_waits_out_an_election() {
     assert_eq!(rig.all_heard().await, []);
     rig.set_serving(2, true);
     let stream = rig.admit().await;
-    assert_eq!(rig.hear().await, (2, FromGateway::Follow { stream, from: Position(0) }));
+    assert_eq!(rig.hear().await, (2, FromGateway::Follow { stream, from: Position(0), key: None }));
     assert_eq!(response.await.unwrap().status, 200);
 }
 
@@ -119,7 +119,7 @@ async fn a_request_outlasts_a_short_stall_that_breaks_every_link() {
     // The anchors may yet hear what was sent on the broken links.
     while !response.is_finished() {
         if let (anchor, FromGateway::Open { request_id, .. }) = rig.hear().await {
-            rig.say(anchor, ToGateway::Answer { request_id, outcome: Ok(opened()) });
+            rig.say(anchor, ToGateway::Opened { request_id, outcome: Ok(vec![opened()]) });
             settle().await;
         }
     }
@@ -137,18 +137,18 @@ async fn a_stream_that_the_ledger_found_deadly_ends_with_an_error_that_clients_d
 }
 
 #[tokio::test(start_paused = true)]
-async fn health_fails_while_no_anchor_has_room_for_a_new_request() {
+async fn health_for_new_requests_fails_while_no_anchor_has_room_for_one() {
     let rig = Rig::start().await;
     for (anchor, health) in [(0, 200), (1, 200), (2, 503)] {
         rig.say(anchor, ToGateway::Status(Status { full: true, ..status(anchor, true) }));
         settle().await;
-        assert_eq!(rig.get("/health").await.status, health);
+        assert_eq!(rig.get("/health?for=new").await.status, health);
     }
+    assert_eq!(rig.get("/health?for=old").await.error_param().await, (400, json!("for")));
 }
 
-/// Bug 582. The anchors are full, or are waiting to change their model.
+/// The anchors are full, or are waiting to change their model.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a load balancer would drop this gateway")]
 async fn a_gateway_that_can_still_resume_streams_passes_a_load_balancers_check() {
     let rig = Rig::start().await;
     for anchor in 0..3 {
@@ -156,4 +156,9 @@ async fn a_gateway_that_can_still_resume_streams_passes_a_load_balancers_check()
     }
     settle().await;
     assert_eq!(rig.get("/health").await.status, 200, "a load balancer would drop this gateway");
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    settle().await;
+    for path in ["/health", "/health?for=new"] {
+        assert_eq!(rig.get(path).await.json().await["error"]["code"], "service_unavailable");
+    }
 }

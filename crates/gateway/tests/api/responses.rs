@@ -2,10 +2,10 @@
 
 use model::Finish;
 use protocol::Privacy;
-use protocol::serving::{DraftCounts, End, FromGateway, StreamAction};
+use protocol::serving::{DraftCounts, End};
 use serde_json::{Value, json};
 
-use crate::rig::{Event, FINISHED, Ledger, Response, Rig, opened};
+use crate::rig::{Event, FINISHED, Ledger, Response, Rig};
 
 const CREATE: &str = "POST /v1/responses";
 /// Tokens that split one character, and a stop string whose start is held back before it is
@@ -162,7 +162,7 @@ async fn repeats_of_an_idempotency_key_make_one_response() {
     let mut ledger = Ledger::new(&["a"], FINISHED);
     let mut responses = Vec::new();
     for seed in 0..2 {
-        let mut rig = Rig::with(|settings| settings.seed = seed).await;
+        let mut rig = Rig::with(|settings| settings.seed = Some(seed)).await;
         let (key, body) = ([("idempotency-key", "once")], request(json!({"background": true})));
         responses.push(ledger.call(&mut rig, CREATE, &key, &body).await.json().await);
     }
@@ -171,44 +171,18 @@ async fn repeats_of_an_idempotency_key_make_one_response() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_response_that_is_not_to_be_stored_is_erased_once_it_has_been_sent() {
-    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
-    for stream in [false, true] {
-        let response =
-            create(&mut ledger, &mut rig, json!({"store": false, "stream": stream})).await;
-        assert_eq!((response.status, ledger.streams.len()), (200, 0));
+async fn a_response_is_erased_by_its_idempotency_key_whether_or_not_it_is_stored() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], None), Rig::start().await);
+    for (store, key) in [(true, "stored"), (false, "sealed")] {
+        let (key, erase) = (("idempotency-key", key), "DELETE /v1/responses");
+        let body = request(json!({"store": store, "stream": true}));
+        drop(ledger.call(&mut rig, CREATE, &[key], &body).await);
+        let other = [key, ("authorization", "Bearer other-key")];
+        for (headers, status, left) in [(&[][..], 400, 1), (&other, 204, 1), (&[key], 204, 0)] {
+            let answer = ledger.call(&mut rig, erase, headers, &Value::Null).await;
+            assert_eq!((answer.status, ledger.streams.len()), (status, left));
+        }
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_unstored_response_with_a_key_outlives_its_connection_until_it_has_been_sent() {
-    let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], None), Rig::start().await);
-    let key = [("idempotency-key", "once")];
-    let body = request(json!({"store": false, "stream": true}));
-    drop(ledger.call(&mut rig, CREATE, &key, &body).await);
-    ledger.settle(&mut rig).await;
-    assert_eq!(ledger.streams.len(), 1);
-
-    ledger.streams.values_mut().for_each(|(_, end)| *end = FINISHED);
-    let events = ledger.call(&mut rig, CREATE, &key, &body).await.events().await;
-    assert_eq!(events[events.len() - 2].json()["type"], "response.completed");
-    ledger.settle(&mut rig).await;
-    assert!(ledger.streams.is_empty());
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_unstored_response_is_erased_though_its_client_left_before_it_opened() {
-    let mut rig = Rig::start().await;
-    let body = request(json!({"store": false})).to_string().into_bytes();
-    let response = rig.send(CREATE, &[], body);
-    let asked = rig.hear_open().await;
-    response.abort();
-    assert_eq!(rig.all_heard().await, []);
-    rig.answer(&asked, Ok(opened()));
-    let erases = |(_, message): &(usize, FromGateway)| {
-        matches!(message, FromGateway::Act { action: StreamAction::Erase, .. })
-    };
-    assert!(rig.all_heard().await.iter().any(erases));
 }
 
 #[tokio::test(start_paused = true)]
@@ -237,43 +211,27 @@ async fn what_cannot_be_honoured_is_refused_by_name() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repeat_is_answered_even_after_the_response_that_it_continues_has_been_deleted() {
-    let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
-    let (create, key) = ("POST /v1/responses", [("idempotency-key", "second turn")]);
-    let mut request = json!({"model": "default", "input": "Hello"});
-    let first = ledger.call(&mut rig, create, &[], &request).await.json().await;
-    request["previous_response_id"] = first["id"].clone();
-    let second = ledger.call(&mut rig, create, &key, &request).await.json().await;
-    let delete = format!("DELETE /v1/responses/{}", first["id"].as_str().unwrap());
-    assert_eq!(ledger.call(&mut rig, &delete, &[], &Value::Null).await.status, 200);
+    for store in [true, false] {
+        let (mut ledger, mut rig) = (Ledger::new(&["a", "b"], FINISHED), Rig::start().await);
+        let (create, key) = ("POST /v1/responses", [("idempotency-key", "second turn")]);
+        let mut request = json!({"model": "default", "input": "Hello"});
+        let first = ledger.call(&mut rig, create, &[], &request).await.json().await;
+        (request["previous_response_id"], request["store"]) = (first["id"].clone(), store.into());
+        let second = ledger.call(&mut rig, create, &key, &request).await.json().await;
+        let delete = format!("DELETE /v1/responses/{}", first["id"].as_str().unwrap());
+        assert_eq!(ledger.call(&mut rig, &delete, &[], &Value::Null).await.status, 200);
 
-    assert_eq!(ledger.call(&mut rig, create, &key, &request).await.json().await, second);
-    let new_key = [("idempotency-key", "third turn")];
-    assert_eq!(ledger.call(&mut rig, create, &new_key, &request).await.status, 400);
-    request["input"] = "Goodbye".into();
-    assert_eq!(ledger.call(&mut rig, create, &key, &request).await.status, 422);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_unstored_response_with_a_key_is_kept_if_its_connection_breaks_while_its_end_is_sent() {
-    for stream in [false, true] {
-        // The end of the answer holds the whole text, which is more than a connection buffers.
-        let (mut ledger, mut rig) =
-            (Ledger::new(&["a".repeat(500_000)], FINISHED), Rig::start().await);
-        let key = [("idempotency-key", "once")];
-        let body = request(json!({"store": false, "stream": stream}));
-        drop(ledger.call(&mut rig, CREATE, &key, &body).await);
-        ledger.settle(&mut rig).await;
-        assert_eq!(ledger.streams.len(), 1);
-
-        let mut repeat = ledger.call(&mut rig, CREATE, &key, &body).await;
-        while repeat.chunk().await.is_ok() {}
-        ledger.settle(&mut rig).await;
-        assert!(ledger.streams.is_empty());
+        assert_eq!(ledger.call(&mut rig, create, &key, &request).await.json().await, second);
+        let new_key = [("idempotency-key", "third turn")];
+        assert_eq!(ledger.call(&mut rig, create, &new_key, &request).await.status, 400);
+        request["input"] = "Goodbye".into();
+        assert_eq!(ledger.call(&mut rig, create, &key, &request).await.status, 422);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_turn_can_be_repeated_after_the_response_that_it_continues_has_been_revived() {
+async fn a_turn_can_be_repeated_although_the_conversation_that_it_continues_now_reads_differently()
+{
     let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
     let first = create(&mut ledger, &mut rig, json!({})).await.json().await;
     let key = [("idempotency-key", "second turn")];

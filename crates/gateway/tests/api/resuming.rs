@@ -12,7 +12,7 @@ const KEY: (&str, &str) = ("idempotency-key", "first");
 /// What a client that has seen `seen` tokens gets from a fresh gateway, fed `batch` at a time.
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn resume(pieces: &[Vec<u8>], stop: &str, seen: usize, batch: usize) -> Vec<Event> {
-    let mut rig = Rig::with(|settings| settings.seed = seen as u64).await;
+    let mut rig = Rig::with(|settings| settings.seed = Some(seen as u64)).await;
     let headers = [KEY, ("last-event-id", &seen.to_string())];
     let fields = json!({"stop": stop, "stream_options": {"include_usage": true}});
     let (stream, response) = rig.open(&headers, fields).await;
@@ -61,7 +61,7 @@ fn a_resume_far_into_a_long_reply_misses_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_key_names_one_stream_on_every_gateway_and_only_for_its_caller() {
     async fn id(seed: u64, headers: &[(&'static str, &str)]) -> StreamId {
-        Rig::with(|settings| settings.seed = seed).await.stream(headers).await.0
+        Rig::with(|settings| settings.seed = Some(seed)).await.stream(headers).await.0
     }
     let stream = id(1, &[KEY]).await;
     assert_eq!(stream, id(2, &[KEY]).await);

@@ -25,9 +25,8 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::client::{Event, Response, tokens};
 pub(crate) use self::ledger::Ledger;
-pub(crate) use self::network::{Health, Memory, Path};
+pub(crate) use self::network::{Health, Memory};
 
-pub(crate) const GRACE: Duration = Duration::from_secs(1);
 pub(crate) const FINISHED: Option<End> = {
     let mut passes_by_accepted = [0; _];
     (passes_by_accepted[0], passes_by_accepted[1]) = (1, 1);
@@ -155,7 +154,10 @@ impl Rig {
     ) -> (StreamId, JoinHandle<Response>) {
         let response = self.ask(headers, fields);
         let stream = self.admit().await;
-        assert_eq!(self.hear().await, (OWNER, FromGateway::Follow { stream, from: Position(0) }));
+        assert_eq!(
+            self.hear().await,
+            (OWNER, FromGateway::Follow { stream, from: Position(0), key: None })
+        );
         (stream, response)
     }
 
@@ -203,8 +205,10 @@ impl Rig {
         asked.opening.stream
     }
 
+    /// Gives the same answer for every choice.
     pub(crate) fn answer(&self, asked: &Asked, outcome: Result<Opened, Refusal>) {
-        self.say(asked.anchor, ToGateway::Answer { request_id: asked.request_id, outcome });
+        let outcome = outcome.map(|opened| vec![opened; asked.opening.choices.into()]);
+        self.say(asked.anchor, ToGateway::Opened { request_id: asked.request_id, outcome });
     }
 
     /// Delivers one token for each of `texts`. A token's id is its position.
@@ -259,11 +263,11 @@ pub(crate) fn opened() -> Opened {
         created: 1234,
         committed: Position(1000),
         ended: false,
-        abandoned: false,
-        held_by_asker: false,
         privacy: Default::default(),
         format: Default::default(),
         label: Default::default(),
+        sealed: false,
+        key: None,
     }
 }
 
@@ -286,7 +290,6 @@ pub(crate) fn status(anchor: usize, serving: bool) -> Status {
     Status {
         anchor,
         boot_id: anchor.0.into(),
-        grace: GRACE,
         model,
         serving,
         full: false,
@@ -307,7 +310,6 @@ async fn play_anchor(
     loop {
         let (mut sender, mut receiver) = incoming.next().await.1.split();
         sender.send(&ToGateway::Status(status(anchor, true))).await.ok();
-        let mut is_greeted = false;
         loop {
             tokio::select! {
                 Some(message) = script.recv() => drop(sender.send(&message).await),
@@ -318,8 +320,7 @@ async fn play_anchor(
                     Ok(message @ (FromGateway::Backup { .. } | FromGateway::EndBackup(_))) => {
                         backed_up.send((anchor, message)).ok();
                     }
-                    Ok(FromGateway::Acknowledge { .. } | FromGateway::Ticks(_)) => {}
-                    Ok(FromGateway::Hello { .. }) if !is_greeted => is_greeted = true,
+                    Ok(FromGateway::Acknowledge { .. }) => {}
                     Ok(message) => _ = received.send((anchor, message)),
                     Err(_) => break,
                 },

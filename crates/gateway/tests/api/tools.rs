@@ -35,7 +35,8 @@ async fn respond(ledger: &mut Ledger, headers: &[(&'static str, &str)], mut body
     body["model"] = "default".into();
     // No two gateways share a seed.
     static SEEDS: AtomicU64 = AtomicU64::new(0);
-    let mut rig = Rig::with(|settings| settings.seed = SEEDS.fetch_add(1, Ordering::Relaxed)).await;
+    let mut rig =
+        Rig::with(|settings| settings.seed = Some(SEEDS.fetch_add(1, Ordering::Relaxed))).await;
     ledger.call(&mut rig, RESPONSES, headers, &body).await.json().await
 }
 

@@ -3,17 +3,15 @@
 use std::collections::VecDeque;
 
 use protocol::integrity::Checked;
-use protocol::serving::OpenStream;
 use protocol::{Position, StreamId};
 
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::openai::headers::LAST_EVENT_ID;
 use crate::openai::memory_estimate::pay_for;
-use crate::openai::open::{WhichChoice, open, opening};
+use crate::openai::open::{open, opening};
 use crate::openai::request::ChatRequest;
 use crate::state::Gateway;
-use crate::upstream::{Finished, Opening, Reading, Reply, Step, StreamError};
+use crate::upstream::{Finished, Reading, Reply, Step, StreamError};
 
 /// Reads the choices a token at a time and by turns, so that events come in the same order at every
 /// reading, whichever anchors were faster.
@@ -51,8 +49,7 @@ pub(super) enum Next {
     End(Result<(), StreamError>),
 }
 
-/// Opens or finds the stream of every choice. The first is opened before the others, because it
-/// fixes their seeds and they can share its prefill.
+/// Opens or finds the stream of every choice.
 pub(super) async fn open_all(
     gateway: &Gateway,
     caller: &Caller,
@@ -67,40 +64,13 @@ pub(super) async fn open_all(
     }
     let (mut opening, objection) = opening(caller, request, stream, reading.repeatable)?;
     opening.resuming |= seen > Position(0);
-    pay_for(&caller.permit, &opening, choices, whole_copies)?;
-    if choices == 1 {
-        let only = open(gateway, caller, opening, names, reading, WhichChoice::ONLY).await;
-        return Ok(vec![only.map_err(|error| objection.explain(error))?]);
+    if choices > 1 {
+        // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
+        // request.
+        (opening.choices, opening.label) = (choices, vec![choices].into());
     }
-    // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
-    // request.
-    opening.label = vec![choices].into();
-    opening.choices = choices;
-    // The client's `seen` counts the tokens of all choices together, so read each choice from its
-    // start, and skip events later.
-    let reading = Reading { seen: Position(0), ..reading };
-    let _opening = Opening::new(gateway.upstream.clone(), stream);
-    let first =
-        open(gateway, caller, opening.clone(), names, reading, WhichChoice::First { of: choices })
-            .await
-            .map_err(|error| objection.explain(error))?;
-    let (opening, seed, prepaid) = (&opening, first.opened.seed, first.opened.committed);
-    let others = (1..choices).map(|index| async move {
-        let turn = caller.permit.turn_at_ledger().await?;
-        let mut other = OpenStream { stream: stream.choice(index), ..opening.clone() };
-        other.chat.seed = Some(seed.wrapping_add(index.into()));
-        open(gateway, caller, other, names, reading, WhichChoice::Later { turn, prepaid }).await
-    });
-    let others = futures::future::try_join_all(others).await?;
-    let replies: Vec<_> = [first].into_iter().chain(others).collect();
-    let committed: u32 = replies.iter().map(|reply| reply.opened.committed.0).sum();
-    if seen.0 > committed {
-        return Err(ApiError::invalid(
-            LAST_EVENT_ID,
-            format!("these choices have only {committed} tokens so far"),
-        ));
-    }
-    Ok(replies)
+    pay_for(&caller.permit, &opening, whole_copies)?;
+    open(gateway, caller, opening, names, reading).await.map_err(|error| objection.explain(error))
 }
 
 impl Choices {

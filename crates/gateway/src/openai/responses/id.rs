@@ -20,8 +20,11 @@ impl ResponseId {
         caller: CallerId,
         idempotency_key: Option<&[u8]>,
     ) -> Self {
-        let keyed = |key| stream_id("draftmesh response name", caller.0, key);
-        Self(idempotency_key.map_or_else(|| upstream.fresh_id(), keyed).0)
+        idempotency_key.map_or_else(|| Self(upstream.fresh_id().0), |key| Self::keyed(caller, key))
+    }
+
+    pub(super) fn keyed(caller: CallerId, idempotency_key: &[u8]) -> Self {
+        Self(stream_id("draftmesh response name", caller.0, idempotency_key).0)
     }
 
     pub(super) fn parse(id: &str) -> Option<Self> {

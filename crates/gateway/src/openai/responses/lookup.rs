@@ -7,9 +7,8 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use protocol::serving::{Opened, Refusal, StreamAction};
+use protocol::serving::{Opened, Refusal, SealKey, StreamAction};
 use protocol::{CallerId, StreamId};
-use tokio::time::Instant;
 
 use super::events::{ResponseEvents, whole_copies};
 use super::id::ResponseId;
@@ -23,7 +22,7 @@ use crate::openai::headers::stream_headers;
 use crate::openai::memory_estimate::{self, ReplySize};
 use crate::openai::sse::EventSource;
 use crate::state::Gateway;
-use crate::upstream::{Opening, Reply, StreamError};
+use crate::upstream::{Reply, StreamError};
 
 /// The response that a request's path names, for one caller. It may not exist: the ledger has not
 /// been asked yet.
@@ -61,45 +60,30 @@ impl StoredResponse {
         }
     }
 
+    /// A response that is not stored is not found, whether or not it is still running.
     pub(super) async fn act(&self, action: StreamAction) -> Result<ResponseHead, ApiError> {
-        self.head(action).await?.filter(|head| head.label.store).ok_or_else(not_found)
-    }
-
-    /// Finds the response for a client that will read it to its end.
-    pub(super) async fn hold(&self) -> Result<(ResponseHead, Opening), ApiError> {
-        let opening = self.opening();
-        Ok((self.act(self.gateway.upstream.hold(None)).await?, opening))
-    }
-
-    /// Must be kept until there is a reader. The waits before that can outlast a short grace.
-    fn opening(&self) -> Opening {
-        Opening::new(self.gateway.upstream.clone(), self.stream)
+        let opened = self.fetch(action, None).await?.ok_or_else(not_found)?;
+        self.head(opened)?.filter(|head| head.label.store).ok_or_else(not_found)
     }
 
     /// The response and a reader of it, if it exists, for a request that repeats its idempotency key.
     pub(super) async fn repeat(
         &self,
         request: &StoredSettings,
+        seal: Option<SealKey>,
         model: Option<String>,
         streamed: bool,
     ) -> Result<Option<(Reply, ResponseHead)>, ApiError> {
-        let (_opening, arrived) = (self.opening(), Instant::now());
-        let reader = (!request.store).then(|| self.gateway.upstream.fresh_reader());
-        let Some(head) = self.head(self.gateway.upstream.hold(reader)).await? else {
-            return Ok(None);
+        let Some(opened) = self.fetch(StreamAction::Find, seal).await? else { return Ok(None) };
+        let is_same = |head: &ResponseHead| {
+            head.label.digest == request.digest && model.is_none_or(|it| it == head.opened.model)
         };
-        if head.label.digest != request.digest || model.is_some_and(|it| it != head.opened.model) {
-            return Err(Refusal::Conflict.into());
-        }
-        let mut reply = self.reread(&head, whole_copies(streamed)).await?;
-        if !head.label.store {
-            reply.erase_afterwards(reader, arrived);
-        }
-        Ok(Some((reply, head)))
+        let head = self.head(opened)?.filter(is_same).ok_or(Refusal::Conflict)?;
+        Ok(Some((self.reread(&head, whole_copies(streamed)).await?, head)))
     }
 
-    async fn head(&self, action: StreamAction) -> Result<Option<ResponseHead>, ApiError> {
-        let Some(opened) = self.fetch(action).await? else { return Ok(None) };
+    /// `None` if the label is withheld, as a sealed response's is from anyone who lacks its key.
+    fn head(&self, opened: Opened) -> Result<Option<ResponseHead>, ApiError> {
         let Ok(label) = protocol::decode::<StoredSettings>(&opened.label) else { return Ok(None) };
         self.permit.reserve_memory(
             memory::for_json(&opened.label) + memory_estimate::overhead(&label.input),
@@ -109,13 +93,17 @@ impl StoredResponse {
 
     /// Fetches the stored response in a task of its own, so that a client that hangs up is still
     /// charged for what the anchor sends.
-    async fn fetch(&self, action: StreamAction) -> Result<Option<Opened>, ApiError> {
+    async fn fetch(
+        &self,
+        action: StreamAction,
+        seal: Option<SealKey>,
+    ) -> Result<Option<Opened>, ApiError> {
         let turn = self.permit.turn_at_ledger().await?;
         let (gateway, permit, stream) = (self.gateway.clone(), self.permit.clone(), self.stream);
-        let caller = Some(self.caller);
+        let caller = self.caller;
         let task = tokio::spawn(async move {
             let _turn = turn;
-            let opened = match gateway.upstream.act(stream, action, caller).await {
+            let opened = match gateway.upstream.act(stream, action, caller, seal).await {
                 Err(Refusal::Erased) => return Ok(None),
                 outcome => outcome?,
             };
@@ -125,7 +113,7 @@ impl StoredResponse {
     }
 
     pub(super) async fn erase(&self) -> Result<(), ApiError> {
-        Ok(self.gateway.upstream.erase(self.stream, Some(self.caller)).await?)
+        Ok(self.gateway.upstream.erase(self.stream, self.caller).await?)
     }
 
     /// A reader from the first token, for an answer that holds the reply `whole_copies` times.

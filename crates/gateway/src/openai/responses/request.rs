@@ -43,10 +43,10 @@ pub(crate) struct ResponseParams {
     include: Vec<String>,
     #[schema(maximum = 20)]
     top_logprobs: Option<u8>,
-    /// Run to the end whether or not anyone reads.
+    /// Run to the end even if the client hangs up.
     #[serde(default)]
     background: bool,
-    /// If false, the response is erased once it has been sent.
+    /// If false, the response cannot be fetched, and only a repeat of this request can read it.
     #[schema(default = true)]
     store: Option<bool>,
     /// Repeated in the response.

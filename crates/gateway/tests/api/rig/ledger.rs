@@ -6,7 +6,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use model::ReplyFormat;
 use protocol::serving::{
-    End, FromGateway, OpenStream, Opened, PieceLogprobs, Refusal, Sent, StreamAction, ToGateway,
+    End, FromGateway, OpenStream, Opened, PieceLogprobs, Refusal, SealKey, StreamAction, ToGateway,
 };
 use protocol::{Position, Privacy, StreamId};
 use serde_json::Value;
@@ -30,14 +30,27 @@ pub(crate) struct Ledger {
     pub(crate) latest: Option<OpenStream>,
     /// The privacy level that was applied to each stream.
     pub(crate) applied: BTreeMap<StreamId, Privacy>,
+    /// The key of each stream that is not stored.
+    pub(crate) seals: BTreeMap<StreamId, SealKey>,
     followers: BTreeMap<StreamId, usize>,
 }
 
 impl Ledger {
     pub(crate) fn new(texts: &[impl AsRef<[u8]>], end: Option<End>) -> Self {
         let texts = texts.iter().map(|text| text.as_ref().to_vec()).collect();
-        let (streams, format, latest, applied, followers) = Default::default();
-        Self { texts, end, batch: 2, refusal: None, streams, format, latest, applied, followers }
+        let (streams, format, latest, applied, seals, followers) = Default::default();
+        Self {
+            texts,
+            end,
+            batch: 2,
+            refusal: None,
+            streams,
+            format,
+            latest,
+            applied,
+            seals,
+            followers,
+        }
     }
 
     /// Sends a request, and plays the anchors until the gateway has nothing more to do.
@@ -71,31 +84,23 @@ impl Ledger {
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
             FromGateway::Grants(_) | FromGateway::CatchUp { .. } => {}
-            FromGateway::Hello { .. } | FromGateway::Release(_) | FromGateway::Exited(_) => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
-            FromGateway::Acknowledge { .. } | FromGateway::Ticks(_) => {}
+            FromGateway::Acknowledge { .. } => {}
             FromGateway::Open { request_id, opening } => {
-                let starts = !opening.resuming && !self.streams.contains_key(&opening.stream);
-                if starts {
-                    self.latest = Some(opening.clone());
-                    self.applied.insert(opening.stream, opening.privacy);
-                    self.streams.insert(opening.stream, (opening.label.clone(), self.end));
-                }
-                let mut outcome = self.describe(opening.stream);
-                if outcome.is_ok() && self.streams[&opening.stream].0 != opening.label {
-                    outcome = Err(Refusal::Conflict);
-                }
-                if let (true, Ok(opened)) = (starts, &mut outcome) {
-                    opened.committed = Position(0);
-                }
+                let streams = opening.stream.choices().take(opening.choices.into());
+                let outcome = streams.map(|stream| self.open(stream, &opening)).collect();
+                rig.say(anchor, ToGateway::Opened { request_id, outcome });
+            }
+            FromGateway::Act { request_id, stream, action, seal, .. } => {
+                self.run(rig, stream, action);
+                let outcome = self.describe(stream, seal);
                 rig.say(anchor, ToGateway::Answer { request_id, outcome });
             }
-            FromGateway::Act { request_id, stream, action, .. } => {
-                self.run(rig, stream, action);
-                rig.say(anchor, ToGateway::Answer { request_id, outcome: self.describe(stream) });
-            }
             FromGateway::Cancel(stream) => self.run(rig, stream, StreamAction::Cancel),
-            FromGateway::Follow { stream, .. } | FromGateway::Revive { stream, .. } => {
+            FromGateway::Follow { stream, key, .. } if key.as_ref() != self.seals.get(&stream) => {
+                rig.say(anchor, ToGateway::Gone(stream));
+            }
+            FromGateway::Follow { stream, .. } => {
                 self.followers.insert(stream, anchor);
                 self.deliver(rig, stream);
             }
@@ -115,10 +120,25 @@ impl Ledger {
         }
     }
 
+    fn open(&mut self, stream: StreamId, opening: &OpenStream) -> Result<Opened, Refusal> {
+        let starts = !opening.resuming && !self.streams.contains_key(&stream);
+        if starts {
+            self.latest = Some(opening.clone());
+            self.applied.insert(stream, opening.privacy);
+            self.seals.extend(opening.seal.map(|seal| (stream, seal)));
+            self.streams.insert(stream, (opening.label.clone(), self.end));
+        }
+        match self.describe(stream, opening.seal)? {
+            opened if opened.label != opening.label => Err(Refusal::Conflict),
+            opened if starts => Ok(Opened { committed: Position(0), ..opened }),
+            opened => Ok(opened),
+        }
+    }
+
     fn run(&mut self, rig: &Rig, stream: StreamId, action: StreamAction) {
         match (action, self.streams.get_mut(&stream)) {
             (StreamAction::Cancel, Some((_, end @ None))) => *end = Some(End::Cancelled),
-            (StreamAction::Erase | StreamAction::Detach { sent: Sent::Everything, .. }, _) => {
+            (StreamAction::Erase, _) => {
                 self.streams.retain(|id, _| id.completion() != stream.completion())
             }
             _ => return,
@@ -126,15 +146,19 @@ impl Ledger {
         self.deliver(rig, stream);
     }
 
-    fn describe(&self, stream: StreamId) -> Result<Opened, Refusal> {
+    fn describe(&self, stream: StreamId, seal: Option<SealKey>) -> Result<Opened, Refusal> {
         let committed = Position::after(&self.texts);
+        let sealed = self.seals.contains_key(&stream);
+        let key = seal.filter(|seal| self.seals.get(&stream) == Some(seal));
         match (&self.refusal, self.streams.get(&stream)) {
             (Some(refusal), _) => Err(refusal.clone()),
             (None, None) => Err(Refusal::Erased),
             (None, Some((label, end))) => Ok(Opened {
                 committed,
                 ended: end.is_some(),
-                label: label.clone(),
+                label: if sealed && key.is_none() { Bytes::new() } else { label.clone() },
+                sealed,
+                key,
                 privacy: self.applied.get(&stream).copied().unwrap_or_default(),
                 format: self.format.clone(),
                 ..opened()

@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Mutex;
 
 use async_trait::async_trait;
-use link::{Io, Listener, Network, Socket};
+use link::{Io, Listener, Network};
 use protocol::Address;
 use tokio::io::{copy_bidirectional, duplex};
 use tokio::sync::{mpsc, watch};
@@ -23,11 +23,7 @@ pub(crate) enum Health {
 }
 
 #[derive(Default)]
-pub(crate) struct Memory(
-    Mutex<BTreeMap<Address, Host>>,
-    Mutex<Option<IpAddr>>,
-    watch::Sender<Path>,
-);
+pub(crate) struct Memory(Mutex<BTreeMap<Address, Host>>, Mutex<Option<IpAddr>>);
 
 #[derive(Clone)]
 struct Host {
@@ -37,31 +33,8 @@ struct Host {
 
 struct MemoryListener(Address, mpsc::Receiver<Arrival>);
 
-/// A connection, where it comes from, and what becomes of the bytes that are written to it.
-type Arrival = (Box<dyn Io>, IpAddr, watch::Receiver<Path>);
-
-/// What a socket reports of the path to its client.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Path {
-    pub(crate) unacknowledged_bytes: u64,
-    pub(crate) has_ended: bool,
-}
-
-struct MemorySocket(Box<dyn Io>, watch::Receiver<Path>);
-
-impl Socket for MemorySocket {
-    fn io(&mut self) -> &mut dyn Io {
-        &mut self.0
-    }
-
-    fn unacknowledged_bytes(&self) -> u64 {
-        self.1.borrow().unacknowledged_bytes
-    }
-
-    fn has_ended(&self) -> bool {
-        self.1.borrow().has_ended
-    }
-}
+/// A connection, and where it comes from.
+type Arrival = (Box<dyn Io>, IpAddr);
 
 impl Memory {
     /// Connections come from loopback until this is called.
@@ -72,14 +45,7 @@ impl Memory {
     /// Has `address` accept a connection that the test itself plays.
     pub(crate) fn offer(&self, address: &str, io: impl Io, from: &str) {
         let backlog = self.0.lock().unwrap()[address].backlog.clone();
-        assert!(
-            backlog.try_send((Box::new(io), from.parse().unwrap(), self.2.subscribe())).is_ok()
-        );
-    }
-
-    /// Sets what every socket reports.
-    pub(crate) fn set_path(&self, path: Path) {
-        self.2.send_replace(path);
+        assert!(backlog.try_send((Box::new(io), from.parse().unwrap())).is_ok());
     }
 
     pub(crate) fn set(&self, address: &Address, health: Health) {
@@ -89,10 +55,6 @@ impl Memory {
 
 #[async_trait]
 impl Network for Memory {
-    fn locks(&self) -> Option<&dyn link::Locks> {
-        link::Tcp.locks()
-    }
-
     async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         let (backlog, arrivals) = mpsc::channel(1024);
         let host = Host { backlog, health: watch::Sender::new(Health::Up) };
@@ -106,7 +68,7 @@ impl Network for Memory {
         let ((near, mut left), (mut right, far)) = (duplex(BUFFER_BYTES), duplex(BUFFER_BYTES));
         let from = self.1.lock().unwrap().unwrap_or(Ipv4Addr::LOCALHOST.into());
         host.backlog
-            .try_send((Box::new(far), from, self.2.subscribe()))
+            .try_send((Box::new(far), from))
             .map_err(|_| io::ErrorKind::ConnectionRefused)?;
         let mut health = host.health.subscribe();
         tokio::spawn(async move {
@@ -128,13 +90,7 @@ impl Listener for MemoryListener {
     }
 
     async fn accept_from(&mut self) -> io::Result<(Box<dyn Io>, IpAddr)> {
-        let (io, from, _) = self.1.recv().await.ok_or(io::ErrorKind::NotConnected)?;
-        Ok((io, from))
-    }
-
-    async fn accept_socket(&mut self) -> io::Result<(Box<dyn Socket>, IpAddr)> {
-        let (io, from, path) = self.1.recv().await.ok_or(io::ErrorKind::NotConnected)?;
-        Ok((Box::new(MemorySocket(io, path)), from))
+        Ok(self.1.recv().await.ok_or(io::ErrorKind::NotConnected)?)
     }
 
     fn address(&self) -> io::Result<Address> {

@@ -1,0 +1,71 @@
+//! What the anchors answer to the gateway's requests.
+
+use protocol::changes::ChangeCount;
+use protocol::keys::KeyRefusal;
+use protocol::page::PageRefusal;
+use protocol::serving::{Opened, Refusal, Tokenized};
+
+/// What became of one attempt.
+pub(super) enum News {
+    Answered(Result<Outcome, Refusal>),
+    /// The anchor's tokenizer still has it.
+    Working,
+    /// The link broke before the answer came. This was its anchor's `boot_id`.
+    Lost(Option<u64>),
+}
+
+/// What an anchor answered, to whichever kind of request.
+pub(super) enum Outcome {
+    Opened(Vec<Opened>),
+    Found(Opened),
+    Tokenized(Tokenized),
+    KeysChanged(Result<(), KeyRefusal>),
+    PageChanged(Result<(), PageRefusal>),
+    CaughtUp(ChangeCount),
+}
+
+/// The answer that one kind of request expects.
+pub(super) trait Expected: Sized {
+    /// Whether the request holds anything from a caller, and so might crash an anchor.
+    const IS_RISKY: bool = true;
+
+    fn of(outcome: Outcome) -> Option<Self>;
+}
+
+impl Expected for Vec<Opened> {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Opened(opened) = outcome { Some(opened) } else { None }
+    }
+}
+
+impl Expected for Opened {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Found(found) = outcome { Some(found) } else { None }
+    }
+}
+
+impl Expected for Tokenized {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Tokenized(tokenized) = outcome { Some(tokenized) } else { None }
+    }
+}
+
+impl Expected for Result<(), KeyRefusal> {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::KeysChanged(changed) = outcome { Some(changed) } else { None }
+    }
+}
+
+impl Expected for Result<(), PageRefusal> {
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::PageChanged(changed) = outcome { Some(changed) } else { None }
+    }
+}
+
+impl Expected for ChangeCount {
+    const IS_RISKY: bool = false;
+
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::CaughtUp(count) = outcome { Some(count) } else { None }
+    }
+}
