@@ -6,22 +6,22 @@
 // Each request gets an Idempotency-Key, so repeating it finds the same reply. A broken stream is
 // asked for again after its last whole event, and the caller sees every event exactly once.
 //
-// A stream is read as fast as it comes, and kept until the caller takes it. Otherwise a slow caller
-// would reach a break only after the events before it, when the anchors might have ended the stream.
+// Hanging up does not cancel a request that has such a key. So when the caller closes a stream early,
+// or aborts a request, this cancels the reply with a request of its own.
 
 // A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 const SILENCE_MS = 10_000;
-const PAUSE_MS = 100;
+// The pause after each failure is twice the last. Twenty attempts then span at least half a minute.
+const FIRST_PAUSE_MS = 100;
+const LONGEST_PAUSE_MS = 2000;
+const ATTEMPTS = 20;
 const RETRIED_STATUSES = [502, 503, 504];
-// A gateway that cannot serve a request says so within this time.
-const REFUSAL_MS = 5000;
-// The codes of a connection that was made, and then broke.
-const BREAKS = ["UND_ERR_SOCKET", "ECONNRESET", "EPIPE", "CUT_SHORT"];
 // The codes of an attempt that sent nothing.
 const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 // Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
 const LAST_EVENT =
   /(^|\n)(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)\n)/;
+const RESPONSE_ID = /(?:^|\n)event: response\.created\n.*?"id":"(resp_\w+)"/;
 // Node.js 18, which Debian 12 has, lacks the global.
 const crypto = globalThis.crypto ?? (await import("node:crypto"));
 
@@ -30,66 +30,46 @@ const isEvents = (response) =>
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
-const isBreak = (error) => BREAKS.includes(error.cause?.code);
-
 const isUnsent = ({ cause }) => UNSENT.includes(cause?.code) || cause?.syscall === "connect";
 
-/** It gives up after failing for `giveUpMs`, which should be less than the anchors' --grace. */
-export function resumingFetch(gateways, { giveUpMs = 25_000, fetch = globalThis.fetch } = {}) {
-  const shared = { gateways: [...gateways], giveUpMs, fetch, reading: new Set() };
+/** It gives up when so many `attempts` in a row have failed. */
+export function resumingFetch(gateways, { attempts = ATTEMPTS, fetch = globalThis.fetch } = {}) {
+  const shared = { gateways: [...gateways], attempts, fetch };
   return async (url, init = {}) => {
+    init.signal?.throwIfAborted();
     const call = new Call(shared, new URL(url), init);
-    const response = await call.send();
-    if (!isEvents(response)) return call.answer(response);
-    return new Response(readAhead(call, response), response);
-  };
-}
-
-/** The body for the caller. The size of the reply bounds what is kept for it. */
-function readAhead(call, response) {
-  const events = call.events(response);
-  const { reading } = call.shared;
-  reading.add(call);
-  let lastTurn = Date.now();
-  // Each step holds the next. In a stream's own queue, an error would discard the events before it.
-  const read = async () => {
-    const step = await events.next().catch((error) => ({ done: true, error }));
-    lastTurn = Date.now();
-    if (step.done) reading.delete(call);
-    return step.done ? step : { ...step, next: read() };
-  };
-  let next = read();
-  const pull = async (output) => {
-    // A caller that kept the event loop busy would hide a break, and make attempts time out.
-    if (Date.now() - lastTurn > PAUSE_MS) {
-      await yieldToReaders(reading);
-      lastTurn = Date.now();
+    const close = () => call.close();
+    const finish = () => init.signal?.removeEventListener("abort", close);
+    init.signal?.addEventListener("abort", close);
+    const response = await call.send().catch((error) => {
+      finish();
+      throw error;
+    });
+    if (!isEvents(response)) {
+      finish();
+      return call.answer(response);
     }
-    while (call.isResuming()) {
-      await sleep(PAUSE_MS);
-      lastTurn = Date.now();
-    }
-    const step = await next;
-    call.init.signal?.throwIfAborted();
-    next = step.next;
-    if (step.error) throw step.error;
-    if (step.done) output.close();
-    else output.enqueue(new TextEncoder().encode(step.value));
+    const events = call.events(response);
+    const pull = async (output) => {
+      const { done, value } = await events.next().catch((error) => {
+        finish();
+        throw error;
+      });
+      init.signal?.throwIfAborted();
+      if (!done) return output.enqueue(new TextEncoder().encode(value));
+      finish();
+      output.close();
+    };
+    const cancel = () => close().finally(finish);
+    // With no queue, an error cannot discard events that the caller has yet to take.
+    return new Response(new ReadableStream({ pull, cancel }, { highWaterMark: 0 }), response);
   };
-  return new ReadableStream({ pull, cancel: () => call.cancelled.abort() }, { highWaterMark: 0 });
-}
-
-/** Lets every stream be read, and waits for those that then turn out to be broken. */
-async function yieldToReaders(reading) {
-  await sleep(0);
-  for (const call of [...reading].filter((call) => call.isResuming())) {
-    while (call.isResuming()) await sleep(PAUSE_MS);
-  }
 }
 
 class Call {
-  cancelled = new AbortController();
-  deadline;
+  closed = new AbortController();
+  // The failures since a gateway last served it.
+  failures = 0;
   // Events since the last one with an id. A repeat sends those again.
   unnumbered = 0;
   hasSteppedBack = false;
@@ -99,42 +79,53 @@ class Call {
 
   constructor(shared, url, init) {
     Object.assign(this, { shared, url, init, headers: new Headers(init.headers) });
-    if (init.method?.toUpperCase() === "POST" && !this.headers.has("idempotency-key")) {
-      this.headers.set("idempotency-key", crypto.randomUUID());
-    }
-    const body = typeof init.body === "string" ? JSON.parse(init.body) : {};
-    this.isStreamed = body.stream || url.searchParams.get("stream") === "true";
+    // A caller that brings its own key may mean to come back for the reply.
+    this.ownsKey = init.method?.toUpperCase() === "POST" && !this.headers.has("idempotency-key");
+    if (this.ownsKey) this.headers.set("idempotency-key", crypto.randomUUID());
+    this.fields = typeof init.body === "string" ? JSON.parse(init.body) : {};
+    this.isStreamed = this.fields.stream || url.searchParams.get("stream") === "true";
     // A proxy that compresses may hold events and keep-alives back.
     if (this.isStreamed) this.headers.set("accept-encoding", "identity");
-  }
-
-  isResuming() {
-    return this.deadline && this.shared.reading.has(this);
+    // Whether a gateway that is well says something every few seconds.
+    this.isPrompt = this.isStreamed;
   }
 
   async send() {
     for (;;) {
       try {
         [this.gateway, this.attempt] = [this.shared.gateways[0], new AbortController()];
-        this.began = Date.now();
         const url = new URL(this.url.pathname + this.url.search, this.gateway);
-        this.signals = [this.attempt.signal, this.cancelled.signal, this.init.signal].filter(
-          Boolean,
-        );
+        this.signals = [this.init.signal, this.attempt.signal, this.closed.signal].filter(Boolean);
         const init = { ...this.init, headers: this.headers, signal: AbortSignal.any(this.signals) };
         const response = await this.unlessSilent(this.shared.fetch.call(undefined, url, init));
         if (isEvents(response)) return response;
         const body = await response.arrayBuffer();
-        const { status } = response;
-        if (!RETRIED_STATUSES.includes(status) || !(await this.mayRetry(status === 502))) {
+        if (!RETRIED_STATUSES.includes(response.status) || !(await this.mayRetry())) {
           return new Response(body.byteLength ? body : null, response);
         }
         this.mayHaveActed = true;
       } catch (error) {
         this.mayHaveActed ||= !isUnsent(error);
-        if (!(await this.mayRetry(isBreak(error)))) throw error;
+        if (!(await this.mayRetry())) throw error;
       }
     }
+  }
+
+  /** Stops, and cancels the reply. If no gateway can be told, the reply only runs on to its end. */
+  async close() {
+    if (this.closed.signal.aborted) return;
+    this.closed.abort(this.init.signal?.reason);
+    const isReply = this.ownsKey && /\/(completions|responses)$/.test(this.url.pathname);
+    if (this.hasEnded || !isReply || this.fields.background) return;
+    // A response that the caller could fetch keeps its text so far. Any other reply is erased.
+    const [url, isKept] = [new URL(this.url), this.responseId && this.fields.store !== false];
+    if (isKept) url.pathname += `/${this.responseId}/cancel`;
+    const headers = [...this.headers].filter(([name]) => !name.startsWith("content-"));
+    const method = isKept ? "POST" : "DELETE";
+    const init = { ...this.init, method, headers, body: undefined, signal: undefined };
+    const shared = { ...this.shared, attempts: this.shared.gateways.length };
+    const cancellation = Object.assign(new Call(shared, url, init), { isPrompt: true });
+    await cancellation.send().catch(() => {});
   }
 
   /** A deletion finds nothing if an earlier attempt carried it out, and that is a success. */
@@ -154,7 +145,7 @@ class Call {
         );
       } catch (error) {
         if (this.hasEnded) return;
-        if (!(await this.mayRetry(isBreak(error)))) throw error;
+        if (!(await this.mayRetry())) throw error;
       }
       this.stepBack();
       response = await this.send();
@@ -168,18 +159,19 @@ class Call {
     for (let chunk; !(chunk = await this.unlessSilent(reader.read())).done;) {
       const events = (partial + chunk.value).split("\n\n");
       partial = events.pop();
-      if (partial.endsWith(": ping\n")) this.deadline = undefined;
+      if (partial.endsWith(": ping\n")) this.failures = 0;
       for (const event of events) {
         this.hasEnded ||= LAST_EVENT.test(event);
         if (toSkip-- > 0 && !this.isEarlyEnd(event)) continue;
         const id = event.match(/(?:^|\n)id: (\d+)/)?.[1];
         if (id) this.headers.set("last-event-id", id);
-        [this.deadline, this.unnumbered] = [undefined, id ? 0 : this.unnumbered + 1];
+        this.responseId ??= event.match(RESPONSE_ID)?.[1];
+        [this.failures, this.unnumbered] = [0, id ? 0 : this.unnumbered + 1];
         yield `${event}\n\n`;
       }
     }
     if (this.hasEnded) return;
-    throw new Error("the stream was cut short", { cause: { code: "CUT_SHORT" } });
+    throw new Error("the stream was cut short");
   }
 
   /** A stream that starts after its last event is empty. Asking for one event more shows that. */
@@ -197,19 +189,16 @@ class Call {
   }
 
   unlessSilent(promise) {
-    const timer = this.isStreamed && setTimeout(() => this.attempt.abort(), SILENCE_MS);
+    const timer = this.isPrompt && setTimeout(() => this.attempt.abort(), SILENCE_MS);
     return promise.finally(() => clearTimeout(timer));
   }
 
   /** Notes a failure. The gateway goes to the back of the list, for later requests too. */
-  async mayRetry(isBroken) {
-    if (this.init.signal?.aborted || this.cancelled.signal.aborted) return false;
+  async mayRetry() {
+    if (this.closed.signal.aborted) return false;
     this.shared.gateways.sort((a, b) => (a === this.gateway) - (b === this.gateway));
-    // A connection that lasted before it broke was being served, so this failure is a new one.
-    const { giveUpMs } = this.shared;
-    const hasLasted = Date.now() - this.began > Math.min(REFUSAL_MS, giveUpMs / 2);
-    if (!this.deadline || (isBroken && hasLasted)) this.deadline = Date.now() + giveUpMs;
-    await sleep(PAUSE_MS);
-    return Date.now() < this.deadline;
+    if (++this.failures >= this.shared.attempts) return false;
+    await sleep(Math.min(FIRST_PAUSE_MS * 2 ** (this.failures - 1), LONGEST_PAUSE_MS));
+    return true;
   }
 }

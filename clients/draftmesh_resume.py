@@ -7,18 +7,19 @@
 Each request gets an Idempotency-Key, so repeating it finds the same reply. A broken stream is asked
 for again after its last whole event, and the caller sees every event exactly once.
 
-A stream is read as fast as it comes, and kept until the caller takes it. Otherwise a slow caller
-would reach a break only after the events before it, when the anchors might have ended the stream.
+Hanging up does not cancel a request that has such a key. So when the caller closes a stream early,
+or stops waiting for a reply, the transport cancels it with a request of its own.
 """
 
-import asyncio
+from __future__ import annotations
+
+import contextlib
 import json
-import math
-import queue
 import re
-import threading
 import time
 import uuid
+from collections.abc import AsyncIterator, Iterable, Iterator
+from typing import Any
 
 import anyio
 
@@ -30,49 +31,52 @@ except ImportError:  # Releases of the SDK before 3.
 # A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 SILENCE_S = 10
 CONNECT_S = 2
-PAUSE_S = 0.1
-# How long the event loop is left to the readers, after a caller has had it for `PAUSE_S` or more.
-READING_S = 0.01
+# The pause after each failure is twice the last. Twenty attempts then span at least half a minute.
+FIRST_PAUSE_S = 0.1
+LONGEST_PAUSE_S = 2
+ATTEMPTS = 20
 RETRIED_STATUSES = (502, 503, 504)
-# A gateway that cannot serve a request says so within this time.
-REFUSAL_S = 5
-# The errors of a connection that was made, and then broke.
-BREAKS = (httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError)
 # The errors of an attempt that sent nothing.
 UNSENT = (httpx.ConnectError, httpx.ConnectTimeout)
 # The SDK's own limits, which it does not apply to a transport that it is given.
 LIMITS = httpx.Limits(max_connections=1000, max_keepalive_connections=100)
-# A repeat that waited for a connection behind new requests could miss the grace.
+# A repeat or a cancellation must not wait for a connection behind new requests.
 REPEAT_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=100)
 # Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
 LAST_EVENT = re.compile(
     rb'^(data: \[DONE\]|data: \{"error"|event: (response\.(completed|incomplete|failed)|error)$)',
     re.MULTILINE,
 )
+RESPONSE_ID = re.compile(rb'^event: response\.created\n.*?"id":"(resp_\w+)"', re.MULTILINE)
 
 
 class _Call:
     """One request, and how much of its answer the caller has. It does no I/O."""
 
-    def __init__(self, request, gateways, give_up_s):
-        self.request, self.gateways, self.give_up_s = request, gateways, give_up_s
+    def __init__(self, request: httpx.Request, gateways: list[httpx.URL], attempts: int) -> None:
+        self.request, self.gateways, self.attempts = request, gateways, attempts
         self.headers = {name: value for name, value in request.headers.items() if name != "host"}
         self.timeout = {**request.extensions.get("timeout", {}), "connect": CONNECT_S}
-        if request.method == "POST":
-            self.headers.setdefault("idempotency-key", str(uuid.uuid4()))
-        if _is_streamed(request):
+        self.url, self.fields = request.url, _fields(request)
+        # A caller that brings its own key may mean to come back for the reply.
+        self.owns_key = request.method == "POST" and "idempotency-key" not in self.headers
+        if self.owns_key:
+            self.headers["idempotency-key"] = str(uuid.uuid4())
+        self.is_streamed = self.fields.get("stream") or self.url.params.get("stream") == "true"
+        if self.is_streamed:
             self.timeout["read"] = SILENCE_S
             # A proxy that compresses may hold events and keep-alives back.
             self.headers["accept-encoding"] = "identity"
-        self.deadline, self.is_repeat, self.is_closed = None, False, False
+        # The failures since a gateway last served it, and how often the caller's timeout has passed.
+        self.failures, self.timeouts = 0, 0
+        self.is_repeat = self.is_closed = self.has_stepped_back = self.has_ended = False
         # Whether an attempt that failed may yet have been carried out.
         self.may_have_acted = False
         # Events since the last one with an id. A repeat sends those again.
         self.unnumbered = 0
-        self.url, self.has_stepped_back, self.has_ended = request.url, False, False
+        self.response_id: str | None = None
 
-    def attempt(self):
-        self.began = time.monotonic()
+    def attempt(self) -> httpx.Request:
         self.partial, self.to_skip, self.gateway = b"", self.unnumbered, self.gateways[0]
         url = self.url.copy_with(
             scheme=self.gateway.scheme, host=self.gateway.host, port=self.gateway.port
@@ -85,20 +89,46 @@ class _Call:
             extensions={"timeout": self.timeout},
         )
 
-    def may_retry(self, is_broken):
+    def may_retry(self, error: Exception | None = None) -> bool:
         """Notes a failure. The gateway goes to the back of the list, for later requests too."""
-        if self.is_closed:
+        # A wait for one of our own connections is no gateway's failure.
+        if self.is_closed or isinstance(error, httpx.PoolTimeout):
             return False
         self.gateways[:] = sorted(self.gateways, key=lambda gateway: gateway == self.gateway)
         self.is_repeat = True
-        # A connection that lasted before it broke was being served, so this failure is a new one.
-        now = time.monotonic()
-        has_lasted = now - self.began > min(REFUSAL_S, self.give_up_s / 2)
-        if self.deadline is None or (is_broken and has_lasted):
-            self.deadline = now + self.give_up_s
-        return now < self.deadline
+        self.may_have_acted |= not isinstance(error, UNSENT)
+        self.failures += 1
+        self.timeouts += isinstance(error, httpx.ReadTimeout) and not self.is_streamed
+        return self.failures < self.attempts and not self.has_timed_out()
 
-    def answer(self, response):
+    def has_timed_out(self) -> bool:
+        """The caller's own timeout may be minutes long, so each gateway gets it only once."""
+        return self.timeouts >= len(self.gateways)
+
+    def pause_s(self) -> float:
+        return min(FIRST_PAUSE_S * 2 ** min(self.failures - 1, 16), LONGEST_PAUSE_S)
+
+    def is_given_up_by_caller(self, error: BaseException) -> bool:
+        return self.has_timed_out() or not isinstance(error, httpx.TransportError)
+
+    def close(self) -> _Call | None:
+        """Stops any further attempt. Returns the call that cancels the reply, if one is needed."""
+        was_closed, self.is_closed = self.is_closed, True
+        is_reply = self.owns_key and self.url.path.endswith(("/completions", "/responses"))
+        if was_closed or self.has_ended or not is_reply or self.fields.get("background"):
+            return None
+        # A response that the caller could fetch keeps its text so far. Any other reply is erased.
+        method, url = "DELETE", self.url
+        if self.response_id and self.fields.get("store") is not False:
+            method, url = "POST", url.copy_with(path=f"{url.path}/{self.response_id}/cancel")
+        headers = {name: it for name, it in self.headers.items() if not name.startswith("content-")}
+        timeout = {"read": SILENCE_S, "write": SILENCE_S}
+        request = httpx.Request(method, url, headers=headers, extensions={"timeout": timeout})
+        cancellation = _Call(request, self.gateways, len(self.gateways))
+        cancellation.is_repeat = True
+        return cancellation
+
+    def answer(self, response: httpx.Response) -> httpx.Response:
         """A deletion finds nothing if an earlier attempt carried it out, and that is a success."""
         is_missing = response.status_code == 404 and b'"response_not_found"' in response.content
         if not (is_missing and self.request.method == "DELETE" and self.may_have_acted):
@@ -107,299 +137,225 @@ class _Call:
         content = json.dumps(deleted, separators=(",", ":"))
         return httpx.Response(200, headers={"content-type": "application/json"}, content=content)
 
-    def step_back(self):
+    def step_back(self) -> None:
         """A stream that starts after its last event is empty. Asking for one event more shows that."""
         after = int(self.url.params.get("starting_after", 0))
         if after > 0 and self.unnumbered == 0:
             self.url, self.unnumbered = self.url.copy_set_param("starting_after", after - 1), 1
             self.has_stepped_back = True
 
-    def is_early_end(self, event):
+    def is_early_end(self, event: bytes) -> bool:
         """A repeat may end before the point that the caller had reached, and the caller must hear."""
         is_expected = self.has_stepped_back and b"event: response." in event
-        return LAST_EVENT.search(event) and not is_expected
+        return bool(LAST_EVENT.search(event)) and not is_expected
 
-    def new_events(self, chunk):
+    def new_events(self, chunk: bytes) -> bytes:
         """The whole events that `chunk` completes, and that the caller has not had."""
         *events, self.partial = (self.partial + chunk).split(b"\n\n")
         self.has_ended |= any(map(LAST_EVENT.search, events))
         if self.partial.endswith(b": ping\n"):
-            self.deadline = None
+            self.failures = 0
         skipped = sum(not self.is_early_end(event) for event in events[: self.to_skip])
         self.to_skip -= skipped
         for event in events[skipped:]:
-            self.deadline, self.unnumbered = None, self.unnumbered + 1
+            self.failures, self.unnumbered = 0, self.unnumbered + 1
+            if created := RESPONSE_ID.search(event):
+                self.response_id = created[1].decode()
             for line in event.split(b"\n"):
                 if line.startswith(b"id: "):
                     self.headers["last-event-id"], self.unnumbered = line[4:].decode(), 0
         return b"".join(event + b"\n\n" for event in events[skipped:])
 
 
-def _is_streamed(request):
+def _fields(request: httpx.Request) -> dict[str, Any]:
     try:
-        return request.url.params.get("stream") == "true" or json.loads(request.content)["stream"]
-    except (ValueError, KeyError, TypeError):
-        return False
+        fields = json.loads(request.content)
+    except ValueError:
+        return {}
+    return fields if isinstance(fields, dict) else {}
 
 
-def _is_events(response):
+def _is_events(response: httpx.Response) -> bool:
     return response.headers.get("content-type", "").startswith("text/event-stream")
 
 
-def _with_events(response, stream):
+def _with_events(response: httpx.Response, stream: _Events | _AsyncEvents) -> httpx.Response:
     """The response for the caller, whose events have been decoded already."""
     headers = response.headers.copy()
     headers.pop("content-encoding", None)
     return httpx.Response(200, headers=headers, stream=stream)
 
 
-def _cannot_resume(response):
+def _cannot_resume(response: httpx.Response) -> httpx.ReadError:
     return httpx.ReadError(f"the stream cannot be resumed: {response.status_code} {response.text}")
 
 
 class ResumingTransport(httpx.BaseTransport):
-    """For `openai.OpenAI`. It gives up after failing for `give_up_s`, which should be less than
-    the anchors' --grace. Other options, such as `verify`, are those of `HTTPTransport`.
-    `limits` applies only to a request's first attempt."""
+    """For `openai.OpenAI`. It gives up when so many `attempts` in a row have failed. Other options,
+    such as `verify`, are those of `HTTPTransport`. `limits` applies only to a first attempt."""
 
-    def __init__(self, gateways, give_up_s=25, **options):
-        self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
+    def __init__(self, gateways: Iterable[str], attempts: int = ATTEMPTS, **options: Any) -> None:
+        self.gateways, self.attempts = [httpx.URL(url) for url in gateways], attempts
         self.pool = httpx.HTTPTransport(**{"limits": LIMITS, **options})
         self.repeat_pool = httpx.HTTPTransport(**{**options, "limits": REPEAT_LIMITS})
-        self.streams = set()
+        self.streams: set[_Events] = set()
 
-    def handle_request(self, request):
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
         request.read()
-        call = _Call(request, self.gateways, self.give_up_s)
-        response = self.send(call)
+        call = _Call(request, self.gateways, self.attempts)
+        try:
+            response = self.send(call)
+        except BaseException as error:
+            if call.is_given_up_by_caller(error):
+                self.cancel(call)
+            raise
         if not _is_events(response):
             return call.answer(response)
         return _with_events(response, _Events(self, call, response))
 
-    def send(self, call):
+    def send(self, call: _Call) -> httpx.Response:
         while True:
             pool = self.repeat_pool if call.is_repeat else self.pool
             try:
                 response = pool.handle_request(call.attempt())
                 if not _is_events(response):
                     response.read()
-                status = response.status_code
-                if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
+                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
                     return response
-                call.may_have_acted = True
-            except httpx.PoolTimeout:
-                raise  # No gateway has failed.
             except httpx.TransportError as error:
-                call.may_have_acted |= not isinstance(error, UNSENT)
-                if not call.may_retry(isinstance(error, BREAKS)):
+                if not call.may_retry(error):
                     raise
-            time.sleep(PAUSE_S)
+            time.sleep(call.pause_s())
 
-    def close(self):
-        streams = self.streams.copy()
-        for stream in streams:
+    def cancel(self, call: _Call) -> None:
+        """If no gateway can be told, the reply only runs on to its end."""
+        if cancellation := call.close():
+            with contextlib.suppress(httpx.TransportError):
+                self.send(cancellation)
+
+    def close(self) -> None:
+        for stream in self.streams.copy():
             stream.close()
-        # A thread whose socket was closed under it could read another that got the same descriptor.
-        for stream in streams:
-            stream.is_read.wait(CONNECT_S + SILENCE_S)
         self.pool.close()
         self.repeat_pool.close()
 
 
 class _Events(httpx.SyncByteStream):
-    """A thread of its own reads the stream. The size of the reply bounds the queue."""
+    """A stream's events, from as many connections as it takes."""
 
-    def __init__(self, transport, call, response):
+    def __init__(self, transport: ResumingTransport, call: _Call, response: httpx.Response) -> None:
         self.transport, self.call, self.response = transport, call, response
-        self.chunks, self.error, self.is_read = queue.SimpleQueue(), None, threading.Event()
         transport.streams.add(self)
-        threading.Thread(target=self.read_ahead, daemon=True).start()
 
-    def __iter__(self):
+    def __iter__(self) -> Iterator[bytes]:
         try:
-            yield from iter(self.chunks.get, None)
+            while _is_events(self.response):
+                try:
+                    for chunk in self.response.iter_bytes():
+                        yield self.call.new_events(chunk)
+                    raise httpx.ReadError("the stream was cut short")
+                except (httpx.TransportError, httpx.DecodingError) as error:
+                    self.response.close()
+                    if self.call.has_ended:
+                        return
+                    if not self.call.may_retry(error):
+                        raise
+                self.call.step_back()
+                time.sleep(self.call.pause_s())
+                self.response = self.transport.send(self.call)
+            raise _cannot_resume(self.response)
         finally:
             self.close()
-        if self.error:
-            raise self.error
 
-    def read_ahead(self):
+    def close(self) -> None:
+        self.transport.streams.discard(self)
         try:
-            self.read()
-        except Exception as error:
-            self.error = error
+            self.transport.cancel(self.call)
         finally:
-            self.chunks.put(None)
             self.response.close()
-            self.transport.streams.discard(self)
-            self.is_read.set()
-
-    def read(self):
-        while _is_events(self.response):
-            try:
-                for chunk in self.response.iter_bytes():
-                    self.chunks.put(self.call.new_events(chunk))
-                    if self.call.is_closed and not self.call.has_ended:
-                        raise httpx.ReadError("the stream was closed")
-                raise httpx.ReadError("the stream was cut short")
-            except (httpx.TransportError, httpx.DecodingError) as error:
-                self.response.close()
-                if self.call.has_ended:
-                    return
-                if not self.call.may_retry(isinstance(error, BREAKS)):
-                    raise
-            self.call.step_back()
-            time.sleep(PAUSE_S)
-            self.response = self.transport.send(self.call)
-        raise _cannot_resume(self.response)
-
-    def close(self):
-        # Only the thread may close the socket that it reads. A keep-alive wakes it, if nothing else.
-        self.call.is_closed = True
 
 
 class AsyncResumingTransport(httpx.AsyncBaseTransport):
     """As `ResumingTransport`, for `openai.AsyncOpenAI`."""
 
-    def __init__(self, gateways, give_up_s=25, **options):
-        self.gateways, self.give_up_s = [httpx.URL(url) for url in gateways], give_up_s
+    def __init__(self, gateways: Iterable[str], attempts: int = ATTEMPTS, **options: Any) -> None:
+        self.gateways, self.attempts = [httpx.URL(url) for url in gateways], attempts
         self.pool = httpx.AsyncHTTPTransport(**{"limits": LIMITS, **options})
         self.repeat_pool = httpx.AsyncHTTPTransport(**{**options, "limits": REPEAT_LIMITS})
-        self.streams = set()
+        self.streams: set[_AsyncEvents] = set()
 
-    async def handle_async_request(self, request):
+    async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
         await request.aread()
-        call = _Call(request, self.gateways, self.give_up_s)
-        response = await self.send(call)
+        call = _Call(request, self.gateways, self.attempts)
+        try:
+            response = await self.send(call)
+        except BaseException as error:
+            if call.is_given_up_by_caller(error):
+                await self.cancel(call)
+            raise
         if not _is_events(response):
             return call.answer(response)
         return _with_events(response, _AsyncEvents(self, call, response))
 
-    async def send(self, call):
+    async def send(self, call: _Call) -> httpx.Response:
         while True:
             pool = self.repeat_pool if call.is_repeat else self.pool
             try:
                 response = await pool.handle_async_request(call.attempt())
                 if not _is_events(response):
                     await response.aread()
-                status = response.status_code
-                if status not in RETRIED_STATUSES or not call.may_retry(status == 502):
+                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
                     return response
-                call.may_have_acted = True
-            except httpx.PoolTimeout:
-                raise  # No gateway has failed.
             except httpx.TransportError as error:
-                call.may_have_acted |= not isinstance(error, UNSENT)
-                if not call.may_retry(isinstance(error, BREAKS)):
+                if not call.may_retry(error):
                     raise
-            await anyio.sleep(PAUSE_S)
+            await anyio.sleep(call.pause_s())
 
-    async def aclose(self):
+    async def cancel(self, call: _Call) -> None:
+        """The shield lets this run in a task that is itself being cancelled."""
+        if cancellation := call.close():
+            with anyio.CancelScope(shield=True), contextlib.suppress(httpx.TransportError):
+                await self.send(cancellation)
+
+    async def aclose(self) -> None:
         for stream in self.streams.copy():
             await stream.aclose()
         await self.pool.aclose()
         await self.repeat_pool.aclose()
 
 
-def _start_task(function, on_done):
-    """Starts a task that outlives its caller, which anyio has no way to do."""
-    try:
-        task = asyncio.get_running_loop().create_task(function())
-    except RuntimeError:
-        import trio
-
-        async def run():
-            try:
-                await function()
-            finally:
-                on_done()
-
-        return trio.lowlevel.spawn_system_task(run)
-    task.add_done_callback(lambda _: on_done())
-    return task
-
-
 class _AsyncEvents(httpx.AsyncByteStream):
-    """A task of its own reads the stream. The size of the reply bounds the queue."""
+    """As `_Events`."""
 
-    def __init__(self, transport, call, response):
+    def __init__(
+        self, transport: AsyncResumingTransport, call: _Call, response: httpx.Response
+    ) -> None:
         self.transport, self.call, self.response = transport, call, response
-        self.sender, self.chunks = anyio.create_memory_object_stream(math.inf)
-        self.error = httpx.ReadError("the stream was closed")
-        self.scope, self.is_read = anyio.CancelScope(), anyio.Event()
         transport.streams.add(self)
-        self.task = _start_task(self.read_ahead, self.finish)
 
-    async def __aiter__(self):
-        worked_s = 0
+    async def __aiter__(self) -> AsyncIterator[bytes]:
         try:
-            async for chunk in self.chunks:
-                # A caller that kept the event loop busy would hide a break, and make attempts time out.
-                for event in chunk.split(b"\n\n")[:-1]:
-                    if worked_s > PAUSE_S:
-                        await self.yield_to_readers()
-                        worked_s = 0
-                    await self.wait_while_resuming()
-                    began = time.monotonic()
-                    yield event + b"\n\n"
-                    worked_s += time.monotonic() - began
-        except anyio.ClosedResourceError:
-            raise httpx.ReadError("the stream was closed") from None
+            while _is_events(self.response):
+                try:
+                    async for chunk in self.response.aiter_bytes():
+                        yield self.call.new_events(chunk)
+                    raise httpx.ReadError("the stream was cut short")
+                except (httpx.TransportError, httpx.DecodingError) as error:
+                    await self.response.aclose()
+                    if self.call.has_ended:
+                        return
+                    if not self.call.may_retry(error):
+                        raise
+                self.call.step_back()
+                await anyio.sleep(self.call.pause_s())
+                self.response = await self.transport.send(self.call)
+            raise _cannot_resume(self.response)
         finally:
-            self.scope.cancel()
-            self.chunks.close()
-        if self.error:
-            raise self.error
+            await self.aclose()
 
-    def is_resuming(self):
-        return self.call.deadline is not None and not self.is_read.is_set()
-
-    async def yield_to_readers(self):
-        """Lets every stream be read, and waits for those that then turn out to be broken."""
-        await anyio.sleep(READING_S)
-        for stream in [stream for stream in self.transport.streams if stream.is_resuming()]:
-            await stream.wait_while_resuming()
-
-    async def wait_while_resuming(self):
-        while self.is_resuming():
-            await anyio.sleep(PAUSE_S)
-
-    async def read_ahead(self):
-        try:
-            with self.scope:
-                await self.read()
-                self.error = None
-        except Exception as error:
-            self.error = error
-        finally:
-            with anyio.CancelScope(shield=True):
-                await self.response.aclose()
-
-    def finish(self):
+    async def aclose(self) -> None:
         self.transport.streams.discard(self)
-        self.sender.close()
-        self.is_read.set()
-
-    async def read(self):
-        while _is_events(self.response):
-            try:
-                async for chunk in self.response.aiter_bytes():
-                    if events := self.call.new_events(chunk):
-                        self.sender.send_nowait(events)
-                raise httpx.ReadError("the stream was cut short")
-            except (httpx.TransportError, httpx.DecodingError) as error:
-                await self.response.aclose()
-                if self.call.has_ended:
-                    return
-                if not self.call.may_retry(isinstance(error, BREAKS)):
-                    raise
-            self.call.step_back()
-            await anyio.sleep(PAUSE_S)
-            self.response = await self.transport.send(self.call)
-        raise _cannot_resume(self.response)
-
-    async def aclose(self):
-        self.call.is_closed = True
-        self.scope.cancel()
-        self.chunks.close()
-        await self.is_read.wait()
+        try:
+            await self.transport.cancel(self.call)
+        finally:
+            await self.response.aclose()

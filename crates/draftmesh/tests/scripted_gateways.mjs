@@ -1,15 +1,14 @@
 // As scripted_gateways.py, for the JavaScript transport.
 
+import assert from "node:assert";
 import { resumingFetch } from "../../../clients/draftmesh-resume.mjs";
 
-const OTHER_EVENTS = `${"data: other\n\n".repeat(20)}data: [DONE]\n\n`;
 const EVENT_HEADERS = { "content-type": "text/event-stream" };
 
 let now = 1;
 Date.now = () => now;
-// A stream must be resumed well within the shortest grace. A longer pause never ends, so Node fails.
-const startTimer = setTimeout;
-globalThis.setTimeout = (then, ms) => (ms <= 500 ? startTimer(then, ms) : undefined);
+// A pause passes at once. The longer wait for a silent gateway never ends, since the script ends it.
+globalThis.setTimeout = (then, ms) => void (ms < 10_000 && (now += ms) && setImmediate(then));
 
 function failIfAsked({ refuses, breaks, times_out }) {
   if (refuses) throw new TypeError("it refused", { cause: { code: "ECONNREFUSED" } });
@@ -20,24 +19,29 @@ function failIfAsked({ refuses, breaks, times_out }) {
 async function* events(attempt) {
   if (attempt.events) yield new TextEncoder().encode(attempt.events);
   // An error would discard what the reader has yet to take.
-  for (let turn = 0; turn < (attempt.turns ?? 1); turn++) await new Promise(setImmediate);
+  await new Promise(setImmediate);
   failIfAsked(attempt);
 }
 
-async function outcome(attempts) {
-  const [{ after, method, caller }] = attempts;
+async function outcome(script) {
+  const attempts = script.flatMap((attempt) => Array(attempt.times ?? 1).fill(attempt));
+  const [{ after, method, path = "/v1/responses/r", fields, key, caller }] = attempts;
   const query = new URLSearchParams(after ? { starting_after: after } : {});
   if ("events" in attempts[0]) query.set("stream", "true");
-  let [made, text, beginLast] = [0, ""];
-  const began = now;
-  const lastBegan = new Promise((resolve) => (beginLast = resolve));
-  const fetch = async (url, { headers }) => {
-    if (url.pathname === "/other") return new Response(OTHER_EVENTS, { headers: EVENT_HEADERS });
-    let attempt = attempts[Math.min(made, attempts.length - 1)];
-    if (now - began > 1000 * (attempt.grace ?? Infinity)) attempt = { status: 410 };
-    if (++made === attempts.length) beginLast();
+  const interruption = new AbortController();
+  let [made, text, cancellations, first] = [0, "", ""];
+  const fetch = async (url, { method, headers, body, signal }) => {
+    let attempt = attempts[Math.min(made++, attempts.length - 1)];
+    first ??= { method, path: url.pathname, key: headers.get("idempotency-key") };
+    assert.equal(headers.get("idempotency-key"), first.key);
+    if (method !== first.method || url.pathname !== first.path) {
+      assert(!body);
+      cancellations += ` ${method} ${url.host}${url.pathname}`;
+    }
     if (url.searchParams.get("starting_after") !== (attempt.after ?? null)) process.exit(1);
     now += 1000 * (attempt.seconds ?? 0);
+    if (attempt.caller === "interrupted") interruption.abort();
+    signal.throwIfAborted();
     if (attempt.withholds_if_compressed && headers.get("accept-encoding") !== "identity") {
       attempt = { events: "", times_out: true };
     }
@@ -49,30 +53,21 @@ async function outcome(attempts) {
   };
   try {
     const resuming = resumingFetch(["http://one", "http://two"], { fetch });
-    const { body } = await resuming(`http://one/v1/responses/r?${query}`, { method });
-    if (caller === "leaves") {
-      await body.cancel();
-      await new Promise(setImmediate);
-      // Timers fire in order, so any pause before another attempt ends before this one.
-      await new Promise((resolve) => startTimer(resolve, 600));
-      return `attempts: ${made}`;
-    }
-    if (caller === "late") await lastBegan;
-    if (caller === "elsewhere") {
-      for await (const _ of (await resuming("http://one/other")).body) now += 1000;
-      if (made < attempts.length) return "not resumed";
-    }
-    if (caller === "stuck") now += 60_000;
+    const { body } = await resuming(`http://one${path}?${query}`, {
+      method: method ?? (fields ? "POST" : "GET"),
+      headers: key ? { "idempotency-key": key } : {},
+      body: JSON.stringify(fields),
+      signal: interruption.signal,
+    });
     for await (const chunk of body) {
       text += new TextDecoder().decode(chunk);
-      if (caller !== "busy") continue;
-      now += 1000;
-      if (text === attempts[0].events && made < attempts.length) return "not resumed";
+      if (caller === "slow") now += 60_000;
+      if (caller === "leaves") break;
     }
-    return text;
   } catch {
-    return caller ? `${text}failed` : "failed";
+    text = caller ? `${text}failed` : "failed";
   }
+  return text + cancellations;
 }
 
 const outcomes = [];

@@ -73,12 +73,14 @@ async fn run(interpreter: &str, script: &str, manifest: &Path, asks: &Value) -> 
 #[derive(Clone, Copy)]
 enum Route {
     Direct,
-    /// Through nginx with its defaults, which ends a body cleanly when its gateway dies.
+    /// Through nginx with its defaults, so that a body ends when its connection does.
     Nginx,
+    /// Through nginx, which reaches the gateways over TLS and has these further settings.
+    NginxOverTls(&'static str),
 }
 
 /// Starts nginx in front of each gateway. Also returns a manifest that has its addresses for theirs.
-async fn start_nginx(cluster: &Cluster, folder: &Path) -> (Child, PathBuf) {
+async fn start_nginx(cluster: &Cluster, folder: &Path, route: Route) -> (Child, PathBuf) {
     // No other process uses this address, so its ports stay free until nginx takes them.
     let host = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
     let mut manifest = cluster.manifest();
@@ -89,7 +91,13 @@ async fn start_nginx(cluster: &Cluster, folder: &Path) -> (Child, PathBuf) {
         http += &format!("{kind}_temp_path .;");
     }
     for (url, address) in manifest.urls.iter_mut().zip(&addresses) {
-        http += &format!("server {{ listen {address}; location / {{ proxy_pass {url}; }} }}");
+        let pass = match route {
+            Route::NginxOverTls(more) => {
+                format!("proxy_pass {}; {more}", url.replace("http:", "https:"))
+            }
+            _ => format!("proxy_pass {url};"),
+        };
+        http += &format!("server {{ listen {address}; location / {{ {pass} }} }}");
         *url = format!("http://{address}");
     }
     let config = format!("daemon off; master_process off; pid pid; events {{}} http {{ {http} }}");
@@ -112,21 +120,16 @@ async fn start_nginx(cluster: &Cluster, folder: &Path) -> (Child, PathBuf) {
 /// What a script prints when it asks a cluster of two gateways for each body.
 async fn ask_cluster(interpreter: &str, script: &str, bodies: &[Value], route: Route) -> Value {
     let folder = tempfile::tempdir().unwrap();
-    // A reply in the background gets a grace far shorter than itself, so that it would be abandoned if
-    // it could be. One that a transport resumes must wait for its script, however slowly that runs.
-    let grace = if script.starts_with("sdk_resuming") { "5m" } else { "2s" };
     let settings = Settings {
         gateways: 2,
         // With drafts, the replies would be over before the scripts had killed anything.
-        anchor_flags: ["--grace", grace, "--policy", r#"{"self_draft": false}"#]
-            .map(String::from)
-            .into(),
+        anchor_flags: ["--policy", r#"{"self_draft": false}"#].map(String::from).into(),
         ..Settings::new(PROGRAM, folder.path())
     };
     let cluster = Cluster::start(&settings).await.unwrap();
     let nginx = match route {
         Route::Direct => None,
-        Route::Nginx => Some(start_nginx(&cluster, folder.path()).await),
+        _ => Some(start_nginx(&cluster, folder.path(), route).await),
     };
     let manifest = nginx.as_ref().map_or(cluster.manifest_path(), |(_, manifest)| manifest);
     run(interpreter, script, manifest, &bodies.into()).await
@@ -311,16 +314,33 @@ async fn the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_
     }
 }
 
-/// Bug 560.
 #[tokio::test]
-#[should_panic(expected = "the stream was lost")]
-async fn a_stream_is_resumed_although_its_event_loop_is_blocked_for_the_whole_grace() {
-    let first = json!({"caller": "stuck", "turns": 4, "events": "id: 1\n\n", "breaks": true});
-    let cases = json!([[first, {"grace": 30, "events": "data: [DONE]\n\n"}]]);
-    for (interpreter, script) in
-        [(PYTHON, "scripted_gateways.py"), ("node", "scripted_gateways.mjs")]
-    {
-        let got = run(interpreter, script, Path::new("unused"), &cases).await;
-        assert_eq!(got[0], "id: 1\n\ndata: [DONE]\n\n", "{script}: the stream was lost");
+async fn closing_a_stream_of_any_api_through_our_transports_frees_its_place() {
+    for (interpreter, script) in [(PYTHON, "sdk_closing.py"), ("node", "sdk_closing.mjs")] {
+        let got = ask_cluster(interpreter, script, &[], Route::Direct).await;
+        let expected = json!({
+            "chat": "stream_erased", "completion": "stream_erased", "stored": "cancelled",
+            "unstored": "stream_erased", "unstreamed": "stream_erased",
+        });
+        assert!(!got.as_array().unwrap().is_empty());
+        got.as_array().unwrap().iter().for_each(|ends| assert_eq!(*ends, expected, "{script}"));
+    }
+}
+
+#[tokio::test]
+async fn the_stock_sdk_behind_nginx_raises_an_error_if_its_gateway_is_killed_in_mid_reply() {
+    for route in [Route::Nginx, Route::NginxOverTls("proxy_http_version 1.1;")] {
+        let got = ask_cluster(PYTHON, "sdk_cut_replies.py", &[], route).await;
+        let ends = |end| json!({"chat": end, "completion": end, "response": end});
+        assert_eq!(got, json!({"well": ends("whole"), "killed": ends("raised")}));
+    }
+}
+
+/// Over TLS, nginx takes even a reset for the end of the body.
+#[tokio::test]
+async fn a_stream_through_nginx_over_tls_is_refused_by_default_with_the_setting_that_it_needs() {
+    let got = ask_cluster(PYTHON, "sdk_cut_replies.py", &[], Route::NginxOverTls("")).await;
+    for end in ["chat", "completion", "response"].map(|api| got["well"][api].as_str().unwrap()) {
+        assert!(end.contains("proxy_http_version 1.1"), "{end}");
     }
 }
