@@ -28,7 +28,6 @@ services:
       # Copies of KV blocks are kept here, so that they outlive a crash. A container's own /dev/shm
       # would not do: it holds only 64 MB, and is emptied at every restart.
       - /dev/shm/draftmesh:/kv-copies
-      - { type: volume, source: markers, target: /dev/shm, volume: { nocopy: true } }
 
   gateway:
     <<: *node
@@ -40,7 +39,6 @@ services:
     stop_grace_period: 40s
     volumes:
       - settings:/etc/draftmesh
-      - { type: volume, source: markers, target: /dev/shm, volume: { nocopy: true } }
 
   # Opens a secrets folder of an earlier release to the gateway's group. The folder is made sticky, so
   # that the gateway can replace none of the anchor's files. That also marks this as done.
@@ -73,7 +71,3 @@ volumes:
   settings:
   models:
   ledger:
-  # The gateway keeps a count here, by which the anchor tells its exit from that of a copy of it. The
-  # folder is in memory, and `nocopy` keeps the image's /dev/shm from changing its mode.
-  markers:
-    driver_opts: { type: tmpfs, device: tmpfs, o: "mode=1777,size=128m,nosuid,nodev,noexec" }

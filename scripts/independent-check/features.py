@@ -3,7 +3,8 @@
     features.py OUTPUT SEED CLIENTS START_TIME END_TIME KEY_FILE
 
 Its clients use tools, reasoning, replies that are not streamed, private chats, Completions and
-Responses. All that stream hang up every few events, and resume on the other gateway.
+Responses. All that stream hang up every few events, and resume on the other gateway. A response
+that is not stored is resumed by repeating its request, since nothing else may read it.
 """
 
 import gc
@@ -48,6 +49,9 @@ def draw(rng):
         question += " Use a tool."
     if kind == "response":
         body.update(input=question, max_output_tokens=length, background=True)
+        # This follows from the seed and needs no draw, so that the other requests do not depend on it.
+        if body["seed"] % 3 == 0:
+            body.update(background=False, store=False)
         if has_tools:
             body.update(tools=[{"type": "function", **RENEW}], reasoning={"effort": "low"})
         return kind, "/v1/responses", body
@@ -84,11 +88,12 @@ class Client:
     def read_reply(self, record, path):
         events = record["events"]
         while time.time() < self.end + 60:
-            if events and record["feature"] == "response":
+            if events and record["body"].get("background"):
                 cursor = f"?stream=true&starting_after={events[-1][0]}"
                 call = self.call(record, "resume", "GET", response_path(record) + cursor)
             elif events:
-                call = self.call(record, "resume", "POST", path, after=events[-1][0])
+                after = None if is_sealed(record) else events[-1][0]
+                call = self.call(record, "resume", "POST", path, after=after)
             else:
                 call = self.call(record, "ask", "POST", path)
             if call["end"] in ("done", "error") or call["status"] not in (None, 200, 429, 503):
@@ -100,6 +105,9 @@ class Client:
         """Retrieves a response with its own key and with another. Erases one in three."""
         path, stranger = response_path(record), record["caller"] - 1
         self.until_answered(record, "stranger", "GET", path, caller=stranger)
+        if is_sealed(record):
+            self.until_answered(record, "sealed", "GET", path + self.rng.choice(["", "?stream=true"]))
+            return
         if may_erase and self.rng.random() < 0.3:
             self.until_answered(record, "erase", "DELETE", path)
         was_erased = any(call["why"] == "erase" for call in record["calls"])
@@ -142,6 +150,10 @@ class Client:
         return call
 
 
+def is_sealed(record):
+    return record["body"].get("store") is False
+
+
 def response_path(record):
     return "/v1/responses/" + record["events"][0][1]["response"]["id"]
 
@@ -150,6 +162,7 @@ def read_events(response, record, most):
     """Appends up to `most` events, each as its number and its data. Returns how it ended."""
     events = record["events"]
     id, stop_at = None, len(events) + most
+    repeated = events[:] if is_sealed(record) else []
     for line in response:
         if not line.endswith(b"\n"):
             break
@@ -160,6 +173,10 @@ def read_events(response, record, most):
             return "done"
         elif name == "data":
             data = json.loads(value)
+            if repeated:
+                if repeated.pop(0)[1] != data:
+                    return "error"
+                continue
             events.append([data.get("sequence_number", id), data])
             record["times"].append(now())
             if data.get("error") or data.get("type") == "error":
@@ -181,6 +198,7 @@ STATUSES = {
     "erase": (200, 404),
     "erased": (404,),
     "stranger": (404,),
+    "sealed": (404,),
 }
 
 
@@ -221,6 +239,7 @@ def violations(record, expected, counts):
             if seen != expected[field]:
                 yield "exact", f"{field}: {seen!r}, not {expected[field]!r}"
     counts[record["feature"]] += 1
+    counts["sealed responses"] += is_sealed(record)
     counts["tool calls"] += len(calls)
 
 

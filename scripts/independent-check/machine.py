@@ -197,19 +197,20 @@ class Machine:
         if done.returncode:
             self.log(problem=f"anchors {verb} {arguments} failed: {done.stderr[-200:]}")
 
-    def ask_health(self):
-        """The status and the body of the first gateway's /health, as one string."""
+    def ask_health(self, path="/health?for=new"):
+        """The status and the body of the first gateway's health check, as one string."""
         try:
-            response = urllib.request.urlopen("http://127.0.0.1:8080/health", timeout=5)
+            response = urllib.request.urlopen(f"http://127.0.0.1:8080{path}", timeout=5)
         except urllib.error.HTTPError as error:
             response = error
         return f"{response.status} {response.read().decode()}"
 
     def health(self, pattern):
-        answer = self.ask_health()
-        self.log(health=answer)
-        if not re.search(pattern, answer):
-            self.log(problem=f"/health should match {pattern}: {answer}")
+        for path in ("/health", "/health?for=new"):
+            answer = self.ask_health(path)
+            self.log(health=answer)
+            if not re.search(pattern, answer):
+                self.log(problem=f"{path} should match {pattern}: {answer}")
 
     # The disk and the clock
 

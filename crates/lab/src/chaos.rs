@@ -27,10 +27,10 @@ use crate::history::{HistoryFiles, Load, Millis, Observation, Record, Recorder, 
 use crate::oracle;
 use crate::users::Users;
 
-/// The anchors' grace period and retention. They are far shorter than the defaults, so that one run
-/// sees streams abandoned and erased.
-const GRACE: Millis = 10_000;
+/// The anchors' retention. It is far shorter than the default, so that one run sees streams erased.
 const RETENTION: Millis = 30_000;
+/// How long a reply that no one reads may still be running after the last client has finished.
+const LAST_REPLY: Millis = 10_000;
 
 /// A run begins and ends with this long without faults. The first lets the load build up, and the
 /// second shows whether every anchor gets streams again.
@@ -63,13 +63,11 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
         seed: layout.seed,
         load,
         anchors: 3,
-        grace: GRACE,
         retention: RETENTION,
         prefill_tokens_per_s: None,
         tpot_ms: None,
     };
     (layout.anchors, layout.gateways) = (3, GATEWAYS);
-    layout.anchor_flags.push(format!("--grace={}s", GRACE / 1_000));
     layout.anchor_flags.push(format!("--retention={}s", RETENTION / 1_000));
     let mut relays = Relays::default();
     let mut cluster = Cluster::start_rewired(&layout, |nodes| relays.interpose(nodes)).await?;
@@ -111,8 +109,7 @@ async fn watch_erasure(
     folders: Vec<PathBuf>,
     wait: Duration,
 ) -> Result<Observation> {
-    // The last stream to be abandoned may run for a grace period more.
-    let due = now() + GRACE + RETENTION;
+    let due = now() + LAST_REPLY + RETENTION;
     let search = Arc::new((pieces, folders));
     let scan = || {
         let search = search.clone();

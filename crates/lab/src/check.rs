@@ -17,6 +17,7 @@ use std::ops::RangeInclusive;
 
 pub(crate) use self::real_model::longest_unstreamed_reply;
 #[cfg(feature = "simulation")]
+pub(crate) use self::responses::time_to_run_unread;
 pub(crate) use self::service::SAMPLE;
 use crate::history::{Chat, Fault, Harm, History, Millis, Reply};
 pub use crate::history::{Rule, Violation};

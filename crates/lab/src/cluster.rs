@@ -209,7 +209,7 @@ impl Cluster {
             sleep(POLL).await;
         }
         for url in &self.manifest.urls {
-            while Http::default().get(&format!("{url}/health")).await.is_err() {
+            while Http::default().get(&format!("{url}/health?for=new")).await.is_err() {
                 sleep(POLL).await;
             }
         }

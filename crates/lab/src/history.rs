@@ -55,8 +55,6 @@ pub struct Setup {
     pub load: Load,
     /// How many anchors it had.
     pub anchors: u32,
-    /// The anchors' `--grace`.
-    pub grace: Millis,
     /// The anchors' `--retention`.
     pub retention: Millis,
     /// For a real model, how fast one anchor prefills. It changes three of the limits on time.

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::user::User;
+use crate::check::time_to_run_unread;
 use crate::client::Client;
 use crate::history::Behaviour::{self, *};
 use crate::history::{Attempt, Chat, FIRST_PROBE, Load, Millis, Record, Recorder, Setup};
@@ -48,8 +49,8 @@ const SHARES: [(Behaviour, u32); 8] = [
 /// would often leave a behaviour out.
 const TINY: [Behaviour; 7] = [Stock, Stock, Stock, Resuming, Reconnecting, Racing, Erasing];
 
-/// The length of a reply that is meant to be still running when its grace period ends.
-const ENDLESS_TOKENS: u64 = 5_000;
+/// The length of a reply that takes several seconds, and ends well within chaos's retention time.
+const ABANDONED_TOKENS: u64 = 300;
 
 /// The number of the first probe that erases its stream. The other probes never count this high.
 const FIRST_ERASER: u64 = 2 * FIRST_PROBE;
@@ -160,13 +161,13 @@ impl Users {
         self.recorder.record(Record::Chat(user.run().await));
     }
 
-    /// Abandons a very long reply, and checks whether it is still running after the grace period.
+    /// Hangs up on a long reply, and comes back for it when it should have run to its end.
     pub async fn abandon_and_return(&self) {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        let chat = self.plain_user(number, Abandoning, ENDLESS_TOKENS).run().await;
+        let chat = self.plain_user(number, Abandoning, ABANDONED_TOKENS).run().await;
         self.recorder.record(Record::Chat(chat.clone()));
-        sleep(Duration::from_millis(self.setup.grace) + Duration::from_secs(5)).await;
-        self.look_again(&chat, ENDLESS_TOKENS as usize).await;
+        sleep(Duration::from_millis(time_to_run_unread(ABANDONED_TOKENS) + 1_000)).await;
+        self.look_again(&chat, ABANDONED_TOKENS as usize).await;
     }
 
     /// Resumes some of these chats after their first token.

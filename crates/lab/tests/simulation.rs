@@ -47,25 +47,27 @@ fn every_promise_holds_under_random_faults() {
 }
 
 #[test]
-fn clients_get_their_whole_replies_though_their_gateways_are_away_for_longer_than_the_grace() {
+fn clients_get_their_whole_replies_though_their_gateways_are_away_for_seconds() {
     let first = ABSENT_GATEWAY_SEEDS.start;
     let outcomes = outcomes(first..first + 24, std::thread::available_parallelism().unwrap());
     for outcome in &outcomes {
         assert!(outcome.violation.is_none(), "{outcome}");
     }
-    let abandoning = outcomes.iter().filter(|outcome| outcome.evidence["streams abandoned"] > 0);
-    assert!(abandoning.count() > outcomes.len() / 2, "too few runs had a stream abandoned");
+    let ran_on =
+        outcomes.iter().filter(|it| it.evidence["streams that ran on with no gateway"] > 0);
+    assert!(ran_on.count() > outcomes.len() / 2, "too few runs had a stream with no gateway");
 }
 
-/// Bug 374.
 #[test]
-fn an_unstored_response_is_kept_until_it_is_sent_however_late_its_first_reader_is_reported() {
+fn an_unstored_response_is_read_only_by_its_repeats_however_late_its_first_request_arrives() {
     let first = LATE_READER_SEEDS.start;
     let outcomes = outcomes(first..first + 12, std::thread::available_parallelism().unwrap());
     let failures = outcomes.iter().filter(|outcome| outcome.violation.is_some());
     let failures: String = failures.map(|outcome| format!("\n{outcome}")).collect();
     assert!(failures.is_empty(), "{failures}");
-    assert!(outcomes.iter().all(|it| it.evidence["unstored responses erased once sent"] > 0));
+    assert!(
+        outcomes.iter().all(|it| it.evidence["unstored responses read only by their repeats"] > 0)
+    );
 }
 
 #[test]

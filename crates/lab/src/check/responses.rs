@@ -6,12 +6,22 @@ use std::cmp::Reverse;
 use super::{LONGEST_PAUSE, Report, Rule, outages_of, real_model};
 use crate::history::{Attempt, Behaviour, Chat, Ending, Fault, Harm, History, Load, Millis};
 
-/// How late a cluster may be in ending an abandoned stream, or in erasing a finished one.
+/// How late a cluster may be in finishing a stream that no one reads, or in erasing a finished one.
 const LATENESS: Millis = 4_000;
+/// The cluster refuses new requests rather than let replies get slower than this.
+const LEAST_TOKENS_PER_S: u64 = 15;
+/// After an outage or the loss of a gateway, the streams that lost their clients run on beside those
+/// clients' new ones. For this long, that may really fill the cluster.
+const CROWDED_BY_ORPHANS: Millis = 10_000;
 
 /// A resume gets the tokens that are already stored in one burst. So if tokens keep arriving for
 /// longer than this, the stream is still being generated.
 pub(super) const GENERATING: Millis = 1_000;
+
+/// The time within which a reply of so many `tokens` must end, whether or not anyone reads it.
+pub(crate) fn time_to_run_unread(tokens: u64) -> Millis {
+    1_000 * tokens / LEAST_TOKENS_PER_S + LATENESS
+}
 
 pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
     for (index, attempt) in chat.attempts.iter().enumerate() {
@@ -120,11 +130,12 @@ impl Case<'_> {
         if attempt.after.is_some() && chat.finished().is_some_and(overdue) {
             return Some((Rule::Erased, "it should have been erased"));
         }
-        if self.absence() > history.setup.grace + LATENESS {
-            report.count("returns after the grace period", 1);
+        if self.has_had_time_to_end() {
+            report.count("returns to a reply that had run with no reader", 1);
             let times = attempt.events.first().zip(attempt.events.last());
-            let running = times.is_some_and(|(first, last)| last.at - first.at > GENERATING);
-            return running.then_some((Rule::Abandoned, "it still ran with no reader"));
+            if times.is_some_and(|(first, last)| last.at - first.at > GENERATING) {
+                return Some((Rule::RunsOn, "it had not run to its end with no reader"));
+            }
         }
         let failed = match &attempt.ending {
             // A slow reader has no excuse of its own, since none stalls for the minute after which a
@@ -145,9 +156,7 @@ impl Case<'_> {
     fn turned_away(&self, report: &mut Report) -> Broken {
         let Self { history, attempt, .. } = self;
         report.count("requests turned away with 429", 1);
-        // After an outage or the loss of a gateway, the streams that lost their clients keep their
-        // reservations for the grace period. Until then the cluster may really be full.
-        let lately = attempt.sent.saturating_sub(history.setup.grace)..=attempt.ended;
+        let lately = attempt.sent.saturating_sub(CROWDED_BY_ORPHANS)..=attempt.ended;
         let orphans = history.faults.iter().any(|fault| {
             matches!(
                 fault.harm,
@@ -200,13 +209,14 @@ impl Case<'_> {
         self.before.iter().filter(|one| one.status() == Some(200) && one.ended <= self.attempt.sent)
     }
 
-    /// How long the client had stayed away.
-    fn absence(&self) -> Millis {
-        self.before
-            .iter()
-            .map(|one| one.ended)
-            .max()
-            .map_or(0, |left| self.attempt.sent.saturating_sub(left))
+    /// Whether the client stayed away for as long as its whole reply may take, with no fault meanwhile.
+    fn has_had_time_to_end(&self) -> bool {
+        let Self { history, chat, attempt, .. } = self;
+        let left = self.earlier().map(|one| one.ended).max();
+        left.zip(chat.body["max_tokens"].as_u64()).is_some_and(|(left, tokens)| {
+            attempt.sent > left + time_to_run_unread(tokens)
+                && !history.faults.iter().any(|fault| fault.touches(&(left..=attempt.ended)))
+        })
     }
 
     /// Whether the stream was accepted, and cannot have been erased yet.
@@ -223,7 +233,6 @@ impl Case<'_> {
         let kept_until = newest.map_or(0, |event| event.at + retention / 2);
         self.earlier().next().is_some()
             && self.attempt.ended < kept_until.max(self.chat.sent() + retention)
-            && self.absence() < self.history.setup.grace
     }
 
     /// Whether unbounded faults may have held the client up for the whole retention time.

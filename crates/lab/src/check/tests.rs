@@ -13,7 +13,6 @@ const SETUP: Setup = Setup {
     seed: 0,
     load: Load::Quiet,
     anchors: 3,
-    grace: 10_000,
     retention: 30_000,
     prefill_tokens_per_s: None,
     tpot_ms: None,
@@ -467,12 +466,16 @@ fn an_erased_stream_gets_410_and_no_sooner() {
 }
 
 #[test]
-fn an_abandoned_stream_must_stop_running() {
-    let mut back = read(20_000, 2..=4, Ending::Error("stream_cancelled".into()));
-    assert_eq!(broken(Behaviour::Abandoning, [half(), back.clone()], &[]), []);
+fn a_stream_whose_client_has_left_must_run_to_its_end() {
+    let on_return = |back| broken(Behaviour::Abandoning, [half(), back], &[]);
+    let mut back = read(20_000, 2..=4, Ending::Done);
+    assert_eq!(on_return(back.clone()), []);
     back.events[0].at -= 600;
     back.events[2].at += 600;
-    assert_eq!(broken(Behaviour::Abandoning, [half(), back], &[]), [Rule::Abandoned]);
+    assert_eq!(on_return(back), [Rule::RunsOn]);
+    let cancelled = read(20_000, 2..=3, Ending::Error("stream_cancelled".into()));
+    assert_eq!(on_return(cancelled), [Rule::Finishes]);
+    assert_eq!(on_return(answered(20_000, Some(1), 410)), [Rule::Durable]);
 }
 
 #[test]

@@ -52,7 +52,7 @@ pub struct Settings {
     pub real_peers: usize,
     /// The threads of each.
     pub peer_threads: NonZero<u16>,
-    /// More flags for every anchor, such as `["--grace", "2s"]`.
+    /// More flags for every anchor, such as `["--retention", "2s"]`.
     pub anchor_flags: Vec<String>,
 }
 

@@ -113,9 +113,6 @@ struct Remote {
     /// How many anchors the cluster has. Beyond three, the quiet and peak loads grow with them.
     #[arg(long, value_name = "N", default_value_t = 3)]
     anchors: u32,
-    /// The anchors' --grace.
-    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
-    grace: Duration,
     /// The anchors' --retention.
     #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
     retention: Duration,
@@ -169,8 +166,7 @@ impl Local {
 }
 
 async fn send_load(remote: Remote) -> Result<()> {
-    let Remote { urls, api_keys, history, duration, load, seed, anchors, grace, retention, .. } =
-        remote;
+    let Remote { urls, api_keys, history, duration, load, seed, anchors, retention, .. } = remote;
     let authority = remote.authority.map(fs::read_to_string).transpose();
     let authority = authority.context("--authority")?;
     let tls = authority.as_deref().map(Connector::new).transpose().context("--authority")?;
@@ -182,12 +178,12 @@ async fn send_load(remote: Remote) -> Result<()> {
     let api_keys = fs::read_to_string(api_keys).context("--api-keys")?;
     let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
     ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
-    let (grace, retention) = (grace.as_millis() as u64, retention.as_millis() as u64);
+    let retention = retention.as_millis() as u64;
     let mut client = Client::new(&urls, &api_keys).asking_for(&remote.model_name);
     client.http.tls = tls;
     let recorder = Arc::new(Mutex::new(File::create(history).context("--history")?));
     let (prefill_tokens_per_s, tpot_ms) = (remote.prefill_tokens_per_s, remote.tpot_ms);
-    let setup = Setup { seed, load, anchors, grace, retention, prefill_tokens_per_s, tpot_ms };
+    let setup = Setup { seed, load, anchors, retention, prefill_tokens_per_s, tpot_ms };
     let users = Users::new(client, setup, recorder);
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(Arc::new(users).run(stop.clone()));

@@ -55,8 +55,8 @@ pub(crate) struct Flags {
 pub(crate) fn run(flags: Flags) -> Result<()> {
     ensure!(flags.rate.is_none_or(|rate| rate > 0.0), "--rate must be above 0");
     ensure!(
-        flags.requests.attack.is_none_or(|attack| !attack.is_among_patrons()),
-        "--attack: patrons' limits are the gateway's, and a rehearsal has none; use `bench`"
+        flags.requests.attack.is_none_or(|attack| !attack.is_among_patrons() && !attack.hangs_up()),
+        "--attack: this one aims at the gateway and at admission, which a rehearsal lacks; use `bench`"
     );
     let clients = Traffic::Closed { clients: flags.clients.into(), turns: flags.turns.into() };
     let fleet = Fleet::read(&flags.fleet)?;

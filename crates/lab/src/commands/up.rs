@@ -51,9 +51,6 @@ pub(crate) struct Flags {
     /// How long a finished stream is kept, such as 15m.
     #[arg(long, value_name = "DURATION")]
     retention: Option<String>,
-    /// How long a stream runs with no reader, such as 30s.
-    #[arg(long, value_name = "DURATION")]
-    grace: Option<String>,
     /// Cancel the unfinished replies of the model that this data was last used with. The error that
     /// counts them gives its fingerprint.
     #[arg(long, value_name = "FINGERPRINT")]
@@ -93,7 +90,6 @@ impl Flags {
         let chat_template = chat_template.map(std::path::absolute).transpose()?;
         let passed_on = [
             ("--retention", self.retention),
-            ("--grace", self.grace),
             ("--cancel-replies-of", self.cancel_replies_of),
             ("--privacy", self.privacy),
             ("--policy", self.policy),

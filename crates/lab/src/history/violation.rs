@@ -41,6 +41,8 @@ pub enum Rule {
     Memory,
     /// An erased stream gets 410, and leaves nothing on the disks.
     Erased,
+    /// A response that is not stored is read by a repeat of its request, and by nothing else.
+    Sealed,
     /// No log holds a patron's text.
     QuietLogs,
     /// No gap is longer than the load allows.
@@ -49,8 +51,8 @@ pub enum Rule {
     Available,
     /// With no quorum, requests get 503 and tokens stop at once.
     PromptOutage,
-    /// An abandoned stream ends.
-    Abandoned,
+    /// A stream with an Idempotency-Key runs to its end while no one reads it.
+    RunsOn,
     /// An anchor that has returned gets streams again.
     Shares,
     /// Under overload the anchors run all that they can, refuse the rest, and still admit the

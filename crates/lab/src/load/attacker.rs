@@ -26,7 +26,7 @@ impl Clients {
                 let request = self
                     .generate(move |it| it.hostile_request(number).expect("there is an attack"))
                     .await;
-                if attack == CallerAttack::PatronHangsUp {
+                if attack.hangs_up() {
                     let key = Some(number.to_string());
                     let chat = Chat {
                         number: request.number,

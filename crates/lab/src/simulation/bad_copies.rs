@@ -35,10 +35,6 @@ impl Network for BadCopies {
         let (io, rng) = (self.0.connect(address).await?, StdRng::seed_from_u64(self.1));
         Ok(Box::new(Connection { io, rng, carries_blocks: None, earlier: None }))
     }
-
-    fn locks(&self) -> Option<&dyn link::Locks> {
-        self.0.locks()
-    }
 }
 
 struct Connection {

@@ -30,21 +30,19 @@ use crate::history::{Millis, Setup};
 use crate::scrape::Metrics;
 use crate::users::Users;
 
-/// The longest that a recovery may take. It is less than the grace period, after which a stuck
-/// stream would be ended as abandoned, and so no longer look stuck.
+/// The longest that a recovery may take.
 const RECOVERY: Millis = 20_000;
 const POLL: Millis = 50;
 const CLIENTS: &str = "clients";
 pub(super) const USUAL_LATENCY: Duration = Duration::from_millis(4);
 
 /// Counters that show what a run has been through. Every anchor counts each move and eviction.
-const COUNTERS: [(&str, &str, &str); 8] = [
+const COUNTERS: [(&str, &str, &str); 7] = [
     ("KV tokens imported", "draftmesh_kv_tokens_total", "imported"),
     ("KV tokens rejected", "draftmesh_kv_tokens_total", "rejected"),
     ("drafted tokens accepted", "draftmesh_pass_tokens_total", "draft_accepted"),
     ("drafted tokens rejected", "draftmesh_pass_tokens_total", "draft_rejected"),
     ("streams moved", "draftmesh_ledger_moved_streams_total", ""),
-    ("streams abandoned", "draftmesh_ledger_abandoned_streams_total", ""),
     ("evictions", "draftmesh_ledger_evictions_total", ""),
     ("passes", "draftmesh_passes_total", ""),
 ];

@@ -1,6 +1,7 @@
 //! What runs on each host, and with which settings.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,11 +23,12 @@ use tokio_util::sync::CancellationToken;
 use super::audit;
 use super::bad_copies::BadCopies;
 use super::monitor::Monitor;
-use super::scenario::CHANGING_KEY_SEEDS;
 use crate::faults::{GATEWAYS, Host};
 use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
 use crate::history::Setup;
 
+/// The seeds whose clusters also have an operator, who changes keys while faults are inflicted.
+pub const CHANGING_KEY_SEEDS: Range<u64> = 2_000_000..3_000_000;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 pub(super) const OPERATOR_KEY: &str = "yew";
 const JOIN_TOKEN: &str = "join";
@@ -95,7 +97,6 @@ fn anchor_settings(
     let (peer_address, retention) = (node.peer_address(), Duration::from_millis(setup.retention));
     // Any restart may be an upgrade or a downgrade, to a release that places streams differently.
     let placement = if seed % 5 < 2 { ledger::Policy::rival() } else { Default::default() };
-    let grace = Duration::from_millis(setup.grace);
     let found = launch.is_first;
     // Each run of an anchor has its own sizes, so that copies also fall behind and run out of room.
     let link_gbit = [25.0, 25.0, 10.0, 0.1][seed as usize % 4];
@@ -106,16 +107,7 @@ fn anchor_settings(
             .link_tokens_per_s(link_gbit, Target::BYTES_PER_TOKEN),
     };
     anchor::Settings {
-        ledger: ledger::Settings {
-            peer_address,
-            retention,
-            grace,
-            seed,
-            join,
-            found,
-            placement,
-            ..usual
-        },
+        ledger: ledger::Settings { peer_address, retention, seed, join, found, placement, ..usual },
         listen: node.address(),
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),

@@ -157,10 +157,6 @@ impl Network for Sockets {
         };
         self.kernel.spawn(call).await?
     }
-
-    fn locks(&self) -> Option<&dyn link::Locks> {
-        Simulated.locks()
-    }
 }
 
 struct Backlog {

@@ -17,11 +17,10 @@ use rand::{RngExt, SeedableRng};
 use tokio_util::sync::CancellationToken;
 
 pub use self::absent_gateways::ABSENT_GATEWAY_SEEDS;
-use self::absent_gateways::SHORT_GRACE;
-pub use self::changing_keys::CHANGING_KEY_SEEDS;
 pub use self::late_readers::LATE_READER_SEEDS;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
+use super::nodes::CHANGING_KEY_SEEDS;
 use super::panics;
 use crate::check::SAMPLE;
 use crate::faults::{InForce, Kind, Plan, Step, line_up};
@@ -33,7 +32,6 @@ const FAULTS_IN_A_BURST: usize = 7;
 const ONE_ANCHOR_HOLD: Millis = 1_050;
 /// A wait after which the checker no longer blames any failure on the previous fault.
 const CALM: Millis = 1_100;
-const GRACE: Millis = 30_000;
 const RETENTION_TO_WAIT_OUT: Millis = 7_000;
 /// The simulation's messages are short, so smaller packets may count as large too.
 const LARGE_BYTES: [usize; 3] = [150, 400, 1_400];
@@ -52,13 +50,10 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     let anchors = if rng.random_ratio(1, 8) { 5 } else { 3 };
     // The retention time is short, since it also decides how often the ledger takes a snapshot.
     let retention = 1_000 * rng.random_range(6..20);
-    let has_absent_gateways = ABSENT_GATEWAY_SEEDS.contains(&seed);
-    let has_late_readers = LATE_READER_SEEDS.contains(&seed);
     let setup = Setup {
         seed,
         load: Load::Tiny,
         anchors,
-        grace: if has_absent_gateways || has_late_readers { SHORT_GRACE } else { GRACE },
         retention,
         prefill_tokens_per_s: None,
         tpot_ms: None,
@@ -68,9 +63,9 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     // Do not drop the scenario after a panic, since a poisoned lock would turn that into an abort.
     let mut scenario = ManuallyDrop::new(Scenario { cluster, rng, faults: InForce::default() });
     _ = match seed {
-        _ if has_absent_gateways => scenario.play_absent_gateways(),
+        _ if ABSENT_GATEWAY_SEEDS.contains(&seed) => scenario.play_absent_gateways(),
         _ if CHANGING_KEY_SEEDS.contains(&seed) => scenario.play_changing_keys(),
-        _ if has_late_readers => scenario.play_late_readers(),
+        _ if LATE_READER_SEEDS.contains(&seed) => scenario.play_late_readers(),
         _ => scenario.play(),
     };
     scenario.record_faults(now());

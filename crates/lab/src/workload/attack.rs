@@ -20,6 +20,8 @@ pub enum CallerAttack {
     /// One patron sends 20 requests a second with an Idempotency-Key, and hangs up on each. The
     /// others are patrons at other addresses.
     PatronHangsUp,
+    /// One key does the same, and the others have keys too.
+    HangsUp,
     /// One key keeps 24 streams running whose JSON schema allows only one reply, so that the
     /// grammar forces every token.
     ForcedTokens,
@@ -31,11 +33,16 @@ impl CallerAttack {
         matches!(self, Self::PatronLongPrompts | Self::PatronHangsUp)
     }
 
+    /// Whether the attacker leaves its streams to run on with no reader.
+    pub fn hangs_up(self) -> bool {
+        matches!(self, Self::PatronHangsUp | Self::HangsUp)
+    }
+
     /// How many requests the attacker has open at once.
     pub fn connections(self) -> usize {
         match self {
             Self::LongPrompts | Self::PatronLongPrompts => 64,
-            Self::PatronHangsUp => 1,
+            Self::PatronHangsUp | Self::HangsUp => 1,
             Self::ForcedTokens => 24,
         }
     }
@@ -52,7 +59,7 @@ impl Workload {
         let attack = self.requests.attack?;
         let (prompt, reply) = match attack {
             CallerAttack::LongPrompts | CallerAttack::PatronLongPrompts => (8_000, 2),
-            CallerAttack::PatronHangsUp => (32, 4_000),
+            CallerAttack::PatronHangsUp | CallerAttack::HangsUp => (32, 4_000),
             CallerAttack::ForcedTokens => (32, 2_000),
         };
         let number = u64::MAX / 2 + number;

@@ -1,7 +1,6 @@
-//! The scenario of [`CHANGING_KEY_SEEDS`]. API keys are added, used and revoked all the time, while one
+//! The scenario of `CHANGING_KEY_SEEDS`. API keys are added, used and revoked all the time, while one
 //! gateway is away and while faults overlap.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use link::Simulated;
@@ -15,8 +14,6 @@ use crate::faults::{GATEWAYS, Step};
 use crate::key_changes::KeyChanges;
 use crate::simulation::nodes::{OPERATOR_KEY, gateway_urls};
 
-/// The seeds that change API keys amid their faults, instead of serving the usual clients.
-pub const CHANGING_KEY_SEEDS: Range<u64> = 2_000_000..3_000_000;
 const ROUNDS: usize = 2;
 
 impl Scenario {
