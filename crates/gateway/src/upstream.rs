@@ -160,6 +160,11 @@ impl Upstream {
         }
     }
 
+    /// The length of that model's context, which no reply can exceed.
+    pub(crate) fn context_tokens(&self) -> u32 {
+        self.router().context_tokens
+    }
+
     /// The chat page's settings, with every change that was committed before the call.
     pub(crate) async fn page(&self) -> Result<Arc<KnownPage>, Refusal> {
         self.catch_up().await.map(|_| self.known_page())

@@ -10,8 +10,7 @@ use crate::limits::memory::LARGEST_SHARE;
 use crate::limits::quotas::Permit;
 use crate::upstream::{MAX_STEPS, MAX_UNANSWERED};
 
-/// The most reply tokens that memory is reserved for. With this cap, a request with an absurd
-/// `max_tokens` still reaches an anchor, whose refusal tells the client the model's limit.
+/// The most reply tokens that memory is reserved for, however long the model's context is.
 const MOST_CHARGED_TOKENS: u32 = 1 << 18;
 /// The memory of a token in the transcript, and of each of its log probabilities there.
 const PACKED_TOKEN_BYTES: usize = 64;
@@ -35,6 +34,11 @@ impl ReplySize {
     pub(super) fn of(chat: &Chat) -> Self {
         let tokens = chat.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS).min(MOST_CHARGED_TOKENS);
         Self { tokens, logprobs: chat.logprobs.map_or(0, |top| top + 1) }
+    }
+
+    /// A reply ends when the context is full, whatever its `max_tokens`.
+    pub(super) fn within(self, context_tokens: u32) -> Self {
+        Self { tokens: self.tokens.min(context_tokens), ..self }
     }
 
     /// The traffic of reading the reply's first `committed` tokens again. A gateway needs all of
@@ -67,11 +71,13 @@ pub(super) fn overhead(messages: &[Message]) -> usize {
 pub(super) fn pay_for(
     permit: &Permit,
     opening: &OpenStream,
+    context_tokens: u32,
     whole_copies: usize,
 ) -> Result<(), ApiError> {
     let (sent, choices) = (protocol::encoded_len(opening), usize::from(opening.choices));
     let attempts = (1 + MAX_UNANSWERED) * (sent + overhead(&opening.chat.messages));
-    let bytes = attempts + choices * ReplySize::of(&opening.chat).memory(whole_copies);
+    let size = ReplySize::of(&opening.chat).within(context_tokens);
+    let bytes = attempts + choices * size.memory(whole_copies);
     if bytes > LARGEST_SHARE {
         let message = "the reply could be too large for a gateway to hold; ask for fewer tokens, \
                        choices or log probabilities, or stream it";

@@ -111,7 +111,7 @@ async fn start(
     let (names, whole_copies) = (request.names, whole_copies(request.streamed));
     let (opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
     let opening = OpenStream { seal, label: protocol::encode(label).into(), ..opening };
-    pay_for(&caller.permit, &opening, whole_copies)?;
+    pay_for(&caller.permit, &opening, gateway.upstream.context_tokens(), whole_copies)?;
     let reading = Reading { repeatable, background: label.background, ..Reading::default() };
     let replies = open(gateway, caller, opening, names, reading).await;
     Ok(replies.map_err(|error| objection.explain(error))?.swap_remove(0))

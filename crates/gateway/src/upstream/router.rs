@@ -60,6 +60,8 @@ pub(super) struct AnchorRouter {
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_request_id: u64,
     model: watch::Sender<Option<String>>,
+    /// The length of the model's context, as it was last heard.
+    pub(super) context_tokens: u32,
     page: Arc<KnownPage>,
     metrics: Arc<Metrics>,
 }
@@ -102,6 +104,7 @@ impl AnchorRouter {
             surveys: BTreeMap::new(),
             next_request_id: 0,
             model: watch::Sender::new(None),
+            context_tokens: 0,
             page: Arc::default(),
             metrics,
         }
@@ -194,7 +197,12 @@ impl AnchorRouter {
 
     pub(super) fn handle(&mut self, connection: ConnectionId, message: ToGateway) {
         match message {
-            ToGateway::Status(status) => self.handle_status(connection, status),
+            ToGateway::Status(status) => {
+                if status.serving || self.context_tokens == 0 {
+                    self.context_tokens = status.context_tokens;
+                }
+                self.handle_status(connection, status);
+            }
             ToGateway::Opened { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::Opened))
             }

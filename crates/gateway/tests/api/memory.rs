@@ -3,14 +3,14 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use protocol::serving::{FromGateway, ToGateway, Tokenized};
+use protocol::serving::{FromGateway, Status, ToGateway, Tokenized};
 use secrets::KeyLimits;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
 use crate::limits::with_limits;
-use crate::rig::{FINISHED, Ledger, OWNER, Response, Rig, body, settle};
+use crate::rig::{FINISHED, Ledger, OWNER, Response, Rig, body, settle, status};
 
 const CHAT: &str = "POST /v1/chat/completions";
 const RESPONSES: &str = "POST /v1/responses";
@@ -218,4 +218,14 @@ async fn large_answers_of_the_tokenizer_come_only_at_their_keys_traffic() {
     }
     let allowed = 16.0 + (2.0 + began.elapsed().as_secs_f64()) * f64::from(16 << 20) / 500e3;
     assert!((60.0..allowed).contains(&f64::from(answers)), "{answers} answers");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_is_charged_for_no_more_tokens_than_the_context_holds() {
+    let (mut ledger, mut rig) = (Ledger::new(&["a"], FINISHED), Rig::start().await);
+    let request = chat(json!({"n": 16, "max_tokens": 1_000_000, "stream": false}));
+    assert_eq!(ledger.call(&mut rig, CHAT, &[], &request).await.status, 400);
+    rig.say(OWNER, ToGateway::Status(Status { context_tokens: 8192, ..status(OWNER, true) }));
+    settle().await;
+    assert_eq!(ledger.call(&mut rig, CHAT, &[], &request).await.status, 200);
 }

@@ -291,6 +291,7 @@ pub(crate) fn status(anchor: usize, serving: bool) -> Status {
         anchor,
         boot_id: anchor.0.into(),
         model,
+        context_tokens: 1 << 20,
         serving,
         full: false,
         ledger: Some(Default::default()),

@@ -69,7 +69,7 @@ pub(super) async fn open_all(
         // request.
         (opening.choices, opening.label) = (choices, vec![choices].into());
     }
-    pay_for(&caller.permit, &opening, whole_copies)?;
+    pay_for(&caller.permit, &opening, gateway.upstream.context_tokens(), whole_copies)?;
     open(gateway, caller, opening, names, reading).await.map_err(|error| objection.explain(error))
 }
 

@@ -123,8 +123,10 @@ impl StoredResponse {
         whole_copies: usize,
     ) -> Result<Reply, ApiError> {
         let ResponseHead { label: StoredSettings { size, stop, .. }, opened, .. } = head;
-        let size =
-            if opened.ended { ReplySize { tokens: opened.committed.0, ..*size } } else { *size };
+        let size = match opened.ended {
+            true => ReplySize { tokens: opened.committed.0, ..*size },
+            false => size.within(self.gateway.upstream.context_tokens()),
+        };
         self.permit.reserve_memory(size.memory(whole_copies))?;
         self.permit.pay_for_read(size.replay_traffic(opened.committed)).await?;
         Ok(self.gateway.upstream.reread(self.stream, opened.clone(), stop, self.caller))
