@@ -106,7 +106,9 @@ class Client:
         path, stranger = response_path(record), record["caller"] - 1
         self.until_answered(record, "stranger", "GET", path, caller=stranger)
         if is_sealed(record):
-            self.until_answered(record, "sealed", "GET", path + self.rng.choice(["", "?stream=true"]))
+            self.until_answered(
+                record, "sealed", "GET", path + self.rng.choice(["", "?stream=true"])
+            )
             return
         if may_erase and self.rng.random() < 0.3:
             self.until_answered(record, "erase", "DELETE", path)

@@ -46,7 +46,7 @@ impl Http {
     pub(crate) async fn send(&self, mut request: Request<String>) -> Result<Response<Incoming>> {
         let url = std::mem::take(request.uri_mut());
         let host = url.authority().context("the URL names no host")?;
-        *request.uri_mut() = url.path().parse()?;
+        *request.uri_mut() = url.path_and_query().context("the URL has no path")?.clone().into();
         request.headers_mut().insert(header::HOST, host.as_str().parse()?);
         let mut io = self.connect(host.as_str()).await?;
         if let Some(tls) = &self.tls {
