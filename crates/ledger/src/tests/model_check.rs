@@ -32,7 +32,7 @@ struct Completion {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-enum Event {
+enum Step {
     Ask,
     AskAgain,
     Cancel,
@@ -48,11 +48,11 @@ enum Event {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Apply(Event),
+    Apply(Step),
     /// The command is held back. If it never arrives, it is lost.
-    Delay(Event),
+    Delay(Step),
     /// The command is applied, and a copy is held back.
-    Duplicate(Event),
+    Duplicate(Step),
     Arrive(usize),
 }
 
@@ -61,8 +61,8 @@ struct World {
     ledger: State,
     held_back: Vec<Command>,
     faults: u8,
-    /// Those of the events that can happen only once.
-    past: BTreeSet<Event>,
+    /// Those of the steps that can happen only once.
+    past: BTreeSet<Step>,
     /// What the latest repeat got of each choice.
     told: Vec<(Opened, Delivery)>,
     was_erased: bool,
@@ -120,8 +120,8 @@ impl Completion {
         }
     }
 
-    /// The command that an event would propose now, if it can happen.
-    fn command(&self, world: &World, event: Event) -> Option<Command> {
+    /// The command that a step would propose now, if it can happen.
+    fn command(&self, world: &World, step: Step) -> Option<Command> {
         let (state, model) = (&world.ledger, world.model());
         let (streams, session) = (state.streams(), state.anchors().session(ANCHOR));
         let heartbeat = session.map(|session| Heartbeat { session, ..Heartbeat::default() });
@@ -138,23 +138,23 @@ impl Completion {
             let table = Some(table_of(model));
             Command::Join(Join { model: Some(speaking(model)), table, ..join(ANCHOR.0) })
         };
-        let has_asked = world.past.contains(&Event::Ask);
-        match event {
-            _ if world.past.contains(&event) => None,
-            Event::Ask => session.map(|_| ask(1)),
-            Event::AskAgain => session.filter(|_| has_asked).map(|_| ask(2)),
-            Event::Cancel => (heartbeat.filter(|_| has_asked))
+        let has_asked = world.past.contains(&Step::Ask);
+        match step {
+            _ if world.past.contains(&step) => None,
+            Step::Ask => session.map(|_| ask(1)),
+            Step::AskAgain => session.filter(|_| has_asked).map(|_| ask(2)),
+            Step::Cancel => (heartbeat.filter(|_| has_asked))
                 .map(|it| Command::Heartbeat(Heartbeat { cancelled: vec![STREAM], ..it })),
-            Event::Erase => {
+            Step::Erase => {
                 has_asked.then_some(Command::Act(STREAM, StreamAction::Erase, AccountId(0)))
             }
-            Event::Restart => (!streams.running().is_empty()).then(join),
-            Event::Join => session.is_none().then(join),
-            Event::OrderChange => {
+            Step::Restart => (!streams.running().is_empty()).then(join),
+            Step::Join => session.is_none().then(join),
+            Step::OrderChange => {
                 let change = ModelChange { from: OLD, to: NEW, same_vocabulary: false };
                 Some(Command::ChangeModel(change, [ANCHOR].into()))
             }
-            Event::Plan => {
+            Step::Plan => {
                 let (crashed, stored_entries) = &Default::default();
                 let (term, elapsed) = (1, Duration::ZERO);
                 let inputs =
@@ -163,7 +163,7 @@ impl Completion {
                 let planned = Planner::new(&settings).plan(state, inputs);
                 (!planned.decisions.is_empty()).then_some(Command::Decide(planned))
             }
-            Event::Append(index) => {
+            Step::Append(index) => {
                 let id = STREAM.choice(index);
                 let stream = streams.running().get(&id).filter(|it| !it.orphaned)?;
                 let at = stream.reply.len() as u32;
@@ -172,12 +172,12 @@ impl Completion {
                 let append = if at + 1 == TOKENS { ending(Finish::Length, append) } else { append };
                 Some(Command::Heartbeat(Heartbeat { appends: vec![append], ..heartbeat? }))
             }
-            Event::CompleteChange => {
+            Step::CompleteChange => {
                 let is_idle = streams.running().is_empty() && streams.pending().next().is_none();
                 let change = state.settings().target().change.filter(|_| is_idle)?;
                 Some(round(vec![Decision::CompleteModelChange { to: change.to }]))
             }
-            Event::Expire => (streams.ended().len() > 0).then(|| expire_all(Records::EndedStreams)),
+            Step::Expire => (streams.ended().len() > 0).then(|| expire_all(Records::EndedStreams)),
         }
     }
 
@@ -201,8 +201,8 @@ impl Completion {
             Err(Refusal::Erased) => {
                 world.was_erased = true;
                 let has_ended = world.told.iter().all(|(_, it)| it.end.is_some());
-                let has_expired = past.contains(&Event::Expire) && has_ended;
-                return check(past.contains(&Event::Erase) || has_expired, "it was lost");
+                let has_expired = past.contains(&Step::Expire) && has_ended;
+                return check(past.contains(&Step::Erase) || has_expired, "it was lost");
             }
             Err(_) => return Err("a true repeat was refused"),
         };
@@ -222,7 +222,7 @@ impl Completion {
                 "a byte is wrong",
             )?;
             let is_cut = now.end.is_some() && now.pieces.len() < TOKENS as usize;
-            check(!is_cut || past.contains(&Event::Cancel), "it was cut short")?;
+            check(!is_cut || past.contains(&Step::Cancel), "it was cut short")?;
             if let Some((described, before)) = world.told.get(usize::from(index)) {
                 let progressed = Opened {
                     committed: opened.committed,
@@ -246,26 +246,26 @@ impl Model for Completion {
 
     fn init_states(&self) -> Vec<World> {
         let mut world = World::default();
-        let join = self.command(&world, Event::Join).unwrap();
+        let join = self.command(&world, Step::Join).unwrap();
         self.apply(&mut world, join);
         vec![world]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        use Event::*;
+        use Step::*;
         let once = [Ask, AskAgain, Cancel, Erase, Restart, OrderChange, Expire];
-        for event in once.into_iter().chain([Plan, Append(0), Append(1), CompleteChange, Join]) {
-            actions.push(Action::Apply(event));
+        for step in once.into_iter().chain([Plan, Append(0), Append(1), CompleteChange, Join]) {
+            actions.push(Action::Apply(step));
             if world.faults < MOST_FAULTS {
-                actions.extend([Action::Delay(event), Action::Duplicate(event)]);
+                actions.extend([Action::Delay(step), Action::Duplicate(step)]);
             }
         }
         actions.extend((0..world.held_back.len()).map(Action::Arrive));
     }
 
     fn next_state(&self, before: &World, action: Action) -> Option<World> {
-        let event = match action {
-            Action::Apply(event) | Action::Delay(event) | Action::Duplicate(event) => event,
+        let step = match action {
+            Action::Apply(step) | Action::Delay(step) | Action::Duplicate(step) => step,
             Action::Arrive(index) => {
                 let mut world = before.clone();
                 let command = world.held_back.remove(index);
@@ -273,16 +273,16 @@ impl Model for Completion {
                 return Some(world);
             }
         };
-        let (command, mut world) = (self.command(before, event)?, before.clone());
-        if !matches!(event, Event::Plan | Event::Append(_) | Event::CompleteChange | Event::Join) {
-            world.past.insert(event);
+        let (command, mut world) = (self.command(before, step)?, before.clone());
+        if !matches!(step, Step::Plan | Step::Append(_) | Step::CompleteChange | Step::Join) {
+            world.past.insert(step);
         }
-        if action != Action::Apply(event) {
+        if action != Action::Apply(step) {
             world.faults += 1;
             world.held_back.push(command.clone());
             world.held_back.sort_by_cached_key(protocol::encode);
         }
-        if action != Action::Delay(event) {
+        if action != Action::Delay(step) {
             self.apply(&mut world, command);
         }
         Some(world)
@@ -302,7 +302,7 @@ impl Model for Completion {
                 world.is_whole("new")
             }),
             Property::sometimes("a reply is whole after a restart", |_, world: &World| {
-                world.past.contains(&Event::Restart) && world.is_whole("old")
+                world.past.contains(&Step::Restart) && world.is_whole("old")
             }),
         ]
     }
