@@ -18,10 +18,9 @@ use crate::{TerminalClaim, TerminalCounts};
 /// How long the answer to a change waits for the secrets folder, whose disk may hang.
 const EXPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The command with which a founding has the new ledger import `export`. A recovery names the ledger
-/// that it `replaces`.
-pub fn founding_command(export: Export, replaces: Option<LedgerId>) -> Vec<u8> {
-    protocol::encode(&Command::Import(Export { ledger: replaces, ..export }))
+/// The command with which a founding has the new ledger import `export`.
+pub fn founding_command(export: Export) -> Vec<u8> {
+    protocol::encode(&Command::Import(export))
 }
 
 impl Ledger {
@@ -34,7 +33,7 @@ impl Ledger {
     /// the call. This writes nothing to the log.
     pub async fn catch_up(&self) -> Result<ChangeCount, Refusal> {
         self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-        Ok(self.local.state().change_count())
+        Ok(self.local.state().settings().change_count())
     }
 
     /// The keys and the page as this replica has them.
@@ -90,7 +89,8 @@ impl Ledger {
             return None;
         }
         {
-            let terminals = &self.local.state().terminals;
+            let state = self.local.state();
+            let terminals = state.anchors().terminals();
             let held = terminals.held_by(anchor);
             if terminals.available(anchor, claims) == held {
                 return Some(held);

@@ -48,10 +48,10 @@ pub(crate) struct ResponseParams {
     include: Vec<String>,
     #[schema(value_type = Option<u8>, maximum = 20)]
     top_logprobs: Option<Whole<u8>>,
-    /// Answer at once, and leave the response to be fetched.
+    /// Run to the end even if the client hangs up.
     #[serde(default)]
     background: bool,
-    /// If false, the response is erased once it has been sent.
+    /// If false, the response cannot be fetched, and only a repeat of this request can read it.
     #[schema(default = true)]
     store: Option<bool>,
     /// Repeated in the response.
