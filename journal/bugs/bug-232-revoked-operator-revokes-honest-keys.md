@@ -1,6 +1,6 @@
 # Bug 232: a revoked operator key can revoke honest keys through a restored pilot
 
-This is open. A fix was made and taken out again, because it could bring revoked keys back.
+This is fixed. The last section says how, and the others describe it as it was.
 
 ## How it showed
 In the case of [bug 205](bug-205-revoked-operator-adds-a-key.md), with real processes, the revoked key also revoked keys that were in the image, including that of the operator who had revoked it. They then got 401 on every server,
@@ -32,3 +32,7 @@ A revoked key that works again is not noticed. So the fix was taken out, and no 
 ## A second independent check
 Dates do not help here, as they did for [bug 235](bug-235-revoked-operator-on-a-regrown-pilot.md). If the thief revokes the operator's key first, and she then revokes his on the pilot, even the order in time is that of this bug.
 The only other way is for every lone anchor to refuse revocations, since none can tell that it is an old copy. That would leave stolen keys in force on pilots that were never restored.
+
+## How it was closed
+[Two ledgers' keys are no longer merged](../keys.md), so a revocation on a restored pilot stays there. The test is
+`what_a_revoked_operator_does_on_a_restored_pilot_never_reaches_the_other_servers`.

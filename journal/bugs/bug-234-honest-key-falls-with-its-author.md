@@ -1,6 +1,6 @@
 # Bug 234: an honest key from a pilot is revoked if a cluster that never had it revokes its author
 
-This is open. It is the price of the fix of [bug 205](bug-205-revoked-operator-adds-a-key.md).
+This is fixed. The last section says how, and the others describe it as it was.
 
 ## How it showed
 An operator adds a key through a lone anchor. A cluster is then founded, grown or recovered from a copy that is older than the key, and revokes that operator's key before any node has brought it the new one.
@@ -25,3 +25,7 @@ so clocks cannot show it either. Any rule therefore keeps the key in both cases 
 ## Independent check
 The check considered dating a lone anchor's keys too, as it did for bug 235. That would save this key, but a pilot that is resumed from an image of its memory dates a thief's key before the revocation, and bug 205 would be back.
 A later date from a grown ledger that had held the key cannot save it either, since a copy without that date may be merged first, and no revocation is undone.
+
+## How it was closed
+[A key no longer has an author](../keys.md), so it is revoked only by name. The test is
+`a_key_that_only_a_folder_has_outlasts_the_revocation_of_whoever_added_it`.

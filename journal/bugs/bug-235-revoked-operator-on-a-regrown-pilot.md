@@ -1,6 +1,6 @@
 # Bug 235: a revoked operator key could add a key through a restored pilot that had grown again
 
-It is what the fix of [bug 205](bug-205-revoked-operator-adds-a-key.md) left. It is fixed where the clocks are right, and stays open where they are not.
+This is fixed. The last section says how, and the others describe it as it was.
 
 ## How it showed
 A restored pilot is grown again, or a cluster is founded from its folder, while no node that has the later revocations is in reach. An operator key that was revoked after the image adds a key there.
@@ -51,3 +51,7 @@ Two honest keys that the restored copy lacked still worked, whichever side had r
 All three servers agreed, also after a fresh start. A `grants.json` from before the fix is read as it was, but an older program cannot read a new one.
 
 Without the fix, the first two tests fail. Without the dates, the other three do. The check added the search in the last test, and the second item under Cost. Wrong clocks were tried only in the searches of the grants alone.
+
+## How it was closed
+[Two ledgers' keys are no longer merged](../keys.md), so no date is needed, and a key that is added on a copy stays there. The test is
+`what_a_revoked_operator_does_on_a_pilot_that_has_grown_again_never_reaches_the_other_servers`.
