@@ -8,11 +8,6 @@ use crate::rig::{Server, cluster, copy, pilot, until};
 
 const DATA: &[&str] = &["var"];
 
-async fn awaits_recovery(server: &Server) -> bool {
-    let health = server.http("GET /health", "", "").await.1;
-    health.to_string().contains("secrets folder has changes")
-}
-
 #[tokio::test]
 async fn a_change_on_any_server_holds_on_all_as_soon_as_it_is_confirmed() {
     let servers = cluster("--stand-in").await;
@@ -76,13 +71,13 @@ async fn an_old_data_folder_on_a_pilot_revives_no_key_and_a_recovery_brings_the_
         pilot.start();
         until(async || {
             assert_ne!(pilot.answers(&leaked).await, 200);
-            awaits_recovery(&pilot).await
+            pilot.awaits_recovery().await
         })
         .await;
         pilot.stop().await;
     }
     pilot.start();
-    until(async || awaits_recovery(&pilot).await).await;
+    until(async || pilot.awaits_recovery().await).await;
     pilot.run("anchors recover --yes").await;
     until(async || pilot.answers(&later).await == 200).await;
     assert_eq!(pilot.answers(&leaked).await, 401);

@@ -13,6 +13,7 @@ mod restored_pilots;
 mod rig;
 mod server_keys;
 mod setup;
+mod split_keys;
 mod stalls;
 mod stolen;
 

@@ -7,14 +7,14 @@ use crate::rig::{Server, copy, pilot, until};
 use crate::stolen::{REVOKE, revoke_for};
 
 /// A server's settings and secrets, and its data.
-const WHOLE: &[&str] = &["etc", "var"];
+pub(crate) const WHOLE: &[&str] = &["etc", "var"];
 
-async fn serving(server: &Server) -> Option<u64> {
+pub(crate) async fn serving(server: &Server) -> Option<u64> {
     server.http("GET /health", "", "").await.1["anchors_serving"].as_u64()
 }
 
 /// Takes an image of the pilot, and then adds two servers to it.
-async fn grow(pilot: &mut Server) -> (TempDir, [Server; 2]) {
+pub(crate) async fn grow(pilot: &mut Server) -> (TempDir, [Server; 2]) {
     let (image, mut others) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| Server::bare()));
     pilot.stop().await;
     copy(WHOLE, pilot.root.path(), image.path());

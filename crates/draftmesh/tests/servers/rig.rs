@@ -216,6 +216,11 @@ impl Server {
         self.http("GET /v1/models", key, "").await.0
     }
 
+    /// Whether its gateway says that the ledger is behind a secrets folder.
+    pub(crate) async fn awaits_recovery(&self) -> bool {
+        self.http("GET /health", "", "").await.1.to_string().contains("secrets folder has changes")
+    }
+
     /// The sum of one of this anchor's metrics.
     pub(crate) async fn metric(&self, name: &str) -> f64 {
         let url = format!("http://{}:7402/metrics", self.name);
