@@ -101,7 +101,7 @@ impl Chat {
         let max_tokens = self.reply_limit(prompt.len(), context_tokens)?;
         let seed = self.seed.unwrap_or(fallback_seed);
         let sampling = Sampling {
-            key: noise::hash(0, seed.cast_unsigned()),
+            key: noise_key(seed),
             temperature: self.temperature,
             top_k: self.top_k,
             top_p: self.top_p,
@@ -236,7 +236,16 @@ pub struct Request {
     pub stop: Vec<String>,
 }
 
+fn noise_key(seed: i64) -> u64 {
+    noise::hash(0, seed.cast_unsigned())
+}
+
 impl Request {
+    /// The request that the same chat would have made with another seed.
+    pub fn with_seed(&self, seed: i64) -> Self {
+        Self { seed, sampling: Sampling { key: noise_key(seed), ..self.sampling }, ..self.clone() }
+    }
+
     /// The sampler for the token that follows `reply`.
     pub fn sampler(&self, tokenizer: &dyn Tokenizer, reply: &[Token]) -> Sampler {
         Sampler::new(self.sampling, &self.processors, tokenizer, &self.prompt, reply)
