@@ -183,7 +183,9 @@ impl Planner {
         }
         if upkeep {
             self.last_upkeep = now;
-            let expiry_now = state.clocks().expiry_at_least(self.settings.retention) + elapsed;
+            let mut clocks = state.clocks().clone();
+            clocks.advance(elapsed, overrun);
+            let expiry_now = clocks.expiry_at_least(self.settings.retention);
             decisions.extend(expiry::time_outs(state, expiry_now, &self.settings));
             decisions.extend(expiry::expiries(state, expiry_now, &self.settings));
             decisions.extend(self.model_change.due(state, round.can_all_restart));

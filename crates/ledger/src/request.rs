@@ -140,7 +140,7 @@ impl StreamRequest {
                 let seed = self.generation.seed.wrapping_add(index.into());
                 Self {
                     stream: self.stream.choice(index),
-                    generation: Arc::new(Request { seed, ..Request::clone(&self.generation) }),
+                    generation: Arc::new(self.generation.with_seed(seed)),
                     ticket_key: TicketKey(digest(
                         "draftmesh choice's ticket key",
                         &(self.ticket_key, index),

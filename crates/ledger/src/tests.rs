@@ -332,7 +332,7 @@ fn request_with(opening: &OpenStream, prompt: Vec<Token>) -> StreamRequest {
     });
     let seed = crate::fallback_seed(opening.stream);
     let max_tokens = opening.chat.max_tokens.unwrap_or(MAX_TOKENS);
-    StreamRequest::new(opening, Request { prompt, seed, max_tokens, ..TEMPLATE.clone() }, 0)
+    StreamRequest::new(opening, Request { prompt, max_tokens, ..TEMPLATE.with_seed(seed) }, 0)
 }
 
 fn opening(stream: u128) -> OpenStream {

@@ -38,7 +38,7 @@ pub(crate) fn exited(gateway: GatewayId, was_linked: bool) -> FromGateway {
 pub(crate) async fn is_read_as_ended() -> bool {
     let (mut reader, stream, action) =
         (Gateway::served_by(2).await, StreamId(1), StreamAction::Find);
-    reader.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+    reader.send(FromGateway::Act { request_id: 0, stream, action, caller: protocol::CallerId(1), seal: None }).await;
     reader.answer().await.unwrap().ended
 }
 
@@ -124,7 +124,7 @@ fn a_stream_is_revived_for_a_reader_that_came_after_its_first_gateway_had_exited
         drop((holding_a_stream(lock.gateway).await, lock));
         let (mut reader, stream) = (linked(elsewhere(8)).await, StreamId(1));
         let action = StreamAction::Hold(elsewhere(8), None);
-        reader.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+        reader.send(FromGateway::Act { request_id: 0, stream, action, caller: protocol::CallerId(1), seal: None }).await;
         assert!(!reader.answer().await.unwrap().abandoned);
         drop(reader);
         sleep(2 * GRACE).await;

@@ -14,8 +14,8 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
-use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, ToGateway};
-use protocol::{Address, AnchorId, CallerId, Epoch, GatewayId, Position, StreamId};
+use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, SealKey, ToGateway};
+use protocol::{Address, AnchorId, CallerId, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
 use tokio::sync::Notify;
@@ -23,7 +23,6 @@ use tokio::time::sleep;
 
 use crate::caches::Caches;
 
-pub(crate) const GRACE: Duration = Duration::from_secs(2);
 pub(crate) const RETENTION: Duration = Duration::from_secs(6);
 
 pub(crate) struct Cluster {
@@ -168,13 +167,7 @@ fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
     let anchors = (0..3).map(|id| (AnchorId(id), address(id))).collect();
     let usual = ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64);
     Settings {
-        ledger: ledger::Settings {
-            grace: GRACE,
-            retention: RETENTION,
-            seed,
-            found: seed < 3,
-            ..usual
-        },
+        ledger: ledger::Settings { retention: RETENTION, seed, found: seed < 3, ..usual },
         listen: address(id),
         peer_listen: format!("{}:7001", host(id)),
         identity: Identity::unchecked(),
@@ -192,7 +185,7 @@ fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
     }
 }
 
-/// A request whose reply takes longer than [`GRACE`].
+/// A request whose reply takes several seconds.
 pub(crate) fn opening(stream: u128) -> OpenStream {
     let chat = Chat {
         temperature: 0.7,
@@ -227,18 +220,13 @@ pub(crate) struct Gateway {
     /// Whether its acknowledgements are held up, as they would be behind large requests.
     pub is_congested: bool,
     acknowledged: u64,
-    /// The abandoned streams that it was last asked about.
-    pub abandoned: Vec<(StreamId, Epoch)>,
-    /// The gateways on its machine that it was last asked about.
-    pub neighbours: Vec<GatewayId>,
-    /// The nonce for a new id, if it has been told to take one.
-    pub nonce: Option<u64>,
-    answer: Option<Result<Opened, Refusal>>,
+    answer: Option<Result<Vec<Opened>, Refusal>>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Reply {
     pub tokens: Vec<Token>,
+    pub bytes: Vec<u8>,
     pub end: Option<End>,
     pub gone: bool,
     pub deliveries: usize,
@@ -263,9 +251,6 @@ impl Gateway {
             reading_time: Duration::ZERO,
             is_congested: false,
             acknowledged: 0,
-            abandoned: Vec::new(),
-            neighbours: Vec::new(),
-            nonce: None,
             answer: None,
         };
         gateway.hear().await;
@@ -288,6 +273,10 @@ impl Gateway {
     }
 
     pub(crate) async fn answer(&mut self) -> Result<Opened, Refusal> {
+        self.choices().await.map(|mut choices| choices.remove(0))
+    }
+
+    pub(crate) async fn choices(&mut self) -> Result<Vec<Opened>, Refusal> {
         self.until(|gateway| gateway.answer.is_some()).await;
         self.answer.take().unwrap()
     }
@@ -317,8 +306,12 @@ impl Gateway {
 
     /// Follows from wherever `replies` has got to.
     pub(crate) async fn follow(&mut self, stream: u128) {
+        self.follow_with(stream, None).await;
+    }
+
+    pub(crate) async fn follow_with(&mut self, stream: u128, key: Option<SealKey>) {
         let from = Position::after(&self.replies.entry(stream).or_default().tokens);
-        self.send(FromGateway::Follow { stream: StreamId(stream), from }).await;
+        self.send(FromGateway::Follow { stream: StreamId(stream), from, key }).await;
     }
 
     pub(crate) async fn follow_unfinished(&mut self) {
@@ -345,7 +338,8 @@ impl Gateway {
             ToGateway::Status(status) => {
                 (self.serving, self.membership) = (status.serving, status.membership);
             }
-            ToGateway::Answer { outcome, .. } => self.answer = Some(outcome),
+            ToGateway::Opened { outcome, .. } => self.answer = Some(outcome),
+            ToGateway::Answer { outcome, .. } => self.answer = Some(outcome.map(|it| vec![it])),
             ToGateway::KeysChanged { .. }
             | ToGateway::CaughtUp { .. }
             | ToGateway::Page(_)
@@ -355,13 +349,7 @@ impl Gateway {
                 panic!("it was not asked for")
             }
             ToGateway::Gone(stream) => self.replies.get_mut(&stream.0).unwrap().gone = true,
-            ToGateway::Abandoned(streams) => self.abandoned = streams,
-            ToGateway::Neighbours(gateways) => self.neighbours = gateways,
-            ToGateway::Copied { nonce, .. } => self.nonce = Some(nonce),
-            ToGateway::Anchors(_)
-            | ToGateway::Heard { .. }
-            | ToGateway::Working(_)
-            | ToGateway::Migrated(_) => {}
+            ToGateway::Anchors(_) | ToGateway::Working(_) | ToGateway::Migrated(_) => {}
             ToGateway::Deliveries(deliveries) => {
                 if !self.reading_time.is_zero() {
                     sleep(self.reading_time).await;
@@ -370,6 +358,7 @@ impl Gateway {
                     let reply = self.replies.get_mut(&delivery.stream.0).unwrap();
                     assert_eq!((delivery.from, reply.end), (Position::after(&reply.tokens), None));
                     reply.tokens.extend(delivery.pieces.iter().map(|piece| piece.token));
+                    reply.bytes.extend(delivery.pieces.iter().flat_map(|piece| &piece.bytes));
                     reply.end = delivery.end;
                     reply.deliveries += 1;
                 }

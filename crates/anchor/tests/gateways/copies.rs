@@ -1,37 +1,23 @@
 //! Real gateways beside whole anchors. Two that have one seed stand for a virtual machine and a copy
 //! that was made as its gateway started.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use link::{Identity, Io, Listener, Network, Simulated};
+use link::{Identity, Io, Network, Simulated};
 use prometheus_client::registry::Registry;
-use protocol::Address;
 use secrets::{Keyring, Kind};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, GRACE, address, host};
+use crate::cluster::{Cluster, address, host};
 
-/// Simulated hosts share their locks, so the second gateway would otherwise get another id.
-struct WithoutLocks;
-
-#[async_trait]
-impl Network for WithoutLocks {
-    async fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        Simulated.listen(address).await
-    }
-
-    async fn connect(&self, address: &Address) -> io::Result<Box<dyn Io>> {
-        Simulated.connect(address).await
-    }
-}
+/// The unit of these tests' waits. A reply takes about five.
+const SPELL: Duration = Duration::from_secs(2);
 
 fn start_gateway(cluster: &mut Cluster, name: &'static str) {
     add_gateway(cluster, name);
-    cluster.run(async { sleep(GRACE / 2).await });
+    cluster.run(async { sleep(SPELL / 2).await });
 }
 
 fn add_gateway(cluster: &mut Cluster, name: &'static str) {
@@ -39,7 +25,7 @@ fn add_gateway(cluster: &mut Cluster, name: &'static str) {
         let keys = Keyring::default().with(Kind::ApiKey, "key");
         let (listen, anchors) = (format!("{name}:80"), (0..3).map(address).collect());
         let settings = gateway::Settings::new(listen, anchors, keys, 1);
-        let (network, mut registry) = (Arc::new(WithoutLocks), Registry::default());
+        let (network, mut registry) = (Arc::new(Simulated), Registry::default());
         let never = std::future::pending();
         Ok(gateway::run(settings, network, Identity::unchecked(), &mut registry, never).await?)
     });
@@ -53,7 +39,7 @@ fn run_for(cluster: &mut Cluster, time: Duration) {
     }
 }
 
-/// Begins a reply that takes longer than the grace.
+/// Begins a reply that takes several seconds.
 async fn begin_reply(gateway: &str) -> Box<dyn Io> {
     let body = r#"{"model": "default", "stream": true, "max_tokens": 400, "ignore_eos": true,
         "messages": [{"role": "user", "content": "How do I renew a book?"}]}"#;
@@ -68,11 +54,11 @@ async fn begin_reply(gateway: &str) -> Box<dyn Io> {
     client
 }
 
-/// Cuts a gateway off from the anchors for several graces, while its client waits.
+/// Cuts a gateway off from the anchors for several seconds, while its client waits.
 async fn assert_reply_outlasts_a_cut(gateway: &str) {
     let client = begin_reply(gateway).await;
     (0..3).for_each(|anchor| turmoil::hold(gateway, host(anchor)));
-    sleep(3 * GRACE).await;
+    sleep(3 * SPELL).await;
     (0..3).for_each(|anchor| turmoil::release(gateway, host(anchor)));
     assert_reply_is_whole(client).await;
 }
@@ -102,7 +88,7 @@ fn a_gateway_keeps_its_reply_if_its_copy_starts_while_it_is_cut_off() {
         assert_reply_outlasts_a_cut("original").await;
         Ok(())
     });
-    run_for(&mut cluster, GRACE);
+    run_for(&mut cluster, SPELL);
     start_gateway(&mut cluster, "copy");
 }
 
@@ -115,7 +101,7 @@ fn a_gateway_keeps_its_reply_if_every_anchor_has_restarted_before_its_copy_start
         assert_reply_outlasts_a_cut("original").await;
         Ok(())
     });
-    run_for(&mut cluster, GRACE / 4);
+    run_for(&mut cluster, SPELL / 4);
     (0..3).for_each(|anchor| cluster.cut_power(anchor));
     (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
     start_gateway(&mut cluster, "copy");
@@ -128,7 +114,7 @@ fn a_gateway_keeps_its_reply_if_no_anchor_hears_both_it_and_its_copy() {
     ["original", "copy"].into_iter().for_each(|name| add_gateway(&mut cluster, name));
     cluster.sim.partition("original", host(2));
     (0..2).for_each(|anchor| cluster.sim.partition("copy", host(anchor)));
-    run_for(&mut cluster, GRACE / 2);
+    run_for(&mut cluster, SPELL / 2);
     cluster.run(assert_reply_outlasts_a_cut("original"));
 }
 
@@ -145,11 +131,11 @@ fn a_copy_that_has_lost_its_originals_client_does_not_cancel_the_reply() {
     add_gateway(&mut cluster, "copy");
     (0..3).for_each(|anchor| cluster.sim.hold("copy", host(anchor)));
     cluster.sim.client("copied client", async {
-        sleep(GRACE / 20).await;
+        sleep(SPELL / 20).await;
         drop(begin_reply("copy").await);
         Ok(())
     });
-    run_for(&mut cluster, GRACE / 10);
+    run_for(&mut cluster, SPELL / 10);
     (0..3).for_each(|anchor| cluster.sim.release("copy", host(anchor)));
     cluster.sim.run().unwrap();
 }

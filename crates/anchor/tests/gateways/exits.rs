@@ -23,7 +23,7 @@ async fn hang(gateway: GatewayId) {
 async fn read_late(gateway: &mut Gateway, streams: impl Iterator<Item = u64>) {
     for (request_id, stream) in (1..).zip(streams) {
         let (stream, action) = (StreamId(stream.into()), StreamAction::Hold(elsewhere(8), None));
-        gateway.send(FromGateway::Act { request_id, stream, action, caller: None }).await;
+        gateway.send(FromGateway::Act { request_id, stream, action, caller: protocol::CallerId(1), seal: None }).await;
     }
 }
 
@@ -52,7 +52,7 @@ fn such_a_client_can_read_its_response_through_the_successor_of_a_lone_gateway()
         let (mut successor, stream) = (linked(elsewhere(8)).await, StreamId(1));
         successor.until(|it| it.neighbours == [elsewhere(7)]).await;
         let action = StreamAction::Hold(elsewhere(8), None);
-        successor.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+        successor.send(FromGateway::Act { request_id: 0, stream, action, caller: protocol::CallerId(1), seal: None }).await;
         successor.send(exited(elsewhere(7), false)).await;
         assert!(!is_stopped(&successor.answer().await.unwrap()));
         successor.replies.insert(1, Default::default());

@@ -1,11 +1,9 @@
 //! What a gateway sees of three anchors, while they come and go.
 
-mod abandonment;
 mod caches;
 mod cluster;
 mod copies;
 mod evictions;
-mod exits;
 mod founders;
 mod long_replies;
 mod mirroring;
@@ -17,6 +15,7 @@ mod slow_disks;
 mod stale_copies;
 mod stuck;
 mod timing;
+mod unread;
 mod unstored;
 mod upgrade;
 
@@ -29,7 +28,7 @@ use protocol::serving::{End, FromGateway, OpenStream, Refusal};
 use protocol::{AnchorId, CallerId, StreamId};
 use tokio::time::{sleep, timeout};
 
-use self::cluster::{Cluster, GRACE, Gateway, RETENTION, Reply, host, opening, truth};
+use self::cluster::{Cluster, Gateway, RETENTION, Reply, host, opening, truth};
 
 type Replies = BTreeMap<u128, Reply>;
 
@@ -134,7 +133,7 @@ fn an_anchor_that_is_told_to_stop_gives_up_its_streams_no_faster_than_others_can
 }
 
 #[test]
-fn without_a_quorum_nothing_is_opened_and_nothing_is_abandoned() {
+fn without_a_quorum_nothing_is_opened_and_nothing_is_ended() {
     let mut cluster = Cluster::start();
     let begun = begin_streams(&mut cluster);
     (1..3).for_each(|anchor| cluster.cut_power(anchor));
@@ -142,7 +141,7 @@ fn without_a_quorum_nothing_is_opened_and_nothing_is_abandoned() {
         let mut gateway = Gateway::linked_to(0).await;
         gateway.until(|gateway| !gateway.serving).await;
         assert_eq!(gateway.open(opening(9)).await, Err(Refusal::Unavailable));
-        sleep(3 * GRACE).await;
+        sleep(RETENTION).await;
     });
     cluster.stop(0);
     (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
@@ -157,7 +156,7 @@ fn anchors_that_cannot_commit_stop_making_tokens_and_go_on_when_the_partition_he
     let mut cluster = Cluster::start();
     cluster.with_gateway(0, async |gateway| {
         for stream in 0..STREAMS {
-            let mut large = OpenStream { background: true, ..opening(stream) };
+            let mut large = opening(stream);
             (large.chat.max_tokens, large.chat.logprobs) = (Some(TOKENS as u32), Some(20));
             gateway.open(large).await.unwrap();
         }
@@ -193,7 +192,7 @@ fn a_replica_that_lags_waits_before_it_calls_a_stream_gone() {
         while current.open(opening(1)).await.is_err() {}
         lagging.follow(1).await;
         lagging.follow(2).await;
-        sleep(GRACE / 8).await;
+        sleep(Duration::from_millis(250)).await;
         (0..2).for_each(|other| turmoil::release(host(2), host(other)));
         lagging.until_all_end().await;
         assert_eq!(lagging.replies[&1].tokens, truth(1));
@@ -202,7 +201,7 @@ fn a_replica_that_lags_waits_before_it_calls_a_stream_gone() {
 }
 
 #[test]
-fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
+fn a_cancelled_stream_ends_while_an_unfollowed_one_runs_on_and_is_later_erased() {
     Cluster::start().with_gateway(1, async |gateway| {
         for stream in 0..2 {
             gateway.open(opening(stream)).await.unwrap();
@@ -210,13 +209,14 @@ fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
         gateway.send(FromGateway::Cancel(StreamId(0))).await;
         gateway.follow(0).await;
         gateway.until_all_end().await;
-        sleep(GRACE + GRACE / 4).await;
+        assert_eq!(gateway.replies[&0].end, Some(End::Cancelled));
+        assert!(truth(0).starts_with(&gateway.replies[&0].tokens));
+        while !gateway.open(opening(1)).await.unwrap().ended {
+            sleep(RETENTION / 8).await;
+        }
         gateway.follow(1).await;
         gateway.until_all_end().await;
-        for (&stream, reply) in &gateway.replies {
-            assert_eq!(reply.end, Some([End::Cancelled, End::Abandoned][stream as usize]));
-            assert!(truth(stream).starts_with(&reply.tokens));
-        }
+        assert_eq!(gateway.replies[&1].tokens, truth(1));
         while gateway.open(opening(1)).await.is_ok() {
             sleep(RETENTION / 4).await;
         }
@@ -225,18 +225,33 @@ fn a_stream_that_is_cancelled_or_unfollowed_ends_and_is_later_erased() {
 }
 
 #[test]
-fn an_abandoned_stream_that_a_gateway_revives_has_the_tokens_that_it_would_have_had() {
-    Cluster::start().with_gateway(1, async |gateway| {
-        gateway.open(opening(1)).await.unwrap();
-        sleep(GRACE + GRACE / 4).await;
-        gateway.follow(1).await;
+fn each_choice_has_the_tokens_of_its_own_seed_although_an_anchor_crashes() {
+    let mut cluster = Cluster::start();
+    let choices = cluster.with_gateway(0, async |gateway| {
+        gateway
+            .send(FromGateway::Open {
+                request_id: 0,
+                opening: OpenStream { choices: 6, ..opening(1) },
+            })
+            .await;
+        gateway.choices().await.unwrap()
+    });
+    let AnchorId(victim) = choices[0].owner;
+    cluster.cut_power(victim);
+    cluster.with_gateway((victim + 1) % 3, async move |gateway| {
+        for index in 0..6 {
+            gateway.follow(StreamId(1).choice(index).0).await;
+        }
         gateway.until_all_end().await;
-        let reply = gateway.replies.get_mut(&1).unwrap();
-        assert_eq!(reply.end.take(), Some(End::Abandoned));
-        let from = protocol::Position::after(&reply.tokens);
-        gateway.send(FromGateway::Revive { stream: StreamId(1), from }).await;
-        gateway.until_all_end().await;
-        assert_eq!(gateway.replies[&1].tokens, truth(1));
+        for (index, seed) in (0..6).zip(choices[0].seed..) {
+            let mut alone = opening(1);
+            alone.chat.seed = Some(seed);
+            assert_eq!(choices[usize::from(index)].seed, seed);
+            assert_eq!(
+                gateway.replies[&StreamId(1).choice(index).0].tokens,
+                cluster::truth_of(&alone)
+            );
+        }
     });
 }
 
@@ -310,7 +325,6 @@ fn one_slow_disk_neither_moves_streams_nor_bunches_their_tokens() {
 fn an_anchor_whose_model_hangs_stops_and_its_streams_finish_elsewhere() {
     let mut cluster = Cluster::start_charging(|settings| {
         // No one reads the replies until the anchor has stopped, a minute from now.
-        settings.ledger.grace = Duration::from_secs(600);
         settings.ledger.retention = Duration::from_secs(600);
         // The first pass on anchor 2 has no context to pay for, and its second would take days.
         let hanging = Cost { context_token_ms: 1e8, ..Cost::reference() };
@@ -362,7 +376,9 @@ fn any_anchor_sends_a_whole_reply_as_its_backup() {
         cluster.with_gateway(0, async |gateway| gateway.open(opening(0)).await.unwrap().owner);
     cluster.with_gateway((owner + 1) % 3, async |gateway| {
         gateway.replies.insert(0, Reply::default());
-        gateway.send(FromGateway::Backup { stream: StreamId(0), from: Default::default() }).await;
+        gateway
+            .send(FromGateway::Backup { stream: StreamId(0), from: Default::default(), key: None })
+            .await;
         gateway.until_all_end().await;
         assert_eq!(gateway.replies[&0].tokens, truth(0));
     });

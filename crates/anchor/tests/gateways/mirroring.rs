@@ -25,7 +25,7 @@ const RECEIVED: &str = r#"draftmesh_kv_tokens_total{op="received"}"#;
 const IN_HOST_MEMORY: &str = "draftmesh_kv_host_tokens";
 
 fn long(stream: u128) -> OpenStream {
-    let mut long = OpenStream { background: true, ..opening(stream) };
+    let mut long = opening(stream);
     long.chat.messages[0].content = Weights::built_in().prose(stream as u64, PROMPT_TOKENS);
     long
 }
@@ -167,7 +167,8 @@ fn erasing_streams_erases_their_copies_on_every_anchor() {
                     request_id: 0,
                     stream,
                     action: StreamAction::Erase,
-                    caller: None,
+                    caller: protocol::CallerId(1),
+                    seal: None,
                 })
                 .await;
             gateway.answer().await.unwrap_err();

@@ -6,10 +6,10 @@ use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use model::Fingerprint;
-use protocol::serving::{OpenStream, Refusal};
+use protocol::serving::{End, OpenStream, Refusal};
 use stand_in::Weights;
 
-use crate::cluster::{Cluster, RETENTION, host, opening, truth};
+use crate::cluster::{Cluster, RETENTION, Reply, host, opening, truth};
 
 /// A cluster, and the name of the model and the date with which its anchors next start.
 struct Site {
@@ -32,7 +32,7 @@ impl Site {
         });
         cluster.with_gateway(0, async |gateway| {
             for (stream, tokens) in [(1, 200), (2, 10)] {
-                gateway.open(OpenStream { background: true, ..opening(stream) }).await.unwrap();
+                gateway.open(opening(stream)).await.unwrap();
                 gateway.follow(stream).await;
                 gateway.until(|gateway| gateway.replies[&stream].tokens.len() >= tokens).await;
             }
@@ -139,15 +139,21 @@ fn an_anchor_stops_once_the_others_serve_another_model_than_its_own() {
 }
 
 #[test]
-fn a_model_with_another_vocabulary_neither_spells_nor_continues_the_old_models_tokens() {
+fn a_model_with_another_vocabulary_spells_the_old_models_replies_as_that_did_and_continues_none() {
     restarted().with_gateway(0, async |gateway| {
         gateway.open(opening(3)).await.unwrap();
         for stream in 1..=3 {
             gateway.follow(stream).await;
         }
         gateway.until_all_end().await;
-        let lengths = [1, 2, 3].map(|stream| gateway.replies[&stream].tokens.len());
-        assert_eq!(lengths, [0, 0, 200]);
+        let old = Weights::built_in().tokenizer();
+        for (stream, is_whole) in [(1, true), (2, false)] {
+            let Reply { tokens, bytes, end, .. } = &gateway.replies[&stream];
+            assert!(tokens.len() >= 10 && truth(stream).starts_with(tokens));
+            assert!(tokens.iter().flat_map(|&token| old.bytes(token)).eq(bytes));
+            assert_eq!((tokens.len() == 200, *end != Some(End::Cancelled)), (is_whole, is_whole));
+        }
+        assert_eq!(gateway.replies[&3].tokens.len(), 200);
     });
 }
 

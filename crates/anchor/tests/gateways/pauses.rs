@@ -21,7 +21,7 @@ use crate::cluster::{Cluster, Gateway, address, host, link_rate, opening, truth_
 const AFTER_RECOVERY: Duration = Duration::from_millis(7500);
 
 fn long(stream: u128, prompt_tokens: usize) -> OpenStream {
-    let mut long = OpenStream { background: true, ..opening(stream) };
+    let mut long = opening(stream);
     long.chat.messages[0].content = Weights::built_in().prose(stream as u64, prompt_tokens);
     long.chat.max_tokens = Some(400);
     long
@@ -188,7 +188,15 @@ fn what_a_standby_has_prefilled_is_erased_with_its_stream() {
     cluster.with_gateway(0, async move |gateway| {
         for stream in (0..3).map(StreamId) {
             let action = StreamAction::Erase;
-            gateway.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+            gateway
+                .send(FromGateway::Act {
+                    request_id: 0,
+                    stream,
+                    action,
+                    caller: protocol::CallerId(1),
+                    seal: None,
+                })
+                .await;
             gateway.answer().await.unwrap_err();
         }
         sleep(PROMPTLY).await;
@@ -204,7 +212,15 @@ fn what_an_anchor_has_prefilled_from_an_old_disk_is_erased_once_it_joins() {
     cluster.with_gateway(0, async move |gateway| {
         for stream in (0..3).map(StreamId) {
             let action = StreamAction::Erase;
-            gateway.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
+            gateway
+                .send(FromGateway::Act {
+                    request_id: 0,
+                    stream,
+                    action,
+                    caller: protocol::CallerId(1),
+                    seal: None,
+                })
+                .await;
             gateway.answer().await.unwrap_err();
         }
     });

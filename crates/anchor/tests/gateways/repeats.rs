@@ -1,10 +1,12 @@
 //! Requests that repeat one which the cluster has accepted, and that would be refused as new ones.
 
+use std::time::Duration;
+
 use model::{Message, Role};
 use protocol::serving::{OpenStream, Refusal};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, GRACE, Gateway, host, opening};
+use crate::cluster::{Cluster, Gateway, host, opening};
 
 fn under_system_prompt(words: usize, stream: u128) -> OpenStream {
     let mut opening = OpenStream { operator_prompt: true, ..opening(stream) };
@@ -34,7 +36,7 @@ fn a_replica_that_lags_does_not_refuse_a_repeat_as_if_it_were_new() {
         let mut current = Gateway::linked_to(0).await;
         while current.open(under_system_prompt(3, 1)).await.is_err() {}
         let healing = async {
-            sleep(GRACE / 8).await;
+            sleep(Duration::from_millis(250)).await;
             (0..2).for_each(|other| turmoil::release(host(2), host(other)));
         };
         let (answer, ()) = tokio::join!(lagging.open(under_system_prompt(50_000, 1)), healing);

@@ -32,7 +32,7 @@ impl Cluster {
 /// Runs a long stream on each anchor, and cuts one anchor off from the others. Returns the longest
 /// time for which any of the streams had no token.
 fn pause_after_a_cut(delay_ms: Range<u64>, cuts_leader: bool) -> Duration {
-    let mut cluster = Cluster::start_with(|settings| settings.ledger.grace = 100 * SECOND);
+    let mut cluster = Cluster::start();
     let cut = (cluster.leader() + u32::from(!cuts_leader)) % 3;
     let arrivals: [Rc<RefCell<Vec<Duration>>>; 3] = Default::default();
     for (stream, arrivals) in (0..).zip(arrivals.clone()) {

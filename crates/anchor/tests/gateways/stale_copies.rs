@@ -56,7 +56,13 @@ fn a_replica_that_still_awaits_a_streams_admission_does_not_find_it_once_it_has_
             current.answer().await.unwrap();
             let (id, action) = (StreamId(stream), StreamAction::Erase);
             current
-                .send(FromGateway::Act { request_id: 0, stream: id, action, caller: None })
+                .send(FromGateway::Act {
+                    request_id: 0,
+                    stream: id,
+                    action,
+                    caller: protocol::CallerId(1),
+                    seal: None,
+                })
                 .await;
             assert_eq!(current.answer().await, Err(Refusal::Erased));
 

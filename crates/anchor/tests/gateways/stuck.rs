@@ -62,7 +62,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
         drafted_by: Vec::new(),
         finish: None,
     }]);
-    let follow = FromGateway::Follow { stream, from };
+    let follow = FromGateway::Follow { stream, from, key: None };
     // Each follow asks for the whole reply again.
     while sender.send(&follow).await.is_ok() {
         tokio::task::yield_now().await;

@@ -1,70 +1,87 @@
-//! However a repeat of a request with `store: false` reaches the anchors, the ledger expects its reader.
+//! Replies with `store: false`, which are sealed when they end.
 
-use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, Sent, StreamAction};
-use protocol::{ReaderId, StreamId};
+use std::time::Duration;
+
+use protocol::serving::{FromGateway, OpenStream, Refusal, SealKey, StreamAction};
+use protocol::{CallerId, StreamId};
 use tokio::time::sleep;
 
-use crate::abandonment::{elsewhere, linked};
-use crate::cluster::{Cluster, GRACE, Gateway, opening};
+use crate::cluster::{Cluster, RETENTION, host, opening, truth};
 
-fn open(reader: u64) -> FromGateway {
-    let opening = OpenStream { reader: Some(ReaderId(reader)), ..opening(1) };
-    FromGateway::Open { request_id: 0, opening }
+const KEY: SealKey = SealKey(*b"only its caller can work it out.");
+const LABEL: &[u8] = b"the label of an unstored reply";
+
+fn unstored() -> OpenStream {
+    OpenStream { seal: Some(KEY), label: LABEL.into(), ..opening(1) }
 }
 
-async fn act(gateway: &mut Gateway, action: StreamAction) -> Result<Opened, Refusal> {
-    let stream = StreamId(1);
-    gateway.send(FromGateway::Act { request_id: 0, stream, action, caller: None }).await;
-    gateway.answer().await
-}
-
-/// The other reader is given up, and this one's gateway is silent for twice the grace before it attaches it.
-async fn attach_late(silent: Gateway, reader: u64, mut other: Gateway) -> Result<Opened, Refusal> {
-    drop(silent);
-    let give_up = StreamAction::Detach { reader: ReaderId(3 - reader), sent: Sent::Nothing };
-    act(&mut other, give_up).await.unwrap();
-    sleep(2 * GRACE).await;
-    act(&mut other, StreamAction::Attach(ReaderId(reader))).await
-}
-
-/// Bug 472. A gateway holds the stream instead of opening it if the response that it continues has been deleted.
+/// Bugs 471, 472 and 544. One gateway reads it all first, and another is far behind when it ends.
 #[test]
-fn a_repeat_whose_gateway_falls_silent_keeps_its_response_although_the_first_request_is_given_up() {
-    let (stream, action) = (StreamId(1), StreamAction::Hold(elsewhere(8), Some(ReaderId(2))));
-    let hold = FromGateway::Act { request_id: 0, stream, action, caller: None };
-    for (case, repeat) in [open(2), hold].into_iter().enumerate() {
-        let found = Cluster::start().run(async move {
-            let (mut first, mut second) = (linked(elsewhere(7)).await, linked(elsewhere(8)).await);
-            first.send(open(1)).await;
-            first.answer().await.unwrap();
-            first.follow(1).await;
-            first.until_all_end().await;
-            second.send(repeat).await;
-            second.answer().await.unwrap();
-            attach_late(second, 2, first).await
+fn every_reader_with_the_key_gets_the_whole_reply_however_late_and_through_a_power_cut() {
+    let mut cluster = Cluster::start_with(|settings| settings.ledger.retention = 10 * RETENTION);
+    for (anchor, reading_time) in
+        [(0, Duration::from_secs(1)), (1, Duration::ZERO), (2, Duration::ZERO)]
+    {
+        if anchor == 2 {
+            (0..3).for_each(|anchor| cluster.cut_power(anchor));
+            (0..3).for_each(|anchor| cluster.sim.bounce(host(anchor)));
+        }
+        cluster.with_gateway(anchor, async move |gateway| {
+            gateway.reading_time = reading_time;
+            let opened = gateway.open(unstored()).await.unwrap();
+            assert_eq!((&*opened.label, opened.sealed, opened.key), (LABEL, true, Some(KEY)));
+            gateway.follow_with(1, opened.key).await;
+            gateway.until_all_end().await;
+            assert_eq!(gateway.replies[&1].tokens, truth(1));
         });
-        assert_eq!(found.err(), None, "case {case}");
     }
 }
 
-/// Bug 472. The leader admits only one of the two requests.
 #[test]
-fn the_readers_of_two_requests_that_await_admission_together_are_both_expected() {
-    for silent in [1, 2] {
-        let found = Cluster::start().run(async move {
-            let (mut first, mut second) = (linked(elsewhere(7)).await, Gateway::served_by(2).await);
-            second
-                .send(FromGateway::Hello { gateway: elsewhere(8), connection: 0, ticks: 0 })
-                .await;
-            first.send(open(1)).await;
-            second.send(open(2)).await;
-            first.answer().await.unwrap();
-            second.answer().await.unwrap();
-            match silent {
-                1 => attach_late(first, 1, second).await,
-                _ => attach_late(second, 2, first).await,
+fn without_the_key_a_repeat_conflicts_a_follower_gets_nothing_and_an_action_sees_no_label() {
+    Cluster::start().with_gateway(0, async |gateway| {
+        gateway.open(unstored()).await.unwrap();
+        for action in [StreamAction::Find, StreamAction::Cancel, StreamAction::Find] {
+            for seal in [None, Some(SealKey([1; 32])), Some(KEY)] {
+                let (stream, caller, is_right) = (StreamId(1), CallerId(1), seal == Some(KEY));
+                gateway
+                    .send(FromGateway::Act { request_id: 0, stream, action, caller, seal })
+                    .await;
+                assert_eq!(gateway.answer().await.unwrap().label == LABEL, is_right);
+                if !is_right {
+                    let repeat = gateway.open(OpenStream { seal, ..unstored() }).await;
+                    assert_eq!(repeat, Err(Refusal::Conflict));
+                    gateway.follow_with(1, seal).await;
+                    gateway.until_all_end().await;
+                    let reply = gateway.replies.remove(&1).unwrap();
+                    assert!(reply.gone && reply.tokens.is_empty());
+                }
             }
-        });
-        assert_eq!(found.err(), None, "reader {silent}");
-    }
+        }
+    });
+}
+
+/// Bugs 333, 388, 389 and 393. The gateway that opened it is gone at once, and says nothing more.
+#[test]
+fn its_key_its_label_and_its_tokens_leave_every_disk_while_a_repeat_can_still_read_it() {
+    let mut cluster = Cluster::start();
+    cluster.with_gateway(0, async |gateway| gateway.open(unstored()).await.unwrap());
+    let tokens: Vec<u8> = truth(1).iter().flat_map(protocol::encode).take(24).collect();
+    let copies = |cluster: &Cluster| {
+        [&KEY.0[..], LABEL, &tokens]
+            .map(|it| cluster.disks.iter().filter(|disk| disk.contains(it)).count())
+    };
+    let run_until = |cluster: &mut Cluster, wanted| {
+        while copies(cluster) != wanted {
+            cluster.run(async { sleep(RETENTION / 20).await });
+        }
+    };
+    run_until(&mut cluster, [3; 3]);
+    run_until(&mut cluster, [0; 3]);
+    cluster.with_gateway(1, async |gateway| {
+        gateway.open(unstored()).await.unwrap();
+        gateway.follow_with(1, Some(KEY)).await;
+        gateway.until_all_end().await;
+        assert_eq!(gateway.replies[&1].tokens, truth(1));
+    });
 }

@@ -18,7 +18,6 @@ fn a_rolling_upgrade_to_another_placement_policy_loses_no_token() {
     let mut cluster = Cluster::start_with(move |settings| {
         settings.ledger.placement =
             if installed.get() { Policy::rival() } else { Policy::default() };
-        settings.ledger.grace = std::time::Duration::from_secs(60);
         settings.ledger.retention = std::time::Duration::from_secs(60);
     });
     upgraded.set(true);

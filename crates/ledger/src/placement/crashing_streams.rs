@@ -97,7 +97,7 @@ fn has_crashed_often(stream: &Running) -> bool {
     possible_crashes(stream, |_| true) >= CRASHES_FOR_TRIAL
 }
 
-fn needs_trial(stream: &Running) -> bool {
+pub(super) fn needs_trial(stream: &Running) -> bool {
     has_crashed_often(stream) || needs_isolated_trial(stream)
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::crashing_streams::needs_trial;
 use crate::Settings;
 use crate::decision::{Decision, Expired, Records};
 use crate::state::State;
@@ -14,12 +15,15 @@ const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long a refusal is kept for the anchor that submitted the request. It must be longer than
 /// that anchor waits for an answer.
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
-/// A stream may wait this long for a token, however short the retention is. A long prompt on a CPU, or the
-/// trial of a stream that is suspected of crashing anchors, can take minutes.
+/// A stream may wait this long for a token, however short the retention is. A long prompt can take minutes
+/// on a CPU.
 pub(crate) const SHORTEST_TIME_OUT: Duration = Duration::from_secs(15 * 60);
 
 /// Ends the streams that have had no token for a whole retention of service, so that none holds its room or
 /// holds up a change of model for ever. The wait begins again after each outage.
+///
+/// A stream whose owners keep crashing has had no service. Its [trials](super::crashing_streams) decide its
+/// end, unless no anchor is large enough to try it.
 pub(super) fn time_outs(state: &State, now: Duration, settings: &Settings) -> Vec<Decision> {
     let latest = now.checked_sub(settings.retention.max(SHORTEST_TIME_OUT));
     let Some(latest) = latest.filter(|&it| state.anchors().serving_since() <= it) else {
@@ -27,6 +31,7 @@ pub(super) fn time_outs(state: &State, now: Duration, settings: &Settings) -> Ve
     };
     let overdue =
         state.streams().running().iter().filter(|(_, stream)| stream.last_token <= latest);
+    let overdue = overdue.filter(|(_, stream)| !needs_trial(stream) || state.is_stranded(stream));
     overdue.map(|(&stream, it)| Decision::TimeOut { stream, last_token: it.last_token }).collect()
 }
 

@@ -46,7 +46,7 @@ impl Clocks {
         self.expiry.saturating_sub(2 * recent.map(|(overrun, _)| overrun).max().unwrap_or_default())
     }
 
-    pub(super) fn advance(&mut self, elapsed: Duration, overrun: Duration) {
+    pub(crate) fn advance(&mut self, elapsed: Duration, overrun: Duration) {
         self.now += elapsed;
         self.expiry += elapsed + overrun;
         self.rounds += 1;

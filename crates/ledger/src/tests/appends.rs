@@ -116,8 +116,14 @@ fn each_token_has_one_log_probability_and_one_origin_even_if_appends_overlap() {
     for (next, length) in [(detailed(2..8), 8), (ending(Finish::Stop, detailed(7..9)), 9)] {
         cluster.append(next);
         let origin = |position| Origin { anchor: AnchorId(0), drafted_by: source(position) };
-        let text = cluster.state.streams().get(StreamId(1)).unwrap().read(None, Position(0), usize::MAX).unwrap();
-assert_eq!(text.origins, Vec::from_iter((0..length).map(origin)));
+        let text = cluster
+            .state
+            .streams()
+            .get(StreamId(1))
+            .unwrap()
+            .read(None, Position(0), usize::MAX)
+            .unwrap();
+        assert_eq!(text.origins, Vec::from_iter((0..length).map(origin)));
         assert_eq!(text.logprobs, Vec::from_iter((0..length).map(logprobs)));
     }
 }

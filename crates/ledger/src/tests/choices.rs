@@ -20,6 +20,11 @@ fn each_choice_has_the_next_seed_and_its_own_ticket_key_and_a_repeat_finds_them_
     let opened = cluster.submit_choices(request(&completion(3))).unwrap();
     let first = opened[0].seed;
     assert_eq!(Vec::from_iter(opened.iter().map(|it| it.seed)), [first, first + 1, first + 2]);
+    for (index, seed) in (0..3).zip(first..) {
+        let chat = Chat { seed: Some(seed), ..opening(1).chat };
+        let alone = chat.prepare(&*stand_in::Weights::built_in().tokenizer(), 1024, 0).unwrap();
+        assert_eq!(cluster.running(choice(index)).request.generation.sampling, alone.sampling);
+    }
     let keys = [0, 1, 2].map(|index| cluster.running(choice(index)).request.ticket_key.0);
     assert_eq!(BTreeSet::from(keys).len(), 3);
 

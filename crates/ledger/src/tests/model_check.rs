@@ -9,7 +9,7 @@ use std::hash::{Hash, Hasher};
 use model::Fingerprint;
 use protocol::maintenance::ModelChange;
 use serde::Serialize;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::operator::{NEW, OLD};
 use super::vocabularies::{speaking, table_of};
@@ -310,7 +310,12 @@ impl Model for Completion {
 
 fn search(completion: Completion) -> impl Checker<Completion> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    completion.checker().threads(threads).spawn_dfs().join()
+    completion
+        .checker()
+        .threads(threads)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join()
 }
 
 fn assert_is_safe(completion: Completion) {
