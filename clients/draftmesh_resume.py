@@ -26,7 +26,7 @@ import anyio
 try:
     import httpx2 as httpx
 except ImportError:  # Releases of the SDK before 3.
-    import httpx
+    import httpx  # type: ignore[import-not-found, no-redef]
 
 # A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 SILENCE_S = 10
