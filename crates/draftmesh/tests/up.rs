@@ -166,6 +166,18 @@ fn a_node_that_dies_at_the_start_is_quoted() {
     assert!(complaint.contains("anchor-") && complaint.contains("daring"), "{complaint}");
 }
 
+#[test]
+fn what_a_node_logged_in_an_earlier_run_is_not_quoted() {
+    let folder = tempfile::tempdir().unwrap();
+    let complain_of = |policy| {
+        let flags = ["--listen", "127.0.0.1:0", "--anchors", "1", "--policy", policy];
+        String::from_utf8(up_command(folder.path(), &flags).output().unwrap().stderr).unwrap()
+    };
+    assert!(complain_of(r#"{"daring": 1}"#).contains("daring"));
+    let second = complain_of(r#"{"caution": 1}"#);
+    assert!(second.contains("caution") && !second.contains("daring"), "{second}");
+}
+
 /// This is why no accepted stream is too large for an anchor (bug 193).
 #[test]
 fn an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat() {

@@ -52,6 +52,8 @@ pub(super) struct Process {
     name: String,
     pid: u32,
     log: PathBuf,
+    /// How long the log was when it started. Earlier processes wrote that part.
+    log_start: usize,
     /// How it ended, once it has.
     exit: watch::Receiver<Option<String>>,
 }
@@ -64,6 +66,7 @@ impl Process {
             writeln!(&watchdog.input, "{}", file.display()).context("the watchdog is gone")?;
         }
         let log = OpenOptions::new().create(true).append(true).open(&node.log)?;
+        let log_start = log.metadata()?.len() as usize;
         let mut child = Command::new(&node.command[0])
             .args(&node.command[1..])
             // Settings meant for the machine's own nodes must not reach these.
@@ -81,7 +84,7 @@ impl Process {
             let how = child.wait().await.map_or_else(|e| e.to_string(), |exit| exit.to_string());
             report.send_replace(Some(how));
         });
-        Ok(Self { name: node.name.clone(), pid, log: node.log.clone(), exit })
+        Ok(Self { name: node.name.clone(), pid, log: node.log.clone(), log_start, exit })
     }
 
     pub(super) fn pid(&self) -> u32 {
@@ -105,11 +108,12 @@ impl Process {
         exit.wait_for(Option::is_some).await.ok().and_then(|how| how.clone()).unwrap_or_default()
     }
 
-    /// Waits for the end, and describes it with the last lines of the log.
+    /// Waits for the end, and describes it with the last lines that it logged.
     pub(super) async fn describe_exit(&self) -> String {
         let how = self.exited().await;
         let log = fs::read(&self.log).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
+        // A log that is shorter now has been emptied since.
+        let log = String::from_utf8_lossy(log.get(self.log_start..).unwrap_or(&log));
         let lines: Vec<&str> = log.lines().collect();
         let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n    ");
         format!("{} exited ({how}). The end of {}:\n    {last}", self.name, self.log.display())
