@@ -321,6 +321,7 @@ impl MainLoop {
         self.stand_by();
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
+        self.status.log_strikes(self.engine.take_strikes());
         self.status.close_round(&self.engine, now());
         self.report_load();
         self.share_peers();

@@ -199,3 +199,20 @@ pub enum PeerState {
     /// Past its probe, but given no job: too few of its draft tokens would arrive in time.
     TooSlow,
 }
+
+impl PeerState {
+    /// Why a peer is in this state, in words for the operator.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::Inaccurate => "Passed its probe, then drafted badly for real chats",
+            Self::Unresponsive => "Stopped sending drafts that could be used",
+            Self::ProbeWrong => "Failed its probe: too many wrong draft tokens",
+            Self::ProbeLate => "Failed its probe: no usable draft in time",
+            Self::Probing => "New: sees no chat until it passes a probe",
+            Self::Shadow => "It is on trial: no reply depends on it yet",
+            Self::Drafting => "Its draft tokens are being accepted",
+            Self::Ready => "Passed its probe, and waits for a stream",
+            Self::TooSlow => "Too slow for passes this short",
+        }
+    }
+}

@@ -26,6 +26,6 @@ pub use drafting::{Drafter, StepWork};
 pub use engine::{Engine, Progress};
 pub use kv_cache::{BlockStore, CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
 pub use own_drafts::{DraftOutput, DraftPlan};
-pub use peers::{Credentials, PeerCounts, PeerId, ProbeText, StepCounts};
+pub use peers::{Credentials, PeerCounts, PeerId, ProbeText, StepCounts, Strike};
 pub use policy::Policy;
 pub use verify::{PassOutput, PassPlan, TokenCounts};

@@ -43,6 +43,7 @@ pub use self::index::PeerCounts;
 pub use self::peer::Credentials;
 use self::peer::Peer;
 use self::pool::Pool;
+pub use self::pool::Strike;
 pub use self::probe::ProbeText;
 use self::prober::Prober;
 use self::referral::Followers;
@@ -312,6 +313,10 @@ impl Peers {
 
     pub(crate) fn join_tokens(&self) -> &BTreeMap<JoinTokenId, JoinTokenUse> {
         &self.pool.join_tokens
+    }
+
+    pub(crate) fn take_strikes(&mut self) -> BTreeMap<PeerId, Strike> {
+        std::mem::take(&mut self.pool.new_strikes)
     }
 
     pub(crate) fn take_step_counts(&mut self) -> StepCounts {

@@ -8,7 +8,7 @@ use protocol::Privacy;
 use protocol::report::{
     GatewayReport, LISTED_OF_EACH_STATE, PeerState, PeerStats, Report, TimeUse, WorkReport,
 };
-use speculation::{Engine, PeerId};
+use speculation::{Engine, PeerId, Strike};
 use tokio::sync::{mpsc, oneshot};
 
 /// How many rounds of maintenance a report looks back over.
@@ -88,6 +88,15 @@ impl StatusRecorder {
 
     pub(super) fn peer_left(&mut self, peer: PeerId) {
         self.names.remove(&peer);
+    }
+
+    /// Logs why each peer was quarantined, since a report gives the reason only while that lasts.
+    pub(super) fn log_strikes(&self, strikes: BTreeMap<PeerId, Strike>) {
+        for (peer, Strike { reason, count, wait }) in strikes {
+            // The peer chose its name, so it is logged with escapes.
+            let (name, why) = (self.names.get(&peer).map_or("", String::as_str), reason.describe());
+            tracing::info!(peer = ?name, strikes = count, ?wait, why, "a peer is quarantined");
+        }
     }
 
     pub(super) fn count_pass(&mut self, time_use: TimeUse) {

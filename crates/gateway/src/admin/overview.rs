@@ -307,7 +307,7 @@ fn peer_counts<'a>(reports: impl IntoIterator<Item = &'a Report>) -> BTreeMap<St
     let states = [State::Drafting, State::Idle, State::Probing, State::Quarantined];
     let mut counts = BTreeMap::from(states.map(|state| (state, 0)));
     for &(status, count) in reports.into_iter().flat_map(|report| &report.work.statuses) {
-        *counts.entry(explain(status).0).or_default() += count;
+        *counts.entry(state_of(status)).or_default() += count;
     }
     counts
 }
@@ -349,7 +349,7 @@ fn time(time_use: &TimeUse, period: f64) -> Time {
 
 fn peers(report: &Report) -> impl Iterator<Item = Peer> {
     report.work.peers.iter().map(|&(ref name, stats)| {
-        let (state, reason) = explain(stats.status);
+        let (state, reason) = (state_of(stats.status), stats.status.describe());
         let token = if stats.clearance > Privacy::Open { " (trusted join token)" } else { "" };
         let reason = format!("{reason}{token}");
         Peer { name: printable(name), anchor: report.anchor, state, reason, stats }
@@ -361,22 +361,12 @@ pub(super) fn printable(name: &str) -> String {
     name.chars().map(|c| if is_plain(c) { c } else { '?' }).collect()
 }
 
-fn explain(status: PeerState) -> (State, &'static str) {
+fn state_of(status: PeerState) -> State {
+    use PeerState::{Inaccurate, ProbeLate, ProbeWrong, Unresponsive};
     match status {
-        PeerState::Inaccurate => {
-            (State::Quarantined, "Passed its probe, then drafted badly for real chats")
-        }
-        PeerState::Unresponsive => {
-            (State::Quarantined, "Stopped sending drafts that could be used")
-        }
-        PeerState::ProbeWrong => {
-            (State::Quarantined, "Failed its probe: too many wrong draft tokens")
-        }
-        PeerState::ProbeLate => (State::Quarantined, "Failed its probe: no usable draft in time"),
-        PeerState::Probing => (State::Probing, "New: sees no chat until it passes a probe"),
-        PeerState::Shadow => (State::Drafting, "It is on trial: no reply depends on it yet"),
-        PeerState::Drafting => (State::Drafting, "Its draft tokens are being accepted"),
-        PeerState::Ready => (State::Idle, "Passed its probe, and waits for a stream"),
-        PeerState::TooSlow => (State::Idle, "Too slow for passes this short"),
+        Inaccurate | Unresponsive | ProbeWrong | ProbeLate => State::Quarantined,
+        PeerState::Probing => State::Probing,
+        PeerState::Shadow | PeerState::Drafting => State::Drafting,
+        PeerState::Ready | PeerState::TooSlow => State::Idle,
     }
 }

@@ -8,7 +8,7 @@ use protocol::report::{JoinTokenUse, PeerStats};
 use protocol::{AnchorId, JoinTokenId, PeerShare, PeerSupply, StreamId};
 
 use super::Engine;
-use crate::peers::{Credentials, PeerCounts, PeerId, StepCounts};
+use crate::peers::{Credentials, PeerCounts, PeerId, StepCounts, Strike};
 
 impl Engine {
     /// A peer has connected. It is probed first, unless another anchor has vouched for it with a
@@ -118,6 +118,11 @@ impl Engine {
     /// What each join token's peers have read and delivered.
     pub fn join_tokens(&self) -> &BTreeMap<JoinTokenId, JoinTokenUse> {
         self.peers.join_tokens()
+    }
+
+    /// The peers that have been quarantined since this was last asked.
+    pub fn take_strikes(&mut self) -> BTreeMap<PeerId, Strike> {
+        self.peers.take_strikes()
     }
 
     /// What has become of peers' steps since this was last asked.

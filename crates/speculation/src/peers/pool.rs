@@ -8,6 +8,7 @@ use protocol::drafting::Job;
 use protocol::report::JoinTokenUse;
 use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
+pub use self::quarantine::Strike;
 use super::draft_tree::Outcome;
 use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
@@ -32,6 +33,8 @@ pub(super) struct Pool {
     /// The last number that was given out to order a queue.
     queued: u64,
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
+    /// Each peer's latest strike, until it is collected.
+    pub(super) new_strikes: BTreeMap<PeerId, Strike>,
     pub(super) outbox: Outbox,
 }
 
@@ -96,6 +99,7 @@ impl Pool {
     /// Removes a peer without blaming it.
     pub(super) fn remove(&mut self, id: PeerId) {
         self.join_token(id).peers -= 1;
+        self.new_strikes.remove(&id);
         let peer = self.peers.remove(&id).expect("it was just looked up");
         self.index.remove(id, &peer);
     }

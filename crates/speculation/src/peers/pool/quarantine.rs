@@ -1,6 +1,6 @@
 //! What happens to a peer that lies, lags or falls silent. `reputation.rs` decides when one has.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use protocol::drafting::Job;
 use protocol::report::PeerState;
@@ -10,6 +10,17 @@ use crate::constants::trust::{FIRST_QUARANTINE, MAX_STRIKES, TOKENS_TO_FORGIVE};
 use crate::peers::id::PeerId;
 use crate::peers::peer::Stage;
 use crate::reputation::Failure;
+
+/// One quarantine of a peer, for the operator's log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Strike {
+    /// What the peer failed at.
+    pub reason: PeerState,
+    /// How many strikes it has, with this one.
+    pub count: u32,
+    /// How long it must wait for its next probe.
+    pub wait: Duration,
+}
 
 impl Pool {
     /// Ends a peer's job and erases its reputation. It is probed again after a wait, which is longer
@@ -24,11 +35,17 @@ impl Pool {
             (_, Failure::Unresponsive) => PeerState::Unresponsive,
         };
         let strikes = peer.strikes.saturating_sub(served / TOKENS_TO_FORGIVE);
+        let strike = Strike {
+            reason: state,
+            count: MAX_STRIKES.min(strikes + 1),
+            wait: FIRST_QUARANTINE * 4_u32.pow(strikes),
+        };
+        self.new_strikes.insert(id, strike);
         self.newcomers.failed(served, chats_read);
         self.change(id, |peer| {
             peer.failure = Some((state, std::mem::take(&mut peer.reputation).measured_accuracy()));
-            peer.stage = Stage::AwaitingProbe(now + FIRST_QUARANTINE * 4_u32.pow(strikes));
-            peer.strikes = MAX_STRIKES.min(strikes + 1);
+            peer.stage = Stage::AwaitingProbe(now + strike.wait);
+            peer.strikes = strike.count;
             peer.chats_read = 0;
         });
         self.outbox.send(id, Job::Stop);
