@@ -70,8 +70,11 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let (url, key) = flags.url_and_key()?;
     let peer = flags.peer.as_deref().unwrap_or_default();
     let overview = fetch::overview(&url, &key, peer, flags.authority.as_deref()).await?;
-    let page =
-        if flags.json { serde_json::to_string_pretty(&overview)? } else { text::page(&overview) };
+    let page = if flags.json {
+        serde_json::to_string_pretty(&overview)?
+    } else {
+        text::page(&overview, peer)
+    };
     // A reader such as `head` may leave early.
     writeln!(std::io::stdout(), "{page}").ok();
     ensure!(overview.health != Health::Down, "{}", overview.summary);

@@ -9,7 +9,8 @@ const LISTED_OF_EACH_STATE: usize = 8;
 
 type Row = Vec<String>;
 
-pub(super) fn page(overview: &Overview) -> String {
+/// `named` is what the listed peers' names were to contain.
+pub(super) fn page(overview: &Overview, named: &str) -> String {
     let Overview { summary, speed, ledger, anchors, .. } = overview;
     let mut parts = vec![summary.clone()];
     if let Some(ledger) = ledger {
@@ -21,7 +22,7 @@ pub(super) fn page(overview: &Overview) -> String {
             headlines(*speed, ledger, &overview.peer_counts) + &traffic(overview),
             table(anchor_columns, anchors.iter().map(anchor_row)),
             table(time_columns, anchors.iter().filter_map(time_row)),
-            peers(overview),
+            peers(overview, named),
         ]);
     }
     parts.retain(|part| !part.is_empty());
@@ -99,16 +100,20 @@ fn time_row(anchor: &Anchor) -> Option<Row> {
     Some([anchor.id.to_string()].into_iter().chain(shares.map(percent)).collect())
 }
 
-fn peers(Overview { peers, peer_counts, .. }: &Overview) -> String {
+fn peers(Overview { peers, peer_counts, .. }: &Overview, named: &str) -> String {
+    if peers.is_empty() && !named.is_empty() {
+        return format!("No peer's name contains {named:?}. Upper and lower case differ.");
+    }
     let statuses = peers.chunk_by(|a, b| a.stats.status == b.stats.status);
     let listed = statuses.flat_map(|peers| peers.iter().take(LISTED_OF_EACH_STATE));
     let rows: Vec<Row> = listed.map(peer_row).collect();
     let unlisted = (peer_counts.values().sum::<u32>() as usize).saturating_sub(rows.len());
     let table = table("peer|>anchor|state|>accuracy|>tokens/s|>trip ms|>strikes|why", rows);
-    if unlisted == 0 {
-        return table;
-    }
-    format!("{table}\n{unlisted} peers are not listed; --peer NAME finds any.").trim().into()
+    let others = match named {
+        "" => format!("{unlisted} peers are not listed; --peer NAME finds any."),
+        _ => format!("{unlisted} other peers are not listed."),
+    };
+    if unlisted == 0 { table } else { format!("{table}\n{others}").trim().into() }
 }
 
 fn peer_row(Peer { name, anchor, state, reason, stats }: &Peer) -> Row {
