@@ -36,11 +36,33 @@ export function patch(parent, children) {
   while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
+/** A form that is still being submitted is not submitted again. */
 export function onSubmit(id, submit) {
-  byId(id).addEventListener("submit", (event) => {
+  let isBusy = false;
+  byId(id).addEventListener("submit", async (event) => {
     event.preventDefault();
-    submit();
+    if (isBusy) return;
+    isBusy = true;
+    try {
+      await submit();
+    } finally {
+      isBusy = false;
+    }
   });
+}
+
+/**
+ * Makes a double click press one button, once. The first click often puts another button under the
+ * pointer, as Send does with Stop.
+ */
+export function ignoreSecondClicks() {
+  const ignore = (event) => {
+    if (event.detail < 2 || !event.target.closest("button")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  for (const type of ["mousedown", "click"])
+    document.addEventListener(type, ignore, { capture: true });
 }
 
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));

@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::request::Parts;
 use axum::http::{HeaderName, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use secrets::Kind;
@@ -50,11 +50,15 @@ const ASSETS: &[(&str, &str)] = &ours![
     "icon.svg",
     "chat/chat.css",
     "chat/chat.js",
+    "chat/clipboard.js",
     "chat/conversation.js",
+    "chat/eraser.js",
     "chat/idle.js",
     "chat/markdown.js",
     "chat/service.js",
     "chat/settings.js",
+    "chat/status.js",
+    "chat/storage.js",
     "chat/turns.js",
     "dashboard/api.js",
     "dashboard/charts.js",
@@ -81,6 +85,8 @@ pub(crate) fn router() -> Router<Arc<Gateway>> {
         .zip(ours!["chat/chat.html", "dashboard/dashboard.html"]);
     let assets = ASSETS.iter().chain(LIBRARIES).map(|&file| (format!("/assets/{}", file.0), file));
     let router = Router::new()
+        // The dashboard's links are relative, so it works only at the address with no slash.
+        .route("/operator/", get(async || Redirect::permanent("../operator")))
         .route("/assets/logo", get(logo))
         .route("/assets/settings.json", get(settings));
     pages.chain(assets).fold(router, |router, (path, (name, text))| {

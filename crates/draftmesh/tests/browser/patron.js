@@ -27,8 +27,12 @@ export class Patron {
     return patron;
   }
 
+  get box() {
+    return this.page.getByLabel("Your question");
+  }
+
   async ask(question) {
-    await this.page.getByLabel("Your question").fill(question);
+    await this.box.fill(question);
     await this.page.keyboard.press("Enter");
   }
 

@@ -1,10 +1,13 @@
 // The chat page: what the patron does, and what they see and hear.
 
-import { byId, element, onSubmit, setText } from "../dom.js";
-import { Conversation, eraser } from "./conversation.js";
+import { byId, element, ignoreSecondClicks, onSubmit, setText } from "../dom.js";
+import { copy, emptyClipboardAt, rescheduleClipboard, watchClipboard } from "./clipboard.js";
+import { Conversation, endVisit } from "./conversation.js";
+import { eraser } from "./eraser.js";
 import { watchForIdleness } from "./idle.js";
 import { accepts, follow } from "./service.js";
 import { loadSettings, say, settings } from "./settings.js";
+import { setStatus } from "./status.js";
 import {
   drawLastReply,
   drawTurns,
@@ -17,22 +20,27 @@ import {
 
 /** How often an empty chat asks whether the cluster has peers by now. */
 const SETTINGS_EVERY_MS = 60_000;
+/** If a first question of this many characters does not fit, the system prompt is to blame. */
+const SHORT_QUESTION = 100;
 
 let question = byId("question");
-const [status, spoken] = ["status", "spoken"].map(byId);
+const spoken = byId("spoken");
 let chat = Conversation.restore();
 /** Stops the reply that is being written. */
 let writing = new AbortController();
-let hasCopied = false;
-/** The turn whose question is back in the box. The next question that is sent replaces it. */
-let edited = null;
 
 function draw() {
-  drawTurns(chat.turns, edited);
+  drawTurns(chat.turns, chat.edited);
+  drawBox();
   byId("stand-in").hidden = !settings.is_stand_in;
   byId("welcome").hidden = chat.turns.length > 0 || !byId("sign-in").hidden;
   drawControls();
   scrollToEnd();
+}
+
+function drawBox() {
+  if (question.value !== chat.typed) question.value = chat.typed;
+  setStatus({ warning: chat.edit && "editing" });
 }
 
 function drawControls() {
@@ -64,7 +72,14 @@ function whoCanRead() {
 
 function putOffErasure() {
   chat.expires = Date.now() + 1000 * settings.erase_after_s;
-  if (chat.turns.length) chat.save();
+  if (chat.wasCopied) rescheduleClipboard(chat.expires);
+  chat.save();
+}
+
+function noteCopy() {
+  chat.wasCopied = true;
+  putOffErasure();
+  emptyClipboardAt(chat.expires);
 }
 
 async function write(turn) {
@@ -78,7 +93,7 @@ async function write(turn) {
     shown: () => turn.reply,
     shownReasoning: () => turn.reasoning,
     newKey: () => chat.newKey(turn),
-    onTrouble: (trouble) => keepingUp(() => setText(status, trouble ? say(trouble) : "")),
+    onTrouble: (trouble) => setStatus({ trouble }),
     signal,
   });
   let frame = null;
@@ -90,6 +105,7 @@ async function write(turn) {
   try {
     for await (const token of tokens) {
       if (signal.aborted) return;
+      chat.dropReplaced();
       turn.reasoning += token.reasoning;
       turn.reply += token.text;
       [turn.seen, turn.isRepeat] = [token.id, false];
@@ -100,18 +116,39 @@ async function write(turn) {
     if (!signal.aborted) finish(turn, turn.end);
   } catch (error) {
     if (signal.aborted) return;
-    if (!turn.seen && ["messages", "max_tokens"].includes(error.param)) return takeBack(turn);
     if (error.status === 401) askForKey();
-    finish(turn, "refused");
+    if (isTooLong(error) && !turn.seen) takeBack(adviceOnLength(turn));
+    else giveUp(turn, "refused");
   }
+}
+
+const isTooLong = ({ status, code, param }) =>
+  status === 413 || (code === "context_length_exceeded" && param === "messages");
+
+/** Asks the patron to shorten a question only if that could help. */
+function adviceOnLength(turn) {
+  const isFirst = turn === chat.turns[0];
+  if (isFirst && (turn.origin === "button" || turn.question.length <= SHORT_QUESTION))
+    return "refused";
+  if (turn.origin === "button") return "chat_full";
+  return isFirst ? "question_too_long" : "chat_too_long";
+}
+
+/** Ends a turn whose reply is not whole. It replaces no others unless some of the reply came. */
+function giveUp(turn, end) {
+  turn.end = end;
+  if (chat.replaced.length) return takeBack(end);
+  // Hanging up is not enough: the stream would run to its end, waiting to be resumed.
+  eraser.add(chat.credential, [turn]);
+  finish(turn, end);
 }
 
 function finish(turn, end) {
   turn.end = end;
   chat.save();
+  setStatus({ trouble: null });
   keepingUp(() => {
-    setText(status, edited ? say("editing") : "");
-    drawTurns(chat.turns, edited);
+    drawTurns(chat.turns, chat.edited);
     drawControls();
   });
   // Give a screen reader the whole reply, once. If it were told of every token it would only
@@ -119,20 +156,18 @@ function finish(turn, end) {
   setText(spoken, [end === "stopped" ? "" : lastReply().innerText, noteOn(turn)].join(" ").trim());
 }
 
-/** Returns a question that is too long to its box, to be shortened. */
-function takeBack(turn) {
-  chat.dropLastTurn();
-  question.value ||= turn.question;
+/** Puts the chat back as it was before its last question, and says why. */
+function takeBack(notice) {
+  chat.takeBack();
   setText(spoken, "");
-  setText(status, say(chat.turns.length ? "chat_too_long" : "question_too_long"));
+  setStatus({ notice, trouble: null });
   draw();
 }
 
-function ask(text) {
-  edited = null;
+function ask(asking) {
+  const turn = chat.ask(asking, privacy());
   putOffErasure();
-  const turn = chat.ask(text, privacy());
-  setText(status, "");
+  setStatus({ notice: null });
   draw();
   write(turn);
 }
@@ -141,27 +176,25 @@ function send() {
   // A lone surrogate cannot be sent as UTF-8.
   const text = question.value.trim().replace(/\p{Surrogate}/gu, "\uFFFD");
   if (chat.unfinished || !text) return;
-  question.value = "";
-  chat.dropFrom(edited);
-  ask(text);
+  const { edit } = chat;
+  chat.typed = "";
+  chat.edit = null;
+  ask({ question: text, origin: edit ? "edit" : "draft", index: edit?.index });
 }
 
 function stop() {
-  const turn = chat.unfinished;
-  if (!turn) return;
+  if (!chat.unfinished) return;
   writing.abort();
-  // Hanging up is not enough: the stream would run on, waiting to be resumed.
-  eraser.add(chat.credential, turn.keys);
-  eraser.drain();
-  finish(turn, "stopped");
+  giveUp(chat.unfinished, "stopped");
 }
 
-/** Puts a turn's question back in the box, or with no turn, stops editing. */
+/** Puts a turn's question in the box, or with no turn, puts the draft back. */
 function edit(turn) {
-  edited = turn;
-  question.value = turn?.question ?? "";
-  setText(status, turn ? say("editing") : "");
-  drawTurns(chat.turns, edited);
+  chat.edit = turn && { index: chat.turns.indexOf(turn), text: turn.question };
+  chat.save();
+  setStatus({ notice: null });
+  drawBox();
+  drawTurns(chat.turns, chat.edited);
   question.focus();
 }
 
@@ -170,46 +203,43 @@ const ACTIONS = {
   keep: () => edit(null),
   continue() {
     byId("scroller").focus({ preventScroll: true });
-    ask(say("continue_question"));
+    ask({ question: say("continue_question"), origin: "button" });
   },
   async copy(turn) {
-    const copying = navigator.clipboard?.writeText(turn.reply.trim());
-    const copied = await copying?.then(
-      () => true,
-      () => false,
-    );
-    hasCopied ||= copied;
-    setText(status, say(copied ? "copied" : "not_copied"));
+    noteCopy();
+    setStatus({ notice: (await copy(turn.reply.trim())) ? "copied" : "not_copied" });
   },
   retry(turn) {
-    chat.dropLastTurn();
     byId("scroller").focus({ preventScroll: true });
-    ask(turn.question);
+    ask({ question: turn.question, origin: "button", index: chat.turns.indexOf(turn) });
   },
   print: () => print(),
 };
 
-async function endChat() {
+/** The patron is leaving, so this ends the chats of all tabs. */
+function endChat() {
+  endVisit();
+  rescheduleClipboard(0);
+  eraseChat();
+}
+
+async function eraseChat() {
   writing.abort();
   chat.end();
-  edited = null;
   const next = (chat = new Conversation());
   // Replace the input box with a new one, since the old one's undo history would bring back what
   // the patron typed.
   question.value = "";
   question.replaceWith((question = question.cloneNode()));
-  if (hasCopied)
-    navigator.clipboard.writeText("").then(
-      () => (hasCopied = false),
-      () => {},
-    );
+  byId("key").value = "";
+  byId("key").replaceWith(byId("key").cloneNode());
   setText(spoken, "");
   draw();
   checkCredential();
-  setText(status, say("erasing"));
+  setStatus({ notice: "erasing", trouble: null });
   const allErased = await eraser.drain();
   if (chat === next && !chat.turns.length)
-    setText(status, say(allErased ? "erased" : "erased_here"));
+    setStatus({ notice: allErased ? "erased" : "erased_here" });
 }
 
 function makePrivate() {
@@ -235,13 +265,9 @@ async function signIn() {
   if (!(await accepts(key))) return setText(byId("refused"), say("key_refused"));
   await loadSettings(key);
   // Streams can be erased only with the credential that opened them.
-  eraser.add(
-    chat.credential,
-    chat.turns.flatMap((turn) => turn.keys),
-  );
-  eraser.drain();
+  chat.eraseStreams();
   chat.credential = key;
-  chat.save();
+  putOffErasure();
   byId("key").value = "";
   byId("sign-in").hidden = true;
   byId("composer").hidden = false;
@@ -250,6 +276,11 @@ async function signIn() {
 }
 
 await loadSettings(chat.credential);
+ignoreSecondClicks();
+byId("composer").addEventListener("input", () => {
+  chat.typed = question.value;
+  putOffErasure();
+});
 onSubmit("composer", send);
 onSubmit("sign-in", signIn);
 document.addEventListener("keydown", (event) => {
@@ -261,7 +292,7 @@ document.addEventListener("keydown", (event) => {
 });
 byId("stop").addEventListener("click", stop);
 byId("private").addEventListener("click", makePrivate);
-byId("end").addEventListener("click", endChat);
+for (const id of ["end", "idle-erase"]) byId(id).addEventListener("click", endChat);
 byId("turns").addEventListener("click", ({ target: { dataset } }) =>
   ACTIONS[dataset.action]?.(chat.turns[dataset.index]),
 );
@@ -275,11 +306,8 @@ setInterval(async () => {
   await loadSettings(chat.credential);
   drawControls();
 }, SETTINGS_EVERY_MS);
-watchForIdleness({
-  deadline: () => (chat.turns.length || chat.hasKey || question.value ? chat.expires : null),
-  onActivity: putOffErasure,
-  erase: endChat,
-});
+watchClipboard(noteCopy);
+watchForIdleness({ deadline: () => chat.deadline, onActivity: putOffErasure, erase: eraseChat });
 
 for (const part of document.querySelectorAll("header, main")) part.hidden = false;
 draw();

@@ -1,10 +1,13 @@
-// Erases a chat that has been left alone, after a warning. The next patron must not find it.
+// Erases a chat when its time has come, which the next patron must not find. A chat that has only
+// been left alone gets a warning first.
 
 import { byId, setText } from "../dom.js";
 import { say } from "./settings.js";
 
 const WARNING_S = 30;
 const ACTIVITY = ["keydown", "pointerdown", "wheel", "input"];
+/** Another tab has written to the storage, or this one may have been frozen or out of sight. */
+const WAKINGS = ["storage", "pageshow", "resume", "visibilitychange"];
 
 /**
  * `deadline` gives the time at which to `erase`, or null while there is nothing to erase. It is a
@@ -27,8 +30,9 @@ export function watchForIdleness({ deadline, onActivity, erase }) {
   };
   for (const type of ACTIVITY)
     document.addEventListener(type, notice, { capture: true, passive: true });
-  document.addEventListener("visibilitychange", check);
+  for (const type of WAKINGS) window.addEventListener(type, check, { capture: true });
   dialog.addEventListener("close", onActivity);
-  byId("idle-erase").addEventListener("click", erase);
   setInterval(check, 1000);
+  // The page may have waited long for its settings since it restored the chat.
+  check();
 }

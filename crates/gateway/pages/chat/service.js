@@ -5,6 +5,7 @@ import { sleep } from "../dom.js";
 const COMPLETIONS = "v1/chat/completions";
 /** The gateway pings every 3 s, and takes at most 4 s to open a stream. */
 const SILENCE_MS = 10_000;
+const HEALTH_MS = 2000;
 
 /** The service will not serve this request, however often it is asked. */
 export class Refusal extends Error {
@@ -14,12 +15,24 @@ export class Refusal extends Error {
   }
 }
 
+/** Stands for the comment that the gateway sends when it has had no token for 3 s. */
+const PING = Symbol("ping");
+
 const bearer = (credential) => ({ Authorization: `Bearer ${credential}` });
 
 /** False only if the gateway says that the credential is wrong. */
 export async function accepts(credential) {
   const answer = await fetch("v1/models", { headers: bearer(credential) }).catch(() => null);
   return answer?.status !== 401;
+}
+
+/** A full service still serves the streams that it has accepted. */
+async function isServing() {
+  const request = { cache: "no-store", signal: AbortSignal.timeout(HEALTH_MS) };
+  const answer = await fetch("health?for=new", request).catch(() => null);
+  // A proxy may keep this path from patrons, so only the gateway's own 503 counts.
+  const explained = answer?.status === 503 && (await answer.json().catch(() => null));
+  return !explained?.error || explained.error.code === "service_full";
 }
 
 /** Ends a stream and erases it. Returns the HTTP status, or 0 if there was no answer. */
@@ -46,6 +59,13 @@ export async function* follow({ key, seen, isRepeat, ...options }) {
     let waitMs = Math.min(200 * 2 ** failures, 3000);
     try {
       for await (const token of attempt({ credential, body, key, resumeAfter, signal })) {
+        if (token === PING) {
+          // A long prefill is silent too, so before the first token the gateway is asked why.
+          const isStalled = resumeAfter > 0 || !(await isServing());
+          signal.throwIfAborted();
+          onTrouble(isStalled ? "offline" : null);
+          continue;
+        }
         onTrouble(null);
         resumeAfter = token.id;
         if (token.id <= seen) {
@@ -62,6 +82,7 @@ export async function* follow({ key, seen, isRepeat, ...options }) {
         yield token;
         if (token.finish) return;
       }
+      signal.throwIfAborted();
       onTrouble("offline");
     } catch (error) {
       signal.throwIfAborted();
@@ -88,7 +109,7 @@ function hasLapsed(error, resumeAfter) {
   return isGone || (resumeAfter > 0 && error.param === "Last-Event-ID");
 }
 
-/** One connection's worth of tokens. */
+/** One connection's worth of tokens and pings. */
 async function* attempt({ credential, body, key, resumeAfter, signal }) {
   const connection = new AbortController();
   const hangUp = () => connection.abort();
@@ -127,6 +148,7 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
         signal.throwIfAborted();
         yield* tokensIn(event);
       }
+      if (unfinished.endsWith(": ping\n")) yield PING;
     }
   } finally {
     clearTimeout(watchdog);

@@ -23,6 +23,14 @@ export async function loadSettings(credential) {
   }
 }
 
+/** The text for the first of `tags` that has one. For "es", a text in "es-MX" is better than none. */
+function choose(translations, tags) {
+  const texts = Object.entries(translations).map(([tag, text]) => [tag.toLowerCase(), text]);
+  const textFor = (wanted) =>
+    texts.find(([tag]) => tag === wanted) ?? texts.find(([tag]) => tag.startsWith(`${wanted}-`));
+  return tags.map(textFor).find(Boolean)?.[1] ?? translations[""];
+}
+
 function translate({ languages, name, greeting }) {
   // For "es-MX", first "es-mx" and then "es".
   const wanted = navigator.languages
@@ -30,8 +38,11 @@ function translate({ languages, name, greeting }) {
     .map((tag) => tag.toLowerCase());
   const language = wanted.find((tag) => languages[tag]) ?? "en";
   texts = { ...languages.en, ...languages[language] };
-  texts.name = name[language] ?? name[""] ?? texts.name;
-  texts.greeting = greeting[language] ?? greeting[""] ?? texts.greeting;
+  // The operator may have written in a language that the browser prefers to the page's.
+  const tags = [...wanted, language];
+  const preferred = tags.slice(0, tags.indexOf(language) + 1);
+  texts.name = choose(name, preferred) ?? texts.name;
+  texts.greeting = choose(greeting, preferred) ?? texts.greeting;
 
   document.documentElement.lang = language;
   document.dir = texts.direction ?? "ltr";

@@ -1,0 +1,67 @@
+// Empties the clipboard at the end of a chat from which anything was copied.
+//
+// A browser lets a page write to the clipboard only while it has the focus, and usually only just
+// after a key or a click. So the time at which it is due is shared by all tabs, and is kept until
+// one of them has succeeded.
+
+import { inEveryTab } from "./storage.js";
+
+const due = inEveryTab("draftmesh.clipboard");
+const isDue = () => Date.now() >= (due.read() ?? Infinity);
+
+/** Records that the clipboard holds a patron's text, which may stay until `time`. */
+export const emptyClipboardAt = (time) => due.write(time);
+
+/** Changes the time at which the clipboard is emptied, if that is still to come. */
+export function rescheduleClipboard(time) {
+  if (due.read() !== null && !isDue()) due.write(time);
+  emptyIfDue();
+}
+
+/** Returns whether the browser allowed it. */
+export async function copy(text) {
+  try {
+    await navigator.clipboard.writeText(text);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** The older way to write to the clipboard, which also works on a page that came over plain HTTP. */
+function emptyByCopyEvent() {
+  const replace = (event) => {
+    event.stopImmediatePropagation();
+    event.preventDefault();
+    event.clipboardData.setData("text/plain", "");
+  };
+  window.addEventListener("copy", replace, { capture: true });
+  const isDone = document.execCommand("copy");
+  window.removeEventListener("copy", replace, { capture: true });
+  return isDone;
+}
+
+/** Writing at any other time would make the browser ask the next patron for a permission. */
+async function mayWrite() {
+  if (navigator.userActivation?.isActive ?? true) return true;
+  const wanted = { name: "clipboard-write", allowWithoutGesture: true };
+  return (await navigator.permissions.query(wanted).catch(() => null))?.state === "granted";
+}
+
+async function emptyIfDue() {
+  if (!isDue() || !(await mayWrite())) return;
+  const isEmpty = (await copy("")) || emptyByCopyEvent();
+  // The next patron may have copied something meanwhile.
+  if (isEmpty && isDue()) due.write(null);
+}
+
+/** Calls `onCopy` whenever the browser may have copied from the page. */
+export function watchClipboard(onCopy) {
+  for (const type of ["copy", "cut"]) document.addEventListener(type, onCopy);
+  // A link's menu can copy its address, and the page is not told if it does.
+  document.addEventListener("contextmenu", ({ target }) => target.closest?.("a") && onCopy());
+  document.addEventListener("paste", (event) => isDue() && event.preventDefault());
+  for (const type of ["keydown", "pointerdown", "click"])
+    document.addEventListener(type, emptyIfDue);
+  setInterval(emptyIfDue, 1000);
+}
