@@ -27,6 +27,21 @@ fn the_chat_page_is_the_operators_own_and_safe_on_a_shared_terminal() {
 }
 
 #[test]
+fn the_chat_page_leaves_nothing_for_the_next_patron() {
+    run("leaving.test.js");
+}
+
+#[test]
+fn the_chat_page_loses_no_text_and_says_what_is_wrong() {
+    run("typing.test.js");
+}
+
+#[test]
+fn the_dashboards_forms_do_what_was_meant_or_say_why_not() {
+    run("forms.test.js");
+}
+
+#[test]
 fn the_demo_page_races_and_breaks_the_real_cluster() {
     run("demo.test.js");
 }

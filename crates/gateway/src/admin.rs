@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
-use axum::http::header;
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use protocol::report::GatewayReport;
 use serde::Deserialize;
@@ -73,6 +73,23 @@ pub(crate) async fn history(
     Ok(([(header::CACHE_CONTROL, "no-store")], Json(span)))
 }
 
+#[derive(Deserialize)]
+pub(crate) struct Named {
+    name: String,
+}
+
+/// `DELETE /operator/keys?name=NAME`. It can revoke any key, whereas browsers and proxies take a
+/// name such as `..` out of a path.
+pub(crate) async fn revoke_named(
+    gateway: State<Arc<Gateway>>,
+    operator: Operator,
+    named: Result<Query<Named>, QueryRejection>,
+) -> Result<StatusCode, ApiError> {
+    let Query(Named { name }) =
+        named.map_err(|_| ApiError::invalid("name", "give one key's name, as `?name=NAME`"))?;
+    keys::revoke(gateway, operator, Path(name)).await
+}
+
 /// Adds a sample to the history every few seconds, until the future is dropped. `name` is this
 /// gateway's name.
 pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
@@ -96,6 +113,10 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
         let reports = gateway.upstream.survey("").await;
         let (mut monitor, now) = (gateway.monitor(), unix_seconds());
         let growth = monitor.take_reports(own, &reports, now);
+        // An anchor sends its keys before its report.
+        if reports.iter().any(|report| report.serving) {
+            monitor.note_keys(&gateway.keys, now);
+        }
         let overview = monitor.overview(&gateway.upstream, &gateway.keys, reports, now);
         monitor.record(overview, &growth, now);
     }

@@ -75,6 +75,9 @@ test("a bad peer is shown quarantined with the reason, and its name is only text
   await rows.filter({ hasText: HOSTILE_NAME }).getByText("too many wrong draft tokens").waitFor();
   assert.equal(await page.locator("main img").count(), 0);
   assert.match(status("--peer", "<img"), /<img .* quarantined .* Failed its probe/);
+  const logs = () => [0, 1, 2].map((id) => readFileSync(cluster.node(`anchor-${id}`).log)).join();
+  const strike = /quarantined peer="<img [^"]*" strikes=1 wait=500ms why="Failed its probe/;
+  await until("its anchor has logged why", () => strike.test(logs()));
 
   await page.getByRole("radio", { name: /All/ }).press("ArrowRight");
   assert.equal(await rows.count(), 0);
@@ -106,7 +109,7 @@ test("one gateway's dashboard counts what went through another, by key", async (
     await fetch(`${cluster.urls[1]}/v1/chat/completions`, { method: "POST", headers, body })
   ).json();
   const page = await signIn(t, cluster.operator_key);
-  await page.getByRole("row", { name: `caller-3 None 1 0 ${usage.prompt_tokens} 7` }).waitFor();
+  await page.getByRole("row", { name: `caller-3 None 1 0 0 ${usage.prompt_tokens} 7` }).waitFor();
   assert.equal(await page.locator("#gateways").getByText("Serving").count(), 2);
   await page.locator("#ttft", { hasText: /\d ms/ }).waitFor();
   await page.getByText("Model: stand-in").waitFor();

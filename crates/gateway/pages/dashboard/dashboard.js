@@ -1,6 +1,6 @@
 // The operator's page: asks for the overview and the history every second, and lays them out.
 
-import { byId, onSubmit, setText, sleep } from "../dom.js";
+import { byId, ignoreSecondClicks, onSubmit, setText, sleep } from "../dom.js";
 import { call, isSignedIn, signIn, signOut } from "./api.js";
 import { drawHistory } from "./charts.js";
 import { TONES, count, ms, percent, times, wholeMs, words } from "./format.js";
@@ -116,6 +116,7 @@ async function watch() {
   setText(byId("refused"), "That is not the operator’s key.");
 }
 
+ignoreSecondClicks();
 onSubmit("sign-in", () => {
   signIn(byId("key").value.trim());
   byId("key").value = "";

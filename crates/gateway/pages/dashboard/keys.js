@@ -10,10 +10,20 @@ const KINDS = {
   "operator-key": "operator’s key",
 };
 
+/**
+ * A name that could pass for another is shown in quotes, with escapes for what cannot be seen. New
+ * keys cannot have such names, but old ones may.
+ */
+function shown(name) {
+  const unseen = /[\p{C}\p{Default_Ignorable_Code_Point}]|[^\S ]|^ | $| (?= )/gu;
+  const escaped = name.replace(unseen, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
+  return name && escaped === name ? name : `“${escaped}”`;
+}
+
 function revokeButton({ name, kind }) {
   if (!kind) return "";
   const made = button("action", "Revoke", { name, kind });
-  made.ariaLabel = `Revoke ${name}`;
+  made.ariaLabel = `Revoke ${shown(name)}`;
   return made;
 }
 
@@ -38,7 +48,7 @@ export function drawKeys({ keys }) {
   const rows = (chosen, figures) =>
     keys.filter(chosen).map((key) =>
       row(
-        key.name,
+        shown(key.name),
         [describeLimits(key)],
         figures.map((it) => count(key[it])),
         revokeButton(key),
@@ -48,7 +58,7 @@ export function drawKeys({ keys }) {
     byId("keys"),
     rows(
       ({ kind }) => kind !== "join-token",
-      ["requests", "refusals", "prompt_tokens", "reply_tokens"],
+      ["requests", "refusals", "errors", "prompt_tokens", "reply_tokens"],
     ),
   );
   patch(
@@ -78,9 +88,20 @@ const [adding, revoking, added] = ["adding", "revoking", "added"].map(byId);
 document.addEventListener("click", ({ target }) => {
   const { add, name, kind, close } = target instanceof HTMLButtonElement ? target.dataset : {};
   if (add) open(adding, `New ${KINDS[add]}`, { kind: add });
-  if (name) open(revoking, `Revoke the ${KINDS[kind]} ${name}?`, { name });
+  if (kind) open(revoking, `Revoke the ${KINDS[kind]} ${shown(name)}?`, { name });
   if (close !== undefined) target.closest("dialog").close();
 });
+
+// The browser's own bubble soon vanishes, so the reason also goes where the gateway's reasons do.
+document.addEventListener(
+  "invalid",
+  ({ target }) => {
+    const alert = target.closest("dialog")?.querySelector("[role=alert]");
+    const field = target.form.querySelector(":invalid");
+    if (alert) setText(alert, `${field.labels[0].textContent.trim()}: ${field.validationMessage}`);
+  },
+  { capture: true },
+);
 
 onSubmit("add", async () => {
   const [{ kind }, form] = [adding.dataset, new FormData(byId("add"))];
@@ -100,7 +121,8 @@ onSubmit("add", async () => {
   byId("secret").select();
 });
 
+// The name goes in the query, because a browser would take "." or ".." out of a path.
 onSubmit("revoke", () =>
-  submit(revoking, "DELETE", `keys/${encodeURIComponent(revoking.dataset.name)}`),
+  submit(revoking, "DELETE", `keys?${new URLSearchParams({ name: revoking.dataset.name })}`),
 );
 added.addEventListener("close", () => (byId("secret").value = ""));

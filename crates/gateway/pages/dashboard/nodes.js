@@ -89,6 +89,8 @@ export function drawPeers({ peer_counts, peers }) {
       return row(peer.name || "(no name)", [badge(peer.state), peer.reason], figures);
     }),
   );
-  const hint = shown.length < total(state) ? " Any peer can be found by its name." : "";
-  setText(byId("listed"), `${count(shown.length)} of ${count(total(state))} listed.${hint}`);
+  const named = byId("named").value.trim();
+  const hint = shown.length < total(state) && !named ? " Any peer can be found by its name." : "";
+  const listed = `${count(shown.length)} of ${count(total(state))} listed.${hint}`;
+  setText(byId("listed"), named && !peers.length ? `No peer’s name contains “${named}”.` : listed);
 }

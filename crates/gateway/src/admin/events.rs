@@ -1,6 +1,10 @@
 //! Compares two overviews of the cluster, and describes what changed as events for the dashboard's
 //! charts, such as a failover or an election.
 
+use std::collections::BTreeMap;
+
+use protocol::CallerId;
+use secrets::Grant;
 use serde::Serialize;
 
 use super::overview::{Health, Overview, Role};
@@ -47,14 +51,30 @@ pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)
     if let Some(model) = after.model.as_ref().filter(|_| before.model != after.model) {
         events.push((Kind::Change, format!("The model is now {model}.")));
     }
-    for (these, those, verb) in [(after, before, "added"), (before, after, "revoked")] {
-        let changed =
-            these.keys.iter().filter(|key| those.keys.iter().all(|it| it.name != key.name));
-        events.extend(changed.filter_map(|key| {
-            Some((Kind::Change, format!("The {} {} was {verb}.", key.kind?, key.name)))
-        }));
-    }
     events
+}
+
+/// Remembers which keys and join tokens have been seen, and whether each was in force.
+///
+/// Revoked keys are compared too, and by their ids. So a key gives both its events even if it was
+/// added and revoked between two samples, or if another has taken its name.
+#[derive(Default)]
+pub(super) struct KeyEvents(Option<BTreeMap<CallerId, bool>>);
+
+impl KeyEvents {
+    /// Describes what has changed since the last call. `grants` includes the revoked ones.
+    pub(super) fn take<'a>(&mut self, grants: impl Iterator<Item = &'a Grant>) -> Vec<String> {
+        let is_first = self.0.is_none();
+        let (known, mut events) = (self.0.get_or_insert_default(), Vec::new());
+        for grant in grants {
+            let was_in_force = known.insert(grant.caller(), grant.is_in_force());
+            let describe = |verb| format!("The {} {} was {verb}.", grant.kind, grant.name);
+            events.extend(was_in_force.is_none().then(|| describe("added")));
+            let is_revoked = was_in_force != Some(false) && !grant.is_in_force();
+            events.extend(is_revoked.then(|| describe("revoked")));
+        }
+        if is_first { Vec::new() } else { events }
+    }
 }
 
 fn anchors(before: &Overview, after: &Overview) -> Vec<(Kind, String)> {

@@ -11,7 +11,7 @@ use protocol::report::{Count, Counts, GatewayReport, Report};
 use secrets::Keyring;
 use tokio::time::Instant;
 
-use super::events;
+use super::events::{self, KeyEvents};
 use super::history::{History, SAMPLE_EVERY};
 use super::overview::{self, Overview, PastSpeed};
 use super::use_by_key::{self, Traffic};
@@ -39,6 +39,7 @@ pub(crate) struct Monitor {
     counters: BTreeMap<String, (Duration, Counts)>,
     /// Each gateway's latest report, and when that report was first seen.
     gateways: BTreeMap<String, (GatewayReport, u64)>,
+    key_events: KeyEvents,
     previous: Option<Overview>,
     began: u64,
 }
@@ -145,6 +146,14 @@ impl Monitor {
             None => growth.merge(&counts),
         }
         self.counters.insert(node.into(), (uptime, counts));
+    }
+
+    /// Marks each key that has been added or revoked. `keys` must be up to date, or the old keys
+    /// that the gateway hears of later would be taken for new ones.
+    pub(super) fn note_keys(&mut self, keys: &Keyring, now: u64) {
+        for text in self.key_events.take(keys.all().iter()) {
+            self.history.mark(now, events::Kind::Change, text);
+        }
     }
 
     pub(super) fn record(&mut self, overview: Overview, growth: &Counts, now: u64) {

@@ -20,12 +20,21 @@ pub(crate) async fn count(
     let (head, body) = request.into_parts();
     let counted = head.method == Method::POST && head.uri.path().starts_with("/v1/");
     let caller = counted.then(|| auth::key_or_patrons(&head, &gateway)).flatten();
+    let is_from_page = head.headers.contains_key("x-draftmesh-assistant");
     let response = route.run(Request::from_parts(head, body)).await;
     if let Some(caller) = caller {
         let (usage, status) = (&gateway.upstream.metrics.usage, response.status());
         usage.add(Count::Requests(caller), 1);
         usage.add(Count::Refusals(caller), (status == StatusCode::TOO_MANY_REQUESTS).into());
-        usage.add(Count::Errors(caller), status.is_server_error().into());
+        usage.add(Count::Errors(caller), is_failure(status, is_from_page).into());
     }
     response
+}
+
+/// An application's invalid request is its author's to mend. The chat page's comes from the
+/// operator's settings or from the model's limits, and leaves a patron with no answer, unless it is
+/// one of those after which the page asks again.
+fn is_failure(status: StatusCode, is_from_page: bool) -> bool {
+    let asks_again = matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::GONE);
+    status.is_server_error() || (is_from_page && status.is_client_error() && !asks_again)
 }

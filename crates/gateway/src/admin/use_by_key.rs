@@ -13,7 +13,7 @@ pub struct Traffic {
     pub requests: u64,
     /// Those answered with 429.
     pub refusals: u64,
-    /// Those answered with a 5xx status, or cut short.
+    /// Those answered with a 5xx status or cut short, and the chat page's that were turned down.
     pub errors: u64,
     /// The median TTFT, if any reply began.
     pub ttft_p50_ms: Option<f64>,
@@ -34,6 +34,9 @@ pub struct Key {
     pub requests: u64,
     /// Those answered with 429.
     pub refusals: u64,
+    /// Those that failed, as in [`Traffic::errors`].
+    #[serde(default)]
+    pub errors: u64,
     /// Tokens in its prompts.
     pub prompt_tokens: u64,
     /// Tokens in its replies.
@@ -63,6 +66,7 @@ pub(super) fn list(grants: &[Grant], day: &Counts, reports: &[Report]) -> Vec<Ke
     let of_caller = |caller| Key {
         requests: day.get(Count::Requests(caller)),
         refusals: day.get(Count::Refusals(caller)),
+        errors: day.get(Count::Errors(caller)),
         prompt_tokens: day.get(Count::PromptTokens(caller)),
         reply_tokens: day.get(Count::ReplyTokens(caller)),
         ..Key::default()

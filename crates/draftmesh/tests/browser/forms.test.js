@@ -1,0 +1,178 @@
+// The dashboard's forms do what was meant, or say why they cannot.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { Patron } from "./patron.js";
+import { Cluster, assertAccessible, draftmesh, launch, newPage, until } from "./rig.js";
+
+let cluster, browser;
+before(async () => {
+  [cluster, browser] = await Promise.all([Cluster.start("--fleet=none"), launch()]);
+});
+after(() => Promise.all([cluster.stop(), browser.close()]));
+
+async function signIn(test, path = "/operator") {
+  const page = await newPage(test, browser);
+  await page.goto(cluster.url + path);
+  await page.getByLabel("Operator’s key").fill(cluster.operator_key);
+  await page.keyboard.press("Enter");
+  await page.getByRole("heading", { name: "anchor-0" }).waitFor();
+  const dialog = page.getByRole("dialog");
+  return {
+    page,
+    dialog,
+    press: (name) => page.getByRole("button", { name, exact: true }).click(),
+    isTold: (text) => dialog.getByRole("alert").getByText(text).waitFor(),
+  };
+}
+
+const call = (method, path, body, key = cluster.operator_key) =>
+  fetch(cluster.url + path, {
+    method,
+    headers: { Authorization: `Bearer ${key}` },
+    body: JSON.stringify(body),
+  });
+const addKey = async (name) =>
+  (await (await call("POST", "/operator/keys", { name, kind: "api-key" })).json()).secret;
+const statusFor = async (key) => (await call("GET", "/v1/models", undefined, key)).status;
+
+test("the dashboard is also at its address with a slash", async (t) => {
+  const { page } = await signIn(t, "/operator/");
+  assert.equal(page.url(), `${cluster.url}/operator`);
+});
+
+test("a key is revoked whatever a URL would make of its name", async (t) => {
+  const { press } = await signIn(t);
+  for (const name of ["a/../b", "/", "50% +1 & ?#", "%2e", "é\\"]) {
+    const key = await addKey(name);
+    assert.equal(await statusFor(key), 200);
+    await press(`Revoke ${name}`);
+    await press("Revoke");
+    await until(`${name} is refused`, async () => (await statusFor(key)) === 401);
+  }
+  assert.equal((await call("DELETE", "/operator/keys")).status, 400);
+  assert.equal((await call("DELETE", "/operator/keys?name=..")).status, 404);
+});
+
+test("old keys with odd names can be told apart, and each is revoked by its own name", async (t) => {
+  const { page, press } = await signIn(t);
+  const labels = new Map([
+    [".", "."],
+    ["..", ".."],
+    ["", "“”"],
+    ["catalogue", "catalogue"],
+    ["catalogue ", "“catalogue\\u{20}”"],
+    ["cata\u200blogue", "“cata\\u{200b}logue”"],
+  ]);
+  // No new key can have such a name, so these are put in the gateway's answer.
+  const overview = await cluster.overview();
+  const like = overview.keys.find(({ kind }) => kind === "api-key");
+  overview.keys.push(...[...labels.keys()].map((name) => ({ ...like, name })));
+  await page.route("**/operator/status*", (route) => route.fulfill({ json: overview }));
+  for (const [name, label] of labels) {
+    await press(`Revoke ${label}`);
+    const [answer] = await Promise.all([
+      page.waitForResponse((it) => it.request().method() === "DELETE"),
+      press("Revoke"),
+    ]);
+    assert.equal(new URL(answer.url()).searchParams.get("name"), name);
+    assert.equal((await answer.json()).error.code, "key_not_found");
+    await press("Cancel");
+  }
+});
+
+test("a key that is added and revoked between two samples gives both events", async (t) => {
+  const { page } = await signIn(t);
+  const history = async () => (await call("GET", "/operator/history")).json();
+  await until("there is a first sample", async () => (await history()).points.length);
+  await addKey("brief");
+  assert.equal((await call("DELETE", "/operator/keys/brief")).status, 204);
+  for (const verb of ["added", "revoked"])
+    await page.locator("#events").getByText(`The api-key brief was ${verb}.`).waitFor();
+  assert.doesNotMatch(await page.locator("#events").textContent(), /caller-0/);
+});
+
+test("a new key's name and limits are checked, and a double click adds it once", async (t) => {
+  const { page, dialog, press, isTold } = await signIn(t);
+  const [name, limit] = [dialog.getByLabel("Name"), dialog.getByLabel("Most streams at once")];
+  await addKey("catalogue");
+  await press("Add an API key");
+  await name.fill("catalogue ");
+  await press("Add");
+  await isTold(/name/);
+  await name.fill("kiosk");
+  await limit.fill("99999999999");
+  await press("Add");
+  await isTold(/Most streams at once: .*4294967295/);
+  await assertAccessible(page);
+
+  let posts = 0;
+  page.on("request", (request) => (posts += request.method() === "POST"));
+  await limit.fill("7");
+  await page.getByRole("button", { name: "Add", exact: true }).dblclick();
+  await page.locator("#secret").waitFor();
+  assert.equal(posts, 1);
+});
+
+test("a name in another language is shown in it however its tag is typed, or is refused", async (t) => {
+  const { dialog, press, isTold } = await signIn(t);
+  const save = async (lines) => {
+    await dialog.getByLabel("Page name").fill(lines);
+    await press("Save");
+  };
+  const title = async (locale) =>
+    (await Patron.arrive(t, { cluster, browser, locale })).page.title();
+  for (const [line, locales] of [
+    ["ES=Ayuda", ["es-MX"]],
+    ["es = Ayuda", ["es"]],
+    ["es-MX=Ayuda", ["es-MX", "es-ES"]],
+    ["pt_BR=Ayuda", ["pt-BR"]],
+  ]) {
+    await press("Edit the chat page");
+    await save(`=Books = fun\n${line}`);
+    await dialog.waitFor({ state: "hidden" });
+    for (const locale of locales) assert.equal(await title(locale), "Ayuda", line);
+    assert.equal(await title("en-US"), "Books = fun");
+  }
+  await press("Edit the chat page");
+  await dialog.waitFor();
+  assert.equal(await dialog.getByLabel("Page name").inputValue(), "=Books = fun\npt-br=Ayuda");
+  for (const [lines, error] of [
+    ["Help\nSpanish=Ayuda", "“Spanish” is not a language’s tag"],
+    ["Help\nes: Ayuda", "only one line may have no language"],
+    ["es=Ayuda\nES=Socorro", "there are two lines for es"],
+    ["Help\nes=", "has no text"],
+  ]) {
+    await save(lines);
+    await isTold(error);
+  }
+});
+
+test("an empty or a damaged logo is refused, and the old one stays", async (t) => {
+  const { page, dialog, press, isTold } = await signIn(t);
+  const image = await page.screenshot({ clip: { x: 0, y: 0, width: 96, height: 32 } });
+  await cluster.setPage({ logo: image.toString("base64") });
+  await press("Edit the chat page");
+  for (const [buffer, error] of [
+    [Buffer.alloc(0), "That file is empty"],
+    [image.subarray(0, 20), "That file cannot be shown"],
+  ]) {
+    await dialog
+      .getByLabel("New logo")
+      .setInputFiles({ name: "a.png", mimeType: "image/png", buffer });
+    await press("Save");
+    await isTold(error);
+  }
+  assert.deepEqual(Buffer.from(await (await call("GET", "/assets/logo")).arrayBuffer()), image);
+});
+
+test("a search for a peer that finds none says so", async (t) => {
+  const { page } = await signIn(t);
+  await page.getByLabel("Find a peer by name").fill("desk-12");
+  await page.getByText("No peer’s name contains “desk-12”.").waitFor();
+  assert.match(
+    draftmesh(["status", "--data", cluster.data, "--peer", "desk-12"]),
+    /No peer's name contains "desk-12"/,
+  );
+});
