@@ -46,7 +46,10 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
     Router::new()
         .route("/operator/status", get(admin::status))
         .route("/operator/history", get(admin::history))
-        .route("/operator/keys", get(admin::keys::list).post(admin::keys::add))
+        .route(
+            "/operator/keys",
+            get(admin::keys::list).post(admin::keys::add).delete(admin::revoke_named),
+        )
         .route("/operator/keys/{name}", delete(admin::keys::revoke))
         .route("/operator/page", get(admin::page::read).put(admin::page::replace))
         .merge(pages::router())
