@@ -27,12 +27,11 @@ async function signIn(test, path = "/operator") {
   };
 }
 
-const call = (method, path, body, key = cluster.operator_key) =>
-  fetch(cluster.url + path, {
-    method,
-    headers: { Authorization: `Bearer ${key}` },
-    body: JSON.stringify(body),
-  });
+function call(method, path, body, key = cluster.operator_key) {
+  const headers = { Authorization: `Bearer ${key}` };
+  const request = { method, headers, body: JSON.stringify(body) };
+  return fetch(cluster.url + path, request);
+}
 const addKey = async (name) =>
   (await (await call("POST", "/operator/keys", { name, kind: "api-key" })).json()).secret;
 const statusFor = async (key) => (await call("GET", "/v1/models", undefined, key)).status;
@@ -147,6 +146,8 @@ test("a name in another language is shown in it however its tag is typed, or is 
     await save(lines);
     await isTold(error);
   }
+  for (const tag of ["es ", "es_MX", "Spanish"])
+    assert.equal((await call("PUT", "/operator/page", { name: { [tag]: "Ayuda" } })).status, 400);
 });
 
 test("an empty or a damaged logo is refused, and the old one stays", async (t) => {

@@ -45,6 +45,12 @@ pub(crate) async fn replace(
     let logo = BASE64_STANDARD.decode(&page.logo);
     page.logo = logo.map_err(|_| ApiError::invalid("logo", "give the logo in base64"))?.into();
     page.check().map_err(|(field, rule)| ApiError::invalid(field, rule))?;
+    for (field, texts) in [("name", &page.name), ("greeting", &page.greeting)] {
+        if let Some(tag) = texts.keys().find(|tag| !tag.is_empty() && !is_language_tag(tag)) {
+            let message = format!("{tag:?} is not a language's tag, such as `es` or `pt-BR`");
+            return Err(ApiError::invalid(field, message));
+        }
+    }
     let replaces = body.get("revision").and_then(Value::as_u64);
 
     let id = gateway.upstream.change_id(operator.0).await.map_err(|_| gateway.unavailable())?;
@@ -57,4 +63,13 @@ pub(crate) async fn replace(
             Err(ApiError::new(StatusCode::CONFLICT, "settings_changed", message))
         }
     }
+}
+
+/// Whether a browser could ask for `tag`. A text under any other would never be shown.
+fn is_language_tag(tag: &str) -> bool {
+    let mut parts = tag.split('-');
+    let is_language =
+        |part: &str| matches!(part.len(), 2 | 3) && part.bytes().all(|it| it.is_ascii_alphabetic());
+    parts.next().is_some_and(is_language)
+        && parts.all(|part| !part.is_empty() && part.bytes().all(|it| it.is_ascii_alphanumeric()))
 }
