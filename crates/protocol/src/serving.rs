@@ -3,6 +3,8 @@
 //! Every anchor holds a replica of the ledger, so a gateway may open or follow any stream through
 //! any anchor. Each message can be repeated without harm.
 
+mod limit;
+
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use bytes::Bytes;
 use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
+pub use self::limit::Limit;
 use crate::changes::ChangeCount;
 use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
@@ -445,8 +448,10 @@ pub enum Refusal {
     #[error("this stream has been erased")]
     Erased,
     /// There is no room, for anyone or for this caller.
-    #[error("the service is full")]
+    #[error("the service is full: {limit}")]
     Full {
+        /// What there is no more of.
+        limit: Limit,
         /// When there is likely to be room.
         retry_after: Duration,
     },

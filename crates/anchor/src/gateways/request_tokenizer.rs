@@ -12,7 +12,7 @@ use std::time::Duration;
 use ledger::StreamRequest;
 use model::{Chat, Message, PromptDate, Request, Role, Token, Tokenizer, TrialError, Unservable};
 use protocol::AccountId;
-use protocol::serving::{OpenStream, Refusal, Tokenized, TokenizerTask};
+use protocol::serving::{Limit, OpenStream, Refusal, Tokenized, TokenizerTask};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
@@ -32,7 +32,8 @@ const TRIALS_PER_ACCOUNT: usize = 2;
 const VERDICT_WAIT: Duration = Duration::from_millis(1750);
 /// The refusal when there is no time or place for a trial. Unlike `BUSY`, it is not retried on
 /// another anchor.
-const UNTRIED: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
+const UNTRIED: Refusal =
+    Refusal::Full { limit: Limit::GrammarTrials, retry_after: Duration::from_secs(1) };
 /// The longest text that `/detokenize` returns, which keeps the answer well within a link's largest
 /// message.
 const MAX_DECODED_BYTES: usize = 2 << 20;

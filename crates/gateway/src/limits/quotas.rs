@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -128,7 +128,7 @@ impl Quotas {
         let (mut table, now) = (self.table(), Instant::now());
         table.sweep(now);
         if !table.has_room_for(owner) {
-            return Err(no_room(kind));
+            return Err(no_room(kind, Limit::GatewayRequests));
         }
         let account = table.accounts.entry(owner).or_insert_with(Account::new);
         let mut charge = |kind| account.usage(kind).charge(&allowance(limits, kind), now);
@@ -209,7 +209,7 @@ impl Permit {
     /// Sets `bytes` of the gateway's memory aside until the request has been answered.
     pub(crate) fn reserve_memory(&self, bytes: usize) -> Result<(), ApiError> {
         if !self.quotas.table().memory.reserve(self.account, bytes) {
-            return Err(no_room(self.kind));
+            return Err(no_room(self.kind, Limit::GatewayMemory));
         }
         self.reserved_bytes.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
@@ -314,9 +314,9 @@ fn allowance(limits: &KeyLimits, kind: RequestKind) -> KeyLimits {
     }
 }
 
-fn no_room(kind: RequestKind) -> ApiError {
+fn no_room(kind: RequestKind, limit: Limit) -> ApiError {
     match kind {
-        RequestKind::New => Refusal::Full { retry_after: RETRY_AFTER }.into(),
+        RequestKind::New => Refusal::Full { limit, retry_after: RETRY_AFTER }.into(),
         RequestKind::Repeat | RequestKind::Resume => busy("this gateway has no room"),
     }
 }

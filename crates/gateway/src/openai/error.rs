@@ -122,7 +122,7 @@ impl From<Refusal> for ApiError {
                 .about("Idempotency-Key"),
             Refusal::Revoked => error(StatusCode::UNAUTHORIZED, "invalid_api_key"),
             Refusal::Erased => error(StatusCode::GONE, "stream_erased"),
-            Refusal::Full { retry_after } => {
+            Refusal::Full { retry_after, .. } => {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
             }
             Refusal::OverQuota { .. } => Self::over_quota(&refusal, Duration::from_secs(1)),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use boon::{Compiler, Schemas};
-use protocol::serving::{End, Refusal};
+use protocol::serving::{End, Limit, Refusal};
 use serde_json::{Value, json};
 
 use crate::rig::{Event, Ledger, Rig};
@@ -234,7 +234,7 @@ async fn refusals_and_cancelled_replies_are_as_documented() {
     let mut statuses = checker.call_every_route().await;
     for refusal in [
         Refusal::Erased,
-        Refusal::Full { retry_after: Duration::from_secs(1) },
+        Refusal::Full { limit: Limit::KvCache, retry_after: Duration::from_secs(1) },
         Refusal::Unavailable,
     ] {
         checker.ledger.refusal = Some(refusal);

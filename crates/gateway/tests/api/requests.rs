@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use model::{Chat, LogitProcessors, Message, Role, Token};
 use protocol::Privacy;
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 use serde_json::{Value, json};
 
 use crate::rig::Rig;
@@ -96,7 +96,7 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
 async fn each_refusal_has_its_status() {
     let mut rig = Rig::start().await;
     let invalid = Refusal::Invalid { field: "max_tokens".into(), message: "Too long".into() };
-    let full = Refusal::Full { retry_after: Duration::from_millis(2100) };
+    let full = Refusal::Full { limit: Limit::KvCache, retry_after: Duration::from_millis(2100) };
     for (refusal, error_param, retry_after) in [
         (invalid, (400, json!("max_completion_tokens")), None),
         (Refusal::Conflict, (422, json!("Idempotency-Key")), None),

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
@@ -16,9 +16,6 @@ use super::loads::{AnchorLoad, Holding, discount};
 use super::tpot_estimate::{Offer, best_offer};
 use crate::StreamRequest;
 
-/// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
-/// retry after that has a fair chance.
-const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
 /// An account may hold this many times as much KV cache as is still free. Some room is then always
 /// left for others, and no quota needs setting. Network switches share their buffers by the same
 /// rule, which they call a dynamic threshold.
@@ -32,6 +29,12 @@ const SHORT_REQUEST_TOKENS: u64 = 64;
 /// When a request's wait is estimated, its own prefill is assumed to take this many seconds, so
 /// that its real length does not affect whether it is admitted.
 const NOMINAL_PREFILL_S: f64 = 1.0;
+
+/// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
+/// retry after that has a fair chance.
+fn full(limit: Limit) -> Refusal {
+    Refusal::Full { limit, retry_after: Duration::from_secs(1) }
+}
 
 impl Plan<'_> {
     /// Chooses the owner of a new stream, or refuses it. Also returns how many tokens of the prompt
@@ -47,11 +50,12 @@ impl Plan<'_> {
         self.private_chats.check(request)?;
         self.tombstones.check_admission(request.account)?;
         let stream = self.loads.new_holding(request, self.state);
-        if !self.state.admits_streams()
-            || !self.is_within_address_share(request.account)
-            || !self.has_time_for(request.account, stream)
-        {
-            return Err(FULL);
+        if !self.state.admits_streams() {
+            return Err(full(Limit::ModelChange));
+        }
+        self.check_address_share(request.account)?;
+        if !self.has_time_for(request.account, stream) {
+            return Err(full(Limit::PassTime));
         }
         let prompt = self.prefixes.digests(request);
         let spoken_for = self.loads.reserved()
@@ -60,9 +64,13 @@ impl Plan<'_> {
         let free = self.loads.capacity.saturating_add(room_to_come).saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
+        // If no anchor makes an offer, the refusal names the limit of the one that came closest.
+        let (mut has_room, mut is_within_share) = (false, false);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
             let fits = anchor.has_room(room) && free >= room + needed_free;
+            has_room |= anchor.has_room(room) && free >= room;
+            is_within_share |= fits;
             let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
             let all_prefill = anchor.recent_prefill() + prefill as f64;
             // A host's other streams will make way for a private one, so they are not counted.
@@ -77,7 +85,13 @@ impl Plan<'_> {
                 speed_up: anchor.report.speed_up,
             })
         });
-        best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref()).ok_or(FULL)
+        best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref()).ok_or_else(|| {
+            full(match (has_room, is_within_share) {
+                (false, _) => Limit::KvCache,
+                (true, false) => Limit::KvShare,
+                (true, true) => Limit::Prefill,
+            })
+        })
     }
 
     /// Whether a short request would be admitted for an account that has nothing running.
@@ -148,14 +162,14 @@ impl Plan<'_> {
         room.max(if account.is_address() { own } else { 0 })
     }
 
-    /// Whether the patrons at one address are within their share of the KV cache and of prefill
+    /// Checks that the patrons at one address are within their share of the KV cache and of prefill
     /// time. Long contexts and prefill lengthen every stream's passes, so one address is limited to
     /// a share of each. The limit does not apply to API keys, or while no one else is being served.
-    fn is_within_address_share(&self, account: AccountId) -> bool {
+    fn check_address_share(&self, account: AccountId) -> Result<(), Refusal> {
         let demands = || self.loads.anchors.values().flat_map(|anchor| &anchor.demands);
         let mut active = self.loads.accounts.keys().chain(demands().map(|(account, _)| account));
         if !account.is_address() || active.all(|&other| other == account) {
-            return true;
+            return Ok(());
         }
         let holding = self.loads.accounts.get(&account).copied().unwrap_or_default();
         let own = demands().filter(|&(&it, _)| it == account);
@@ -163,8 +177,13 @@ impl Plan<'_> {
         let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
         // Contexts keep growing after admission, so count at least a third of what is reserved.
-        holding.context.max(holding.reserved / 3) as f64 <= share * self.loads.capacity as f64
-            && prefill as f64 <= share * rate * ARRIVAL_WINDOW.as_secs_f64()
+        if holding.context.max(holding.reserved / 3) as f64 > share * self.loads.capacity as f64 {
+            return Err(full(Limit::AddressContext));
+        }
+        if prefill as f64 > share * rate * ARRIVAL_WINDOW.as_secs_f64() {
+            return Err(full(Limit::AddressPrefill));
+        }
+        Ok(())
     }
 
     /// Whether a new request of `account` would start on `anchor` within the longest allowed wait.

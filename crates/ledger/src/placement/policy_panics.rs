@@ -16,14 +16,15 @@ use std::sync::Once;
 use std::time::Duration;
 
 use protocol::integrity::is_damage;
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 
 use crate::Placement;
 use crate::decision::{Decision, Destination};
 use crate::state::State;
 
 /// The answer to every new request while the admission policy is panicking.
-pub(super) const REFUSAL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
+pub(super) const REFUSAL: Refusal =
+    Refusal::Full { limit: Limit::AdmissionFault, retry_after: Duration::from_secs(1) };
 
 thread_local! {
     static IN_POLICY: Cell<bool> = const { Cell::new(false) };

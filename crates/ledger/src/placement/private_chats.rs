@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 
 use crate::decision::Records;
 use crate::state::{Charges, ENTRY_BYTES, State};
@@ -16,7 +16,8 @@ use crate::{Settings, StreamRequest};
 /// rule divides the patrons' share between their addresses. The figure is high because a refusal can
 /// last for hours.
 const SHARE_OF_FREE_ROOM: u64 = 16;
-const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(60) };
+const FULL: Refusal =
+    Refusal::Full { limit: Limit::PrivateChats, retry_after: Duration::from_secs(60) };
 
 /// What accounts are charged for their private chats, allowing for the round's decisions so far.
 pub(super) struct PrivateChats<'a> {

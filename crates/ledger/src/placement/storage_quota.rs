@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::AccountId;
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 
 use crate::decision::{Decision, Expired, Records};
 use crate::state::{Charges, State};
@@ -27,7 +27,7 @@ const SHARE_OF_FREE_ROOM: u64 = 2;
 const STREAMS_PER_ROUND: usize = 2048;
 /// The refusal when storage is full. Room comes back only as streams end and grow old enough to
 /// drop, so the client is told to wait several seconds.
-const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(5) };
+const FULL: Refusal = Refusal::Full { limit: Limit::Storage, retry_after: Duration::from_secs(5) };
 
 /// What accounts are charged, allowing for the decisions of the round so far.
 pub(super) struct Storage<'a> {

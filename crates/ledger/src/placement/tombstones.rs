@@ -8,14 +8,15 @@
 
 use std::time::Duration;
 
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 use protocol::{AccountId, StreamId};
 
 use crate::Settings;
 use crate::decision::Records;
 use crate::state::{BYTES_PER_TOMBSTONE, Charges, State};
 
-const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(60) };
+const FULL: Refusal =
+    Refusal::Full { limit: Limit::Tombstones, retry_after: Duration::from_secs(60) };
 
 /// What accounts are charged for their tombstones.
 pub(crate) struct Tombstones<'a> {

@@ -1,3 +1,5 @@
+use protocol::serving::Limit;
+
 use super::*;
 
 const RESERVATION: u64 = PROMPT_TOKENS as u64 + MAX_TOKENS as u64;
@@ -204,6 +206,30 @@ fn one_address_is_held_to_an_eighth_of_the_prefill_and_the_cache_while_others_ar
         cluster.run(5 * SECOND + TICK, &[0, 1, 2]);
     }
     assert_eq!(admitted, [3, 3, 3, 3, 1, 0]);
+}
+
+#[test]
+fn a_refusal_names_the_limit_that_was_met() {
+    let limit_for = |cluster: &mut Cluster, account, tokens| match cluster
+        .submit(of_length(9000, account, tokens))
+    {
+        Err(Refusal::Full { limit, .. }) => limit,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(limit_for(&mut full(), AccountId(9000), 1000), Limit::KvCache);
+
+    let mut cluster = Cluster::new();
+    cluster.open_many(1, 0..2000);
+    assert_eq!(limit_for(&mut cluster, AccountId(1), 1000), Limit::KvShare);
+
+    let mut cluster = Cluster::measured();
+    flood(&mut cluster, AccountId(1), 0);
+    assert_eq!(limit_for(&mut cluster, AccountId(1), 10), Limit::Prefill);
+
+    let (mut cluster, address) = (Cluster::measured(), AccountId::of_address(7));
+    cluster.open(&opening(9999)).unwrap();
+    flood(&mut cluster, address, 0);
+    assert_eq!(limit_for(&mut cluster, address, 10), Limit::AddressPrefill);
 }
 
 /// A cluster with as many streams as it has room for, each from a key of its own.
