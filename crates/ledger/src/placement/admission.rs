@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 use protocol::{AccountId, AnchorId, LoadReport};
 
 use super::Plan;
@@ -18,9 +18,6 @@ use super::tpot_estimate::{Offer, best_offer};
 use crate::StreamRequest;
 use crate::decision::Destination;
 
-/// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
-/// retry after that has a fair chance.
-const FULL: Refusal = Refusal::Full { retry_after: Duration::from_secs(1) };
 /// An account may hold this many times as much KV cache as is still free. Some room is then always
 /// left for others, and no quota needs setting. Network switches share their buffers by the same
 /// rule, which they call a dynamic threshold.
@@ -35,6 +32,12 @@ const SHORT_REQUEST_TOKENS: u64 = 64;
 /// that its real length does not affect whether it is admitted.
 const NOMINAL_PREFILL_S: f64 = 1.0;
 
+/// The refusal when there is no room. A full service finishes dozens of streams in a second, so a
+/// retry after that has a fair chance.
+fn full(limit: Limit) -> Refusal {
+    Refusal::Full { limit, retry_after: Duration::from_secs(1) }
+}
+
 impl Plan<'_> {
     /// Chooses a destination for every choice of a request, or refuses them all. `room_to_come` is KV cache
     /// that is taken to be free although it is not. This leaves the loads as it found them.
@@ -48,27 +51,27 @@ impl Plan<'_> {
         self.private_chats.check(request)?;
         self.tombstones.check_admission(request)?;
         if !self.state.admits_streams() {
-            return Err(FULL);
+            return Err(full(Limit::ModelChange));
         }
+        // Each choice is placed as if those before it were running.
+        let unchanged = (request.choices > 1).then(|| self.loads.clone());
         let (prompt, mut chosen) = (self.prefixes.digests(request), Vec::new());
-        let mut unchanged = None;
-        while let Some(to) = self.choose(request, &prompt, &chosen, room_to_come) {
-            let owner = to.placement.owner;
-            let (_, held) = self.tokens_at(owner, &prompt, &chosen);
-            chosen.push(to);
-            if chosen.len() == usize::from(request.choices) {
-                break;
+        let outcome = (1..=request.choices).try_for_each(|count| {
+            let to = self.choose(request, &prompt, &chosen, room_to_come)?;
+            if count < request.choices {
+                let (owner, holding) =
+                    (to.placement.owner, self.loads.new_holding(request, self.state));
+                let shared =
+                    self.loads.anchors[&owner].shared + self.tokens_at(owner, &prompt, &chosen).1;
+                self.loads.admit(request.account, holding, &to, shared);
             }
-            // The next choice is placed as if this one were running.
-            unchanged.get_or_insert_with(|| self.loads.clone());
-            let holding = self.loads.new_holding(request, self.state);
-            let shared = self.loads.anchors[&owner].shared + held;
-            self.loads.admit(request.account, holding, &to, shared);
-        }
+            chosen.push(to);
+            Ok(())
+        });
         if let Some(loads) = unchanged {
             self.loads = loads;
         }
-        if chosen.len() == usize::from(request.choices) { Ok(chosen) } else { Err(FULL) }
+        outcome.map(|()| chosen)
     }
 
     /// How much of a prompt `anchor` has cached, and how much of that its running streams use. It has the
@@ -79,26 +82,25 @@ impl Plan<'_> {
         prompt: &[Digest],
         earlier: &[Destination],
     ) -> (u64, u64) {
-        if earlier.iter().any(|to| to.placement.owner == anchor) {
+        if is_among(anchor, earlier) {
             return (self.prefixes.tokens_in(prompt), self.prefixes.tokens_in(prompt));
         }
         (self.prefixes.cached_tokens(anchor, prompt), self.prefixes.held_tokens(anchor, prompt))
     }
 
-    /// Chooses the destination of the choice that follows the `earlier` ones. `None` if there is no room.
+    /// Chooses the destination of the choice that follows the `earlier` ones.
     fn choose(
         &self,
         request: &StreamRequest,
         prompt: &[Digest],
         earlier: &[Destination],
         room_to_come: u64,
-    ) -> Option<Destination> {
+    ) -> Result<Destination, Refusal> {
         let reservation = request.reservation(self.loads.block_tokens);
         let stream = self.loads.new_holding(request, self.state);
-        if !self.is_within_address_share(request.account)
-            || !self.has_time_for(request.account, stream)
-        {
-            return None;
+        self.check_address_share(request.account)?;
+        if !self.has_time_for(request.account, stream) {
+            return Err(full(Limit::PassTime));
         }
         let spoken_for = self.loads.reserved()
             + self.room_kept_from(request.account)
@@ -106,16 +108,23 @@ impl Plan<'_> {
         let free = self.loads.capacity.saturating_add(room_to_come).saturating_sub(spoken_for);
         let needed_free = self.room_to_leave(request.account);
         let hosts = (stream.private_streams > 0).then(|| self.private_hosts());
+        // If no anchor makes an offer, the refusal names the limit of the one that came closest.
+        let (mut has_room, mut is_within_share) = (false, false);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
             let (cached, held) = self.tokens_at(id, prompt, earlier);
             let room = reservation - discount(held);
             let fits = anchor.has_room(room) && free >= room + needed_free;
+            has_room |= anchor.has_room(room) && free >= room;
+            is_within_share |= fits;
             let prefill = request.prompt_tokens() - cached;
             let all_prefill = anchor.recent_prefill() + prefill as f64;
             // A host's other streams will make way for a private one, so they are not counted.
             let others = if hosts.is_some() { anchor.holding.private() } else { anchor.holding };
             let holding = others.with(stream);
-            (fits && self.starts_in_time(anchor, request.account)).then(|| Offer {
+            // A choice starts with an earlier one on the same anchor, since they share their prefill.
+            let is_in_time =
+                || is_among(id, earlier) || self.starts_in_time(anchor, request.account);
+            (fits && is_in_time()).then(|| Offer {
                 anchor: id,
                 prefill,
                 tpot: self.tpot(anchor, holding, all_prefill),
@@ -124,12 +133,17 @@ impl Plan<'_> {
                 speed_up: anchor.report.speed_up,
             })
         });
-        let (owner, prefill) = best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref())?;
+        let best = best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref());
+        let (owner, prefill) = best.ok_or(full(match (has_room, is_within_share) {
+            (false, _) => Limit::KvCache,
+            (true, false) => Limit::KvShare,
+            (true, true) => Limit::Prefill,
+        }))?;
         // The owner can fetch blocks from the anchor that has most of the prompt, if that is another.
         let cached = |anchor| self.tokens_at(anchor, prompt, earlier).0;
-        let best = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
-        let cached_at = best.filter(|&best| cached(best) > cached(owner));
-        Some(Destination { cached_at, ..self.destination(owner, prefill) })
+        let warmest = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
+        let cached_at = warmest.filter(|&it| cached(it) > cached(owner));
+        Ok(Destination { cached_at, ..self.destination(owner, prefill) })
     }
 
     /// Whether a short request would be admitted for an account that has nothing running.
@@ -182,14 +196,14 @@ impl Plan<'_> {
         room.max(if account.is_address() { own } else { 0 })
     }
 
-    /// Whether the patrons at one address are within their share of the KV cache and of prefill
+    /// Checks that the patrons at one address are within their share of the KV cache and of prefill
     /// time. Long contexts and prefill lengthen every stream's passes, so one address is limited to
     /// a share of each. The limit does not apply to API keys, or while no one else is being served.
-    fn is_within_address_share(&self, account: AccountId) -> bool {
+    fn check_address_share(&self, account: AccountId) -> Result<(), Refusal> {
         let demands = || self.loads.anchors.values().flat_map(|anchor| &anchor.demands);
         let mut active = self.loads.accounts.keys().chain(demands().map(|(account, _)| account));
         if !account.is_address() || active.all(|&other| other == account) {
-            return true;
+            return Ok(());
         }
         let holding = self.loads.accounts.get(&account).copied().unwrap_or_default();
         let own = demands().filter(|&(&it, _)| it == account);
@@ -197,8 +211,13 @@ impl Plan<'_> {
         let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
         // Contexts keep growing after admission, so count at least a third of what is reserved.
-        holding.context.max(holding.reserved / 3) as f64 <= share * self.loads.capacity as f64
-            && prefill as f64 <= share * rate * ARRIVAL_WINDOW.as_secs_f64()
+        if holding.context.max(holding.reserved / 3) as f64 > share * self.loads.capacity as f64 {
+            return Err(full(Limit::AddressContext));
+        }
+        if prefill as f64 > share * rate * ARRIVAL_WINDOW.as_secs_f64() {
+            return Err(full(Limit::AddressPrefill));
+        }
+        Ok(())
     }
 
     /// Whether a new request of `account` would start on `anchor` within the longest allowed wait.
@@ -237,4 +256,8 @@ impl Plan<'_> {
         (own + ahead.sum::<f64>()).max(own / share)
             <= rate * self.policy.longest_queue.as_secs_f64()
     }
+}
+
+fn is_among(anchor: AnchorId, destinations: &[Destination]) -> bool {
+    destinations.iter().any(|to| to.placement.owner == anchor)
 }

@@ -83,6 +83,12 @@ fn choices_on_one_anchor_share_the_prefill_of_their_prompt() {
 }
 
 #[test]
+fn choices_are_not_refused_for_waiting_on_the_prefill_of_their_own_prompt() {
+    let long = request_with(&completion(8), vec![Token(7); 60_000]);
+    assert_eq!(Cluster::measured().submit_choices(long).map(|it| it.len()), Ok(8));
+}
+
+#[test]
 fn erasing_a_completion_ends_all_its_choices_and_stops_those_still_on_their_way() {
     for is_admitted in [true, false] {
         let mut cluster = Cluster::new();
