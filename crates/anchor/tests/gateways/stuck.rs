@@ -40,8 +40,7 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
         ledger: ledger.clone(),
         tokenizer,
         status_client,
-        links: links.clone(),
-        gateway_links: Default::default(),
+        context_tokens: 1024,
     };
     let (dialled, (_, accepted)) =
         tokio::join!(links.dial(&address, Purpose::Gateway), incoming.next());
