@@ -20,6 +20,11 @@ fn each_choice_has_the_next_seed_and_its_own_ticket_key_and_a_repeat_finds_them_
     let opened = cluster.submit_choices(request(&completion(3))).unwrap();
     let first = opened[0].seed;
     assert_eq!(Vec::from_iter(opened.iter().map(|it| it.seed)), [first, first + 1, first + 2]);
+    for (index, seed) in (0..3).zip(first..) {
+        let chat = Chat { seed: Some(seed), ..opening(1).chat };
+        let alone = chat.prepare(&*stand_in::Weights::built_in().tokenizer(), 1024, 0).unwrap();
+        assert_eq!(cluster.running(choice(index)).request.generation.sampling, alone.sampling);
+    }
     let keys = [0, 1, 2].map(|index| cluster.running(choice(index)).request.ticket_key.0);
     assert_eq!(BTreeSet::from(keys).len(), 3);
 
@@ -75,6 +80,12 @@ fn choices_on_one_anchor_share_the_prefill_of_their_prompt() {
     let prefill = |index| cluster.running(choice(index)).wait.unwrap().prefill_tokens;
     let owners = cluster.loads().iter().filter(|&&streams| streams > 0).count();
     assert_eq!((0..16).map(prefill).sum::<u64>(), (owners * PROMPT_TOKENS) as u64);
+}
+
+#[test]
+fn choices_are_not_refused_for_waiting_on_the_prefill_of_their_own_prompt() {
+    let long = request_with(&completion(8), vec![Token(7); 60_000]);
+    assert_eq!(Cluster::measured().submit_choices(long).map(|it| it.len()), Ok(8));
 }
 
 #[test]
