@@ -97,7 +97,7 @@ pub struct Inspection {
     pub survivors_in_folder: Option<BTreeMap<AnchorId, Address>>,
     /// Where it tells peers to reach it, once it has joined.
     pub peer_address: Option<Address>,
-    /// How many streams in the whole cluster are running, or may yet be revived.
+    /// How many streams in the whole cluster are running.
     pub unfinished_streams: u32,
     /// The fingerprint of its model.
     pub model: Fingerprint,

@@ -25,8 +25,10 @@ fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
     for anchor in 0..3 {
         cluster.with_gateway(anchor, async move |gateway| {
             for action in [StreamAction::Find, StreamAction::Cancel, StreamAction::Erase] {
-                let (stream, caller) = (StreamId(1), Some(caller));
-                gateway.send(FromGateway::Act { request_id: 0, stream, action, caller }).await;
+                let stream = StreamId(1);
+                gateway
+                    .send(FromGateway::Act { request_id: 0, stream, action, caller, seal: None })
+                    .await;
                 assert_eq!(gateway.answer().await, Err(Refusal::Revoked), "{action:?}");
             }
             for stream in [1, 2] {
