@@ -459,7 +459,7 @@ impl Connection {
     /// that it is alone, must report every change.
     async fn correct_membership(&mut self) -> Result<(), CloseReason> {
         let is_outdated = |(said, now): (Membership, Membership)| said.is_lone && said != now;
-        if self.said_membership.zip(self.membership()).is_some_and(is_outdated) {
+        if self.said_membership.clone().zip(self.membership()).is_some_and(is_outdated) {
             self.send_status(true).await?;
         }
         Ok(())
@@ -471,7 +471,7 @@ impl Connection {
             (self.service.ledger.id(), self.service.ledger.awaited().borrow().clone());
         let full = *self.service.ledger.full().borrow();
         let membership = self.membership();
-        self.said_membership = membership;
+        self.said_membership = membership.clone();
         let (boot_id, grace) = (self.service.ledger.boot_id(), self.service.ledger.grace());
         let status =
             Status { anchor, boot_id, grace, model, serving, full, ledger, membership, awaited };

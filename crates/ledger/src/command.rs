@@ -57,32 +57,6 @@ pub(crate) enum Command {
     ChangePage(PageChange),
 }
 
-impl Command {
-    /// See [`replication::Machine::is_from_client`]. Grants that come from a secrets folder do not
-    /// count, because they stay there and are committed again to whichever ledger the anchor follows.
-    /// An operator's change of keys does, because it reaches the folder only after it is confirmed.
-    pub(crate) fn is_from_client(&self) -> bool {
-        match self {
-            Self::Submit(_)
-            | Self::Resume(..)
-            | Self::Act(..)
-            | Self::ChangeKeys(..)
-            | Self::ChangeModel(..)
-            | Self::ChangePage(_) => true,
-            Self::Join(_)
-            | Self::Heartbeat(_)
-            | Self::Decide(_)
-            | Self::ChangeAnchor(..)
-            | Self::RecordGrants(..)
-            | Self::ClaimTerminals(..)
-            | Self::Invite(..)
-            | Self::NoteRemoval(..)
-            | Self::ForgetSurvivors(_)
-            | Self::CheckModel(_) => false,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Recorded,

@@ -179,10 +179,6 @@ impl replication::Machine for Applier {
         outcome
     }
 
-    fn is_from_client(command: &Command) -> bool {
-        command.is_from_client()
-    }
-
     fn may_vote(&self, anchor: AnchorId) -> bool {
         self.0.may_vote(anchor)
     }

@@ -65,7 +65,7 @@ pub struct Settings {
     /// The date at start-up, from which streams' creation times are computed. The ledger never
     /// reads the system's date itself, so that a simulation can set it.
     pub started: SystemTime,
-    /// See [`replication::Settings::system_clock`].
+    /// The machine's clock. A simulation may do without it.
     pub system_clock: Option<fn() -> SystemTime>,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
@@ -118,11 +118,9 @@ impl Settings {
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
             join: self.join.clone(),
             cluster: self.cluster,
-            last_membership: self.last_membership,
+            last_membership: self.last_membership.clone(),
             found: self.found,
             trust_disk: self.trust_disk,
-            started: self.started,
-            system_clock: self.system_clock,
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

@@ -6,24 +6,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AnchorId, ClusterId};
 
-/// Identifies one history of the ledger. Replicas with different ids never exchange log entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Identifies one ledger. Replicas with different ids never exchange log entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LedgerId {
     /// The cluster.
     pub cluster: ClusterId,
-    /// Zero at the founding, and larger after each forced recovery.
+    /// Drawn at random whenever a ledger is founded. It says nothing about which of two is later.
     pub generation: u64,
 }
 
-impl LedgerId {
-    /// Whether this one was begun by a later forced recovery than `other`.
-    pub fn supersedes(self, other: Self) -> bool {
-        self.cluster == other.cluster && self.generation > other.generation
+impl fmt::Display for LedgerId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.generation)
     }
 }
 
 /// Identifies one committed list of members, by the log entry that holds it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MembershipId {
     /// The ledger whose log has the entry.
     pub ledger: LedgerId,
@@ -31,17 +30,25 @@ pub struct MembershipId {
     pub term: u64,
     /// The entry's index.
     pub index: u64,
+    /// The generations of the ledgers that an operator's order has replaced by this one.
+    #[serde(default)]
+    pub replaced: Vec<u64>,
 }
 
 impl MembershipId {
     /// Whether `other` is a later list in the same ledger.
-    pub fn precedes(self, other: Self) -> bool {
+    pub fn precedes(&self, other: &Self) -> bool {
         self.ledger == other.ledger && (self.term, self.index) < (other.term, other.index)
+    }
+
+    /// Whether an operator's order has replaced `ledger` by this one.
+    pub fn replaces(&self, ledger: LedgerId) -> bool {
+        self.ledger.cluster == ledger.cluster && self.replaced.contains(&ledger.generation)
     }
 }
 
 /// The list of members under which an anchor serves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     /// Which list it is.
     pub id: MembershipId,
@@ -71,12 +78,17 @@ pub enum Awaited {
     /// Most voters have lost their disks, and with them what they may have committed, so an operator
     /// must force a recovery.
     Consent,
-    /// These anchors went on with the ledger apart from this one, so an operator must choose a side.
+    /// These anchors hold another ledger than this one, so an operator must choose between the two.
     Choice(Vec<AnchorId>),
     /// The voters' copies of the ledger differ, and no majority says which is right.
     Agreement,
     /// These voters have another model than this anchor, and neither side serves.
     Model(Vec<AnchorId>),
+    /// Its disk has an earlier format, which is converted once every voter runs this release. The
+    /// list is of those that have yet to be heard.
+    Upgrade(Vec<AnchorId>),
+    /// Its secrets folder is ahead of the ledger, so an operator must force a recovery.
+    Keys,
 }
 
 impl Awaited {
@@ -120,18 +132,31 @@ impl fmt::Display for Awaited {
                 .into(),
             Self::Choice(rivals) => format!(
                 "the ledger has split: this anchor and {} may each have committed what the other \
-                 lacks, so both keep their disks; choose the side to give up, usually the one that \
-                 does not serve, stop all its anchors, empty their --data, and start them again",
+                 lacks, so both keep their disks; run `draftmesh anchors choose` with the number \
+                 of an anchor whose ledger you want to keep, usually one that serves",
                 names(rivals)
             ),
             Self::Agreement => "the voters' copies of the ledger differ and none has a majority; \
-                if this lasts, stop the anchor that you suspect, empty its --data, and start it again"
+                if this lasts, start a third anchor, or restart the one that you suspect on a sound \
+                machine, with the same release as the others"
                 .into(),
             Self::Model(others) => format!(
                 "waiting for the anchors to have one model, since some differ from {}; either \
                  side may be right, so restart those that were given the wrong --model",
                 names(others)
             ),
+            Self::Upgrade(missing) if missing.is_empty() => {
+                "waiting for the ledger to be converted to this release's format".into()
+            }
+            Self::Upgrade(missing) => format!(
+                "waiting for {} to run this release too, and then the ledger is converted to its \
+                 format; upgrade it, or if it is lost run `draftmesh anchors recover`",
+                names(missing)
+            ),
+            Self::Keys => "this server's secrets folder has changes of the keys or the page that \
+                the ledger lacks, so the ledger is an old copy; run `draftmesh anchors recover`, \
+                which brings them back"
+                .into(),
         };
         formatter.write_str(&sentence)
     }

@@ -347,7 +347,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use std::time::{Duration, UNIX_EPOCH};
+    use std::time::Duration;
 
     use openraft::storage::{IOFlushed, RaftLogStorage};
     use prometheus_client::metrics::histogram::Histogram;
@@ -355,7 +355,6 @@ pub(crate) mod tests {
     use tokio::time::sleep;
 
     use super::*;
-    use crate::clock::Clock;
     use crate::raft::{Ballot, Command};
     use crate::storage::{Log, Recovered, recover};
     use crate::{Disk, Machine, MemoryDisk};
@@ -394,7 +393,7 @@ pub(crate) mod tests {
     /// A replica that has applied a command since its stored snapshot, which is damaged.
     async fn with_a_damaged_snapshot(disk: &MemoryDisk) -> (Log, Applier) {
         let Recovered { mut log, writer, snapshots, .. } =
-            recover(Arc::new(disk.clone()), Clock::new(UNIX_EPOCH, None)).await.unwrap();
+            recover(Arc::new(disk.clone()), None).await.unwrap();
         tokio::spawn(writer.run(false, Histogram::new([1.0])));
         let inline = IoMode::Inline(Duration::ZERO);
         let mut applier = Applier::new(

@@ -9,7 +9,6 @@ use rand::rngs::SmallRng;
 use tokio::time::{sleep, timeout};
 
 use crate::applier::Raft;
-use crate::membership::bootstrap::complete_recovery;
 use crate::node::Node;
 use crate::raft;
 
@@ -20,8 +19,6 @@ const STEPS_PER_INTERVAL: u32 = 300;
 /// do not all write their snapshots at once. The first is short, since a snapshot may be overdue
 /// from the previous run, and a restart does not begin it afresh.
 pub(crate) async fn compact(node: &Node, raft: &Raft, mut random: SmallRng) -> Infallible {
-    // A snapshot could not be undone if a pending recovery were cancelled.
-    complete_recovery(node).await;
     let mut is_first = true;
     loop {
         let share = if is_first { 0.1..0.4 } else { 0.6..0.9 };

@@ -13,7 +13,7 @@ pub enum Error {
     Unlisted(AnchorId),
     /// The disk is full or failing.
     #[error(
-        "the disk failed: {0}; free some space in --data or reboot, and start again; if that fails, replace the disk"
+        "the disk failed: {0}; free some space in --data or reboot, and start again; if that fails, move --data to another disk"
     )]
     Disk(String),
     /// Another process has the disk.
@@ -26,11 +26,13 @@ pub enum Error {
     )]
     OtherModel,
     /// The disk was written in another cluster.
-    #[error("the disk belongs to another cluster; point --data at the right folder, or empty it")]
+    #[error(
+        "the disk belongs to another cluster; point --data at the right folder, or at a new one"
+    )]
     OtherCluster,
     /// The operator has removed this replica.
     #[error(
-        "this anchor has been removed; to bring it back, empty --data and start it with --join"
+        "this anchor has been removed; to bring it back, start it with --join and a new --data folder"
     )]
     Removed,
     /// A replica at another address has this one's id.
@@ -44,7 +46,7 @@ pub enum Error {
     /// The disk was written by another release.
     #[error(
         "the disk has format {found} and this release reads format {expected}; \
-         run the release that wrote it, or empty --data"
+         nothing has been changed, so run the release that wrote it"
     )]
     OtherFormat {
         /// The format on the disk.
@@ -55,7 +57,7 @@ pub enum Error {
     /// The ledger was founded by a release whose commands mean something else.
     #[error(
         "the ledger is of version {found} and this release runs version {expected}; \
-         run the release that the other anchors run, or start the whole cluster afresh"
+         run the release that the other anchors run"
     )]
     OtherVersion {
         /// The ledger's version.
@@ -90,14 +92,10 @@ pub enum Error {
         /// Where the digests were compared.
         index: u64,
     },
-    /// The replica must begin or follow another branch of the ledger, usually because an operator
+    /// The replica must found or follow another ledger, usually because an operator
     /// has forced a recovery. It must restart, since that cannot be done while Raft is running.
     #[error("the ledger has been forced to resume, or has gone on without this anchor")]
     Recovering,
-    /// The snapshot had entries that a forced recovery gave up, so the disk was of no use. Its
-    /// files have been set aside, until the replica has copied the others' ledger.
-    #[error("the ledger was forced to resume without this anchor, whose own copy is discarded")]
-    Forked,
     /// A command or a snapshot passed its checksum, but this release cannot decode it.
     #[error("the ledger holds records of another release ({0}); run the release that wrote them")]
     Unreadable(String),
@@ -115,7 +113,7 @@ impl Error {
     }
 
     pub(crate) fn voids_disk(&self) -> bool {
-        matches!(self, Self::Diverged { .. } | Self::Forked)
+        matches!(self, Self::Diverged { .. })
     }
 }
 

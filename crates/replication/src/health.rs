@@ -87,7 +87,8 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
             serving: old.serving && unbroken && current && !node.is_disputed(),
         });
         let serving = node.status.borrow().serving;
-        node.set_awaited((!serving).then_some(awaited));
+        let veto = node.is_vetoed.load(Ordering::Relaxed).then_some(Awaited::Keys);
+        node.set_awaited(veto.or((!serving).then_some(awaited)));
         node.publish_crashed();
     }
 }
@@ -164,7 +165,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
     let mut status = node.status.subscribe();
     loop {
         _ = status.wait_for(|status| status.leader.is_some() && !status.serving).await;
-        let (asked, may_vote) = (Instant::now(), node.log.caught_up_in().is_some());
+        let (asked, may_vote) = (Instant::now(), node.log.is_caught_up());
         if through_leader(node, Request::ReadIndex).await.is_err() {
             continue;
         }

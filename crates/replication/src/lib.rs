@@ -9,24 +9,25 @@
 //!   messages are held back until the disk has what they promise.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
 //! - `membership` says who votes, and when a restarted replica may vote again.
-//! - `lineage` says which of two logs gives way, when a forced recovery has parted them.
+//! - `founding` begins a ledger, and `ancestry` says when a log of one ledger gives way to another.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
 //! - `divergence` checks that the machines are in the same state, and `history` lets a follower
 //!   that needs a snapshot compute its own.
-//! - [`operator`] founds a cluster, and forces one to resume.
+//! - [`operator`] founds a cluster, forces one to resume, and chooses between two ledgers.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
+mod ancestry;
 mod applier;
-mod clock;
 mod command;
 mod compaction;
 mod divergence;
 mod elections;
 mod error;
+mod extensions;
+mod founding;
 mod health;
 mod history;
 mod lifecycle;
-mod lineage;
 mod machine;
 mod membership;
 mod metrics;
@@ -42,8 +43,9 @@ mod storage;
 mod uptime;
 
 pub use error::{Error, Unavailable};
+pub use extensions::Extensions;
 pub use machine::{Machine, Portable};
-pub use membership::policy::Listing;
+pub use membership::policy::{Listing, Member};
 pub use preview::Preview;
 pub use replica::Replica;
 pub use rpc::messages::Removal;
@@ -51,6 +53,7 @@ pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
 pub use storage::has_no_ledger;
+pub use storage::inheritance::{EntryId, Inheritance, OldFormats};
 #[cfg(feature = "simulation")]
 pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]

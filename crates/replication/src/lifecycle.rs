@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::try_join;
 use link::Links;
 use openraft::async_runtime::WatchReceiver;
 use rand::SeedableRng;
@@ -14,24 +16,28 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
-use crate::clock::Clock;
 use crate::compaction::compact;
 use crate::divergence::PendingCopy;
 use crate::error::FatalError;
+use crate::founding::orders::{self, Orders};
+use crate::founding::rivals;
 use crate::history::History;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
-use crate::membership::{branches, controller, rejoin, silence, skew};
+use crate::membership::{controller, rejoin, silence};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::preview::Stored;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
 use crate::storage::history_file::HistoryFiles;
+use crate::storage::pledges::Pledges;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer};
 use crate::{Disk, Error, Settings, Status, divergence, elections, health, lock, operator};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
+/// An order that finds the queue full is dropped, and its sender repeats it.
+const QUEUED_ORDERS: usize = 4;
 
 pub(crate) async fn start(
     settings: Settings,
@@ -43,13 +49,14 @@ pub(crate) async fn start(
     settings.check()?;
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
-    let clock = Clock::new(settings.started, settings.system_clock);
-    let Recovered { log, writer, snapshots, data } = storage::recover(disk.clone(), clock).await?;
+    let Recovered { log, writer, snapshots, data } =
+        storage::recover(disk.clone(), settings.old_formats.clone()).await?;
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
-    let has_aside = storage::has_aside(&disk).await?;
-    let (machine_version, is_from_client) = (machine.version(), machine.client_test());
+    let pledges = Pledges::read(disk.clone()).await?;
+    let (orders, ordered) = mpsc::channel(QUEUED_ORDERS);
+    let machine_version = machine.version();
     let stored = Stored::new(&log, data.as_ref().map(|it| it.data.clone()), machine_version);
     let history = History::new(settings.max_history_bytes, settings.compact_every);
     let history_files = snapshots.history_files.clone();
@@ -76,17 +83,19 @@ pub(crate) async fn start(
         stored: Mutex::new(stored),
         connections,
         machine_version,
-        is_from_client,
         callers: Default::default(),
         hearing: Default::default(),
-        bootstrap: Default::default(),
-        is_enlisted: false.into(),
+        orders,
+        pledges,
+        is_founding: Default::default(),
+        awaits_choice: Default::default(),
+        is_vetoed: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
         has_agreed: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),
-        has_aside: has_aside.into(),
+        former: Default::default(),
         awaited: Default::default(),
         rivals: Default::default(),
         other_models: Default::default(),
@@ -106,7 +115,7 @@ pub(crate) async fn start(
     });
     tokio::spawn(Runtime::scope(
         node.settings.seed,
-        run(node.clone(), disk, writer, data, history_files, pending),
+        run(node.clone(), disk, writer, data, history_files, pending, ordered),
     ));
     Ok(node)
 }
@@ -119,6 +128,7 @@ async fn run(
     data: Option<StoredSnapshot>,
     history_files: HistoryFiles,
     copies: mpsc::UnboundedReceiver<PendingCopy>,
+    ordered: Orders,
 ) {
     let agreed = || node.applier.agreed_index();
     let error = tokio::select! {
@@ -126,9 +136,7 @@ async fn run(
         () = node.stop.cancelled() => None,
         error = writer.run(node.settings.trust_disk, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
-        Err(error) = take_part(&node, data, copies) => Some(error),
-        Err(error) = branches::watch_aside(&node, &disk) => Some(error),
-        Err(error) = branches::watch_given_up(&node) => Some(error),
+        Err(error) = take_part(&node, data, copies, ordered) => Some(error),
         Err(error) = history_files.tend(&disk, node.settings.compact_every, agreed) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
@@ -136,8 +144,7 @@ async fn run(
     node.stop.cancel();
     node.change_status(|old| Status { term: old.term, ..Status::default() });
     if let Some(error) = error {
-        let discarded =
-            if error.voids_disk() { storage::discard(&disk, &error).await } else { Ok(()) };
+        let discarded = if error.voids_disk() { storage::discard(&disk).await } else { Ok(()) };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
     }
     if let Some(raft) = node.raft.get() {
@@ -149,14 +156,15 @@ async fn take_part(
     node: &Node,
     data: Option<StoredSnapshot>,
     copies: mpsc::UnboundedReceiver<PendingCopy>,
+    mut ordered: Orders,
 ) -> Result<Infallible, Error> {
-    node.has_agreed.store(node.log.last().is_none(), Ordering::Relaxed);
-    rejoin::prepare(node).await?;
+    let was_empty = node.log.last().is_none();
+    rejoin::prepare(node, &mut ordered).await?;
+    node.has_agreed.store(was_empty || node.log.last().is_none(), Ordering::Relaxed);
     *lock(&node.stored) = None;
-    branches::listen_if_lone(node).await?;
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
-    // disk from another cluster, nor that of a log which has been cleared.
+    // disk from another cluster, nor that of a log which has been set aside.
     match data {
         Some(stored) if node.log.last().is_some() => node.applier.resume(stored).await?,
         // A lone voter agrees with no one, so its history would only grow.
@@ -173,14 +181,16 @@ async fn take_part(
     let campaigning = async {
         rejoin::reach_floor(node).await?;
         raft.runtime_config().elect(true);
-        Ok(elections::replace_dead_leaders(node, raft, for_elections).await)
+        let electing = elections::replace_dead_leaders(node, raft, for_elections).map(Ok);
+        try_join(electing, orders::clean_up(node)).await.map(|(never, ())| never)
     };
     tokio::select! {
         biased;
         error = health::watch(node, raft) => Err(error),
         refused = campaigning => refused,
         removed = rejoin::await_removal(node) => Err(removed),
-        overtaken = branches::watch_callers(node) => Err(overtaken),
+        overtaken = rivals::watch(node) => Err(overtaken),
+        restart = orders::await_restart(node, &mut ordered) => restart,
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
         damaged = divergence::check_copies(node, raft, copies) => Err(damaged),
@@ -188,7 +198,6 @@ async fn take_part(
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
         never = silence::listen(node, raft) => Ok(never),
-        never = skew::compare_clocks(node) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
@@ -211,7 +220,8 @@ async fn found_if_asked(node: &Node) -> Infallible {
     let settings = &node.settings;
     if settings.found && !settings.is_lone() {
         let addresses = Vec::from_iter(settings.anchors.values().cloned());
-        _ = operator::found(&node.connections.links, &addresses, Duration::MAX).await;
+        let (links, command) = (&node.connections.links, settings.founding_command.clone());
+        _ = operator::found_again(links, &addresses, &[], command, Duration::MAX).await;
     }
     std::future::pending().await
 }

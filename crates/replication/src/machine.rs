@@ -35,12 +35,6 @@ pub trait Machine: Send + 'static {
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
-    /// Whether someone is told that this command has been saved, and nothing would repeat it. A lone
-    /// replica that turns out to be an old copy keeps a log with such a command for the operator.
-    fn is_from_client(_command: &Self::Command) -> bool {
-        true
-    }
-
     /// Whether a learner that has caught up may be made a voter. Only the leader is asked.
     fn may_vote(&self, _learner: AnchorId) -> bool {
         true
@@ -83,7 +77,6 @@ pub(crate) fn digest_of(snapshot: Encoder) -> io::Result<Digest> {
 /// not be generic.
 pub(crate) trait ErasedMachine: Send {
     fn version(&self) -> u32;
-    fn client_test(&self) -> fn(&[u8]) -> bool;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
     fn has_own_model(&self) -> bool;
@@ -102,10 +95,6 @@ pub(crate) trait ErasedMachine: Send {
 impl<M: Machine> ErasedMachine for M {
     fn version(&self) -> u32 {
         M::VERSION
-    }
-
-    fn client_test(&self) -> fn(&[u8]) -> bool {
-        |command| decode(command).is_ok_and(|command| M::is_from_client(&command))
     }
 
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed> {

@@ -1,21 +1,16 @@
 //! Who belongs to the cluster, who votes, and how a replica takes part again after a restart.
 //!
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
-//! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `bootstrap`
-//! begins a ledger, and `branches` moves a replica from one ledger to another. `successors` keeps
-//! it from starting beside a later one, and `witnesses` from serving again after it was retired and
-//! erased. `requests` answers those who ask to join or to leave, and `silence` decides when a voter
-//! is gone. `skew` compares the voters' clocks.
+//! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `witnesses`
+//! keeps it from serving again after it was retired and erased. `requests` answers those who ask to
+//! join or to leave, and `silence` decides when a voter is gone.
 
-pub(crate) mod bootstrap;
-pub(crate) mod branches;
 pub(crate) mod controller;
 pub(crate) mod floor;
+pub(crate) mod hearing;
 pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod requests;
 pub(crate) mod silence;
-pub(crate) mod skew;
-mod successors;
 mod survey;
 mod witnesses;

@@ -8,14 +8,14 @@ pub(crate) struct Metrics {
     pub(crate) leader: Gauge,
     pub(crate) term: Gauge,
     pub(crate) sync_seconds: Histogram,
-    pub(crate) given_up_copies: Gauge,
+    pub(crate) rivals: Gauge,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
-        let [leader, term, given_up_copies] = Default::default();
-        Self { leader, term, sync_seconds, given_up_copies }
+        let [leader, term, rivals] = Default::default();
+        Self { leader, term, sync_seconds, rivals }
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
@@ -24,7 +24,7 @@ impl Metrics {
         registry.register("term", "Grows with every election", self.term.clone());
         let help = "Time to make a batch of entries durable on this anchor's disk";
         registry.register("sync_seconds", help, self.sync_seconds.clone());
-        let help = "Copies of ledgers that this anchor has given up, and will soon delete";
-        registry.register("given_up_copies", help, self.given_up_copies.clone());
+        let help = "Anchors that hold another ledger of this cluster, until the operator chooses";
+        registry.register("rivals", help, self.rivals.clone());
     }
 }

@@ -9,22 +9,24 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, Membership, TokioInstant};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::ancestry::LogSummary;
 use crate::applier::{Applier, Raft};
 use crate::error::FatalError;
 use crate::membership::floor::Floor;
+use crate::membership::hearing::Hearing;
 use crate::membership::policy::Member;
-use crate::membership::silence::Hearing;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
-use crate::rpc::messages::{Bootstrap, Digest, Report};
+use crate::rpc::messages::{Digest, Order, Report};
 use crate::storage::Log;
-use crate::{Disk, Listing, Settings, Status, raft};
+use crate::storage::pledges::Pledges;
+use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -39,8 +41,6 @@ pub(crate) struct Checkpoint {
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
     pub(crate) machine_version: u32,
-    /// See [`Machine::is_from_client`](crate::Machine::is_from_client).
-    pub(crate) is_from_client: fn(&[u8]) -> bool,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
     /// What the disk held at the start, until it has been previewed or the replica has rejoined.
@@ -48,9 +48,15 @@ pub(crate) struct Node {
     pub(crate) connections: Connections,
     pub(crate) callers: Callers,
     pub(crate) hearing: Hearing,
-    pub(crate) bootstrap: watch::Sender<Option<Bootstrap>>,
-    /// See [`Report::is_enlisted`].
-    pub(crate) is_enlisted: AtomicBool,
+    /// The way to `founding::orders`.
+    pub(crate) orders: mpsc::Sender<(Order, oneshot::Sender<()>)>,
+    pub(crate) pledges: Pledges,
+    /// See [`Report::is_founding`].
+    pub(crate) is_founding: AtomicBool,
+    /// See [`Report::awaits_choice`].
+    pub(crate) awaits_choice: AtomicBool,
+    /// See [`Replica::set_vetoed`](crate::Replica::set_vetoed).
+    pub(crate) is_vetoed: AtomicBool,
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
@@ -67,8 +73,8 @@ pub(crate) struct Node {
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
-    /// Whether the disk has a log that was set aside.
-    pub(crate) has_aside: AtomicBool,
+    /// The log that was set aside in this run, until its files have been deleted.
+    pub(crate) former: Mutex<Option<LogSummary>>,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
     /// The replicas that have lately called this one, and whose logs are rivals of its own.
     pub(crate) rivals: watch::Sender<Vec<AnchorId>>,
@@ -91,19 +97,23 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn report(&self) -> Report {
-        let serving = self.status.borrow().serving;
+        let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         Report {
             id: self.settings.id,
             anchors: self.settings.anchors.clone(),
             cluster: self.settings.cluster,
-            last_membership: self.settings.last_membership,
+            last_membership: self.settings.last_membership.clone(),
             serving,
-            has_aside: self.has_aside.load(Ordering::Relaxed),
-            is_enlisted: self.is_enlisted.load(Ordering::Relaxed),
+            is_founding: self.is_founding.load(Ordering::Relaxed),
+            pledges: self.pledges.given(),
+            awaits_choice: self.awaits_choice.load(Ordering::Relaxed),
+            chosen: self.log.chosen(),
             boot_id: self.settings.seed,
             model: self.settings.model,
             serves_model: serving && self.applier.has_own_model(),
             summary: self.log.summary(),
+            former: lock(&self.former).clone(),
+            extensions: Extensions::default(),
         }
     }
 

@@ -26,7 +26,7 @@ pub struct Preview<M: Machine> {
 impl Stored {
     /// `None` unless the log was written by a machine of this `version`.
     pub(crate) fn new(log: &Log, snapshot: Option<Bytes>, version: u32) -> Option<Self> {
-        let is_readable = log.summary().lineage.is_some_and(|lineage| lineage.version == version);
+        let is_readable = log.summary().ancestry.is_some_and(|_| version == version);
         is_readable.then(|| Self { snapshot, commands: log.commands() })
     }
 

@@ -104,14 +104,31 @@ impl<M: Machine> Replica<M> {
 
     /// The ledger that this replica holds, if any. It does not change once the replica has served.
     pub fn ledger(&self) -> Option<LedgerId> {
-        self.node.log.branch().map(|branch| branch.ledger)
+        self.node.log.ledger()
+    }
+
+    /// The generations of the ledgers that an operator's order has replaced by this replica's.
+    pub fn replaced(&self) -> Vec<u64> {
+        self.node.log.replaced()
+    }
+
+    /// While it is vetoed, a replica waits for a forced recovery: it tells the others and the operator
+    /// that it does not serve, and admits no newcomer. Its owner must serve nothing meanwhile.
+    pub fn set_vetoed(&self, is_vetoed: bool) {
+        self.node.is_vetoed.store(is_vetoed, Ordering::Relaxed);
+    }
+
+    /// Whether this replica still needs a log of an earlier format, or one that it has set aside.
+    pub fn has_former(&self) -> bool {
+        self.node.log.summary().is_inherited || lock(&self.node.former).is_some()
     }
 
     /// The latest committed membership, while this replica serves.
     pub fn membership(&self) -> Option<MembershipId> {
         let ledger = self.ledger().filter(|_| self.node.status.borrow().serving)?;
         let entry = (*self.node.applier.members().log_id())?;
-        Some(MembershipId { ledger, term: entry.leader_id.term, index: entry.index })
+        let (term, index) = (entry.leader_id.term, entry.index);
+        Some(MembershipId { ledger, term, index, replaced: self.replaced() })
     }
 
     /// Whether this replica is the only voter, and has no other to ask when it starts.

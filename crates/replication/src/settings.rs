@@ -1,13 +1,15 @@
 //! How a replica is set up.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::sync::Arc;
+use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::{Address, AnchorId, ClusterId};
 
 use crate::Error;
+use crate::storage::inheritance::OldFormats;
 
 /// What a replica is told when it starts.
 #[derive(Clone, Debug)]
@@ -29,6 +31,10 @@ pub struct Settings {
     /// Founds the cluster with no operator, by calling [`found`](crate::operator::found). It is
     /// meant for a test's first start.
     pub found: bool,
+    /// The encoded first command of a ledger that this replica founds from nothing with no operator.
+    pub founding_command: Option<Vec<u8>>,
+    /// Reads a disk that an earlier release wrote. Without it, such a disk is refused.
+    pub old_formats: Option<Arc<dyn OldFormats>>,
     /// The disk is never an old copy, so after a restart any majority of the voters may resume.
     pub trust_disk: bool,
     /// A voter that no other voter has heard for this long loses its vote, until it has caught up again.
@@ -37,19 +43,13 @@ pub struct Settings {
     /// The fingerprint of this anchor's model. Replicas serve together only if theirs are equal.
     pub model: Fingerprint,
     /// How often the log is compacted. Data that the machine has dropped is gone from the disk
-    /// within twice this time, or three times if it is in the copy of a log that was given up.
+    /// within twice this time.
     pub compact_every: Duration,
     /// The log is also compacted whenever it has grown by this much, since it is held in memory.
     pub compact_after_bytes: usize,
     /// How much memory the commands since the last state on which two replicas agreed may take. Beyond
     /// it, a follower that needs a snapshot copies the leader's state and does not compute its own.
     pub max_history_bytes: usize,
-    /// The time of day at this start. It tells the commands that were logged before a forced
-    /// recovery was ordered from those that were logged after.
-    pub started: SystemTime,
-    /// The machine's clock, which shows when the time of day has been set anew, or the machine has
-    /// been suspended. A simulation may do without it.
-    pub system_clock: Option<fn() -> SystemTime>,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
 }
@@ -65,13 +65,13 @@ impl Settings {
             cluster: None,
             last_membership: None,
             found: false,
+            founding_command: None,
+            old_formats: None,
             trust_disk: false,
             model,
             compact_every: Duration::from_secs(300),
             compact_after_bytes: 128 << 20,
             max_history_bytes: 128 << 20,
-            started: SystemTime::UNIX_EPOCH,
-            system_clock: None,
             seed: 0,
         }
     }

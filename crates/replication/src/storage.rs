@@ -4,16 +4,17 @@
 //! one consistent state to the next. Every snapshot starts a fresh log file, and the old files are
 //! deleted: that way erased data does not linger in a database's free pages.
 
-mod aside;
 pub(crate) mod disk;
-pub(crate) mod given_up;
+mod former;
 pub(crate) mod history_file;
+pub(crate) mod inheritance;
 #[cfg(feature = "simulation")]
 pub(crate) mod inspect_simulated;
 mod log;
 mod log_file;
 #[cfg(feature = "simulation")]
 pub(crate) mod memory_disk;
+pub(crate) mod pledges;
 mod replay;
 mod snapshot_file;
 
@@ -27,16 +28,16 @@ use tokio::time::timeout;
 
 use self::disk::{Disk, on_disk, remove_if_present};
 use self::history_file::HistoryFiles;
+use self::inheritance::{Inherited, OldFormats};
 pub(crate) use self::log::{Log, Writer};
 use self::log_file::{Contents, Header, LogFile};
 use self::replay::Replay;
 pub(crate) use self::replay::{Baseline, Check};
 use self::snapshot_file::SnapshotFile;
 use crate::Error;
-use crate::clock::Clock;
 use crate::history::{Derivation, Recalled};
 use crate::machine::{Encoder, digest_of};
-use crate::raft::{LogId, SnapshotMeta};
+use crate::raft::SnapshotMeta;
 use crate::rpc::messages::Digest;
 
 /// An empty file that stands in for a log which this replica has deleted, until it makes a new one.
@@ -80,32 +81,41 @@ pub(crate) struct Recovered {
 }
 
 /// Reads a disk. A corrupt one is emptied, since the other replicas have all that it held.
-pub(crate) async fn recover(disk: Arc<dyn Disk>, clock: Clock) -> Result<Recovered, Error> {
-    let ((file, contents, data), kept) = on_disk(&disk, |disk| {
+pub(crate) async fn recover(
+    disk: Arc<dyn Disk>,
+    old_formats: Option<Arc<dyn OldFormats>>,
+) -> Result<Recovered, Error> {
+    let ((file, contents, data), kept, inherited) = on_disk(&disk, move |disk| {
+        take_back_if_unfinished(disk)?;
+        if let Some(inheritance) = old_formats.map_or(Ok(None), |it| it.read(disk))? {
+            let (header, inherited) = inheritance.into_parts()?;
+            let contents = Contents { header, entries: Vec::new() };
+            return Ok(((LogFile::in_memory()?, contents, None), None, Some(inherited)));
+        }
         let found = read_or_empty(disk)?;
         let kept = found.1.header.snapshot.clone().map(|it| history_file::read(disk, it));
-        Ok::<_, Error>((found, kept.transpose()?))
+        Ok::<_, Error>((found, kept.transpose()?, None::<Inherited>))
     })
     .await?;
+    let data = data.map(Bytes::from).or(inherited.as_ref().map(|it| it.state.clone()));
     let history_files = HistoryFiles::default();
     let history = kept.and_then(|(unagreed, recalled)| {
         history_files.set(unagreed);
         recalled
     });
     let meta = contents.header.snapshot.as_ref().map(|snapshot| snapshot.meta.clone());
-    let data =
-        meta.zip(data).map(|(meta, data)| StoredSnapshot { meta, data: data.into(), history });
-    let (log, writer) = Log::new(contents, file, disk.clone(), clock);
+    let data = meta.zip(data).map(|(meta, data)| StoredSnapshot { meta, data, history });
+    let (log, writer) = Log::new(contents, file, disk.clone(), inherited);
     let (turn, baseline) = Default::default();
     let snapshots = Snapshots { disk, log: log.clone(), turn, baseline, history_files };
     Ok(Recovered { log, writer, snapshots, data })
 }
 
 fn read_or_empty(disk: &dyn Disk) -> Result<Found, Error> {
-    match choose_and_read(disk) {
+    match read(disk) {
         // The last run may have stopped before it repeated its last commit.
         Ok(Some(found)) => Ok(found.0.repeat_commit().map(|()| found)?),
-        Ok(None) => Ok(start_afresh(disk, aside::exists(disk)? || was_discarded(disk)?)?),
+        Ok(None) => Ok(start_afresh(disk, was_discarded(disk)?)?),
         Err(Unread::Corrupt(reason)) => {
             tracing::warn!(reason, "the disk is corrupt; emptying it");
             Ok(start_afresh(disk, true)?)
@@ -114,19 +124,14 @@ fn read_or_empty(disk: &dyn Disk) -> Result<Found, Error> {
     }
 }
 
-/// Gives up all that a disk holds, because of `error`. The next start finds no log, and deletes
-/// whatever has not been set aside.
-pub(crate) async fn discard(disk: &Arc<dyn Disk>, error: &Error) -> io::Result<()> {
-    match error {
-        Error::Forked => on_disk(disk, aside::put).await,
-        _ => on_disk(disk, delete_logs).await,
-    }
+/// Gives up the log. The next start finds none, and deletes its snapshot.
+pub(crate) async fn discard(disk: &Arc<dyn Disk>) -> io::Result<()> {
+    on_disk(disk, delete_logs).await
 }
 
 fn delete_logs(disk: &dyn Disk) -> io::Result<()> {
     // The mark is of use only after a removal, so a disk that is too full for it is still emptied.
     disk.open(DISCARDED).ok();
-    aside::delete(disk)?;
     disk.remove(log_file::NAME)
 }
 
@@ -136,55 +141,29 @@ fn was_discarded(disk: &dyn Disk) -> io::Result<bool> {
 
 /// Whether a lone replica would begin a new ledger on this disk. No replica may be using the disk.
 pub fn has_no_ledger(disk: &dyn Disk) -> Result<bool, Error> {
-    if aside::exists(disk)? {
-        return Ok(false);
-    }
+    take_back_if_unfinished(disk)?;
     if !disk.list()?.iter().any(|name| name == log_file::NAME) {
         return Ok(true);
     }
     match LogFile::open(disk) {
-        Ok((_, Contents { header, .. })) => Ok(header.lineage.is_none() && header.lead.is_none()),
+        Ok((_, Contents { header, .. })) => Ok(header.ancestry.is_none() && header.lead.is_none()),
         Err(Unread::Corrupt(_)) => Ok(true),
         Err(Unread::Failed(error)) => Err(error),
     }
 }
 
-/// Whether the disk has a log that was set aside.
-pub(crate) async fn has_aside(disk: &Arc<dyn Disk>) -> io::Result<bool> {
-    on_disk(disk, aside::exists).await
-}
-
-pub(crate) async fn delete_aside(disk: &Arc<dyn Disk>) -> io::Result<()> {
-    on_disk(disk, aside::delete).await
-}
-
-/// Returns once the disk has a copy of `log`, if that has a command beyond `kept`. Raft must not be
-/// running.
-pub(crate) async fn copy_before_giving_up(
-    disk: &Arc<dyn Disk>,
-    log: &Log,
-    kept: Option<LogId>,
-) -> io::Result<()> {
-    let Some(last) = log.summary().last.filter(|_| log.has_command_after(kept)) else {
-        return Ok(());
-    };
-    let contents = log.contents();
-    on_disk(disk, move |disk| given_up::keep(disk, contents, last)).await
-}
-
 type Found = (LogFile, Contents, Option<Vec<u8>>);
 
-/// Reads the log, or the one that was set aside if its successor never got as far as the fork.
-fn choose_and_read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
-    aside::settle(disk)?;
-    let found = read(disk)?;
-    if found.as_ref().is_none_or(|(_, log, _)| log.has_passed_forks()) || !aside::exists(disk)? {
-        return Ok(found);
+/// Takes back the files that were set aside, unless the log that was to replace them is whole.
+fn take_back_if_unfinished(disk: &dyn Disk) -> Result<(), Error> {
+    if former::exists(disk)? {
+        match read(disk) {
+            Ok(Some((_, log, _))) if log.is_whole() => return Ok(()),
+            Ok(_) | Err(Unread::Corrupt(_)) => {}
+            Err(Unread::Failed(error)) => return Err(error),
+        }
     }
-    drop(found);
-    tracing::warn!("taking back the ledger that was set aside, since no other has replaced it");
-    aside::take_back(disk)?;
-    read(disk)
+    Ok(former::take_back(disk)?)
 }
 
 fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
@@ -342,14 +321,13 @@ mod tests {
 
     use super::*;
     use crate::MemoryDisk;
-    use crate::raft::Ballot;
+    use crate::raft::{Ballot, LogId};
 
     /// Starts a writer, and returns when it is one second into a commit in which each use of the
     /// disk takes `delay`.
     async fn in_mid_write(delay: Duration) -> JoinHandle<Error> {
         let disk = MemoryDisk::new();
-        let clock = Clock::new(std::time::UNIX_EPOCH, None);
-        let Recovered { log, writer, .. } = recover(Arc::new(disk.clone()), clock).await.unwrap();
+        let Recovered { log, writer, .. } = recover(Arc::new(disk.clone()), None).await.unwrap();
         disk.set_delay(delay);
         let writing = tokio::spawn(writer.run(false, Histogram::new([1.0])));
         log.set_caught_up();
@@ -360,9 +338,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_leaders_snapshot_that_has_gone_bad_on_its_way_does_not_replace_the_log() {
         for (received, is_stored) in [(b"sound", true), (b"round", false)] {
-            let clock = Clock::new(std::time::UNIX_EPOCH, None);
             let Recovered { writer, snapshots, .. } =
-                recover(Arc::new(MemoryDisk::new()), clock).await.unwrap();
+                recover(Arc::new(MemoryDisk::new()), None).await.unwrap();
             tokio::spawn(writer.run(false, Histogram::new([1.0])));
             let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
             let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
@@ -374,7 +351,7 @@ mod tests {
     }
 
     async fn start(disk: &MemoryDisk) -> Recovered {
-        recover(Arc::new(disk.clone()), Clock::new(std::time::UNIX_EPOCH, None)).await.unwrap()
+        recover(Arc::new(disk.clone()), None).await.unwrap()
     }
 
     /// A disk with a log and a snapshot, of which `name` has just been copied into place.

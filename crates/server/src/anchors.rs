@@ -55,6 +55,15 @@ enum Verb {
         #[arg(long)]
         yes: bool,
     },
+    /// If the ledger has split, keep the one that this anchor holds, and have the other anchors give up
+    /// theirs and join it. Says what would be lost, and asks
+    Choose {
+        id: u32,
+        // It is off for the same reason as that of `recover`.
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
@@ -65,6 +74,9 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
     let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
         Verb::Recover { yes } => return bootstrap::recover(&links, anchors, yes, wait).await,
+        Verb::Choose { id, yes } => {
+            return bootstrap::choose(&links, anchors, AnchorId(id), yes, wait).await;
+        }
         Verb::List => AdminRequest::List,
         Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),
         Verb::Resume { id } => AdminRequest::Resume(AnchorId(id)),

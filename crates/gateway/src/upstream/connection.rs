@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
-use protocol::cluster::{LedgerId, MembershipId};
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId, GatewayId};
 use tokio::sync::{mpsc, watch};
@@ -57,44 +56,13 @@ impl AnchorConnection {
         self.status.is_some() && !self.is_removed
     }
 
-    /// If this anchor holds a different ledger from `ours`, sets its status aside, so that no
-    /// request is sent to it.
-    pub(super) fn disown_unless_of(&mut self, ours: Option<LedgerId>) {
-        let is_foreign = |status: &mut Status| {
-            status.ledger.zip(ours).is_some_and(|(its, ours)| its != ours && !its.supersedes(ours))
-        };
-        let Some(status) = self.status.take_if(is_foreign) else { return };
+    /// Sets this anchor's status aside if it `is_foreign`, so that no request is sent to it.
+    pub(super) fn disown_if(&mut self, what: &str, is_foreign: impl FnOnce(&Status) -> bool) {
+        let Some(status) = self.status.take_if(|status| is_foreign(status)) else { return };
         if let Status { anchor, serving: true, .. } = status {
-            tracing::warn!(%anchor, "ignoring an anchor that serves another cluster's ledger");
+            tracing::warn!(%anchor, "ignoring {what}");
         }
         self.disowned = Some(status);
-    }
-
-    /// Does the same if this anchor serves alone, from before the membership `latest`. It is then a
-    /// pilot that was restored from an old image, and its list of anchors would shut out the others.
-    pub(super) fn disown_if_outgrown(&mut self, latest: MembershipId) {
-        let is_earlier =
-            |id: MembershipId| id.precedes(latest) || latest.ledger.supersedes(id.ledger);
-        let is_outgrown = |status: &mut Status| {
-            status.serving && status.membership.is_some_and(|its| its.is_lone && is_earlier(its.id))
-        };
-        if let Some(status) = self.status.take_if(is_outgrown) {
-            let anchor = status.anchor;
-            tracing::warn!(%anchor, "ignoring an anchor that serves from before the cluster grew");
-            self.disowned = Some(status);
-        }
-    }
-
-    /// Does the same if this anchor serves under any membership from before `latest`.
-    pub(super) fn disown_if_earlier(&mut self, latest: MembershipId) {
-        let is_earlier = |status: &mut Status| {
-            status.serving && status.membership.is_some_and(|its| its.id.precedes(latest))
-        };
-        if let Some(status) = self.status.take_if(is_earlier) {
-            let anchor = status.anchor;
-            tracing::warn!(%anchor, "ignoring a retired anchor that this server's folder lists");
-            self.disowned = Some(status);
-        }
     }
 
     /// Whether its queue is less than half full.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{Delivery, End, FromGateway, Refusal, ToGateway};
-use protocol::{Address, AnchorId, Epoch, StreamId};
+use protocol::{Address, AnchorId, ClusterId, Epoch, StreamId};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -30,8 +30,9 @@ type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 
 pub(super) struct AnchorRouter {
     pub(super) connections: Vec<AnchorConnection>,
-    /// The ledger that this gateway serves. Anchors of any other cluster, or from before a forced
-    /// recovery, are ignored.
+    /// The cluster that this gateway has been told to serve, or has found first.
+    cluster: Option<ClusterId>,
+    /// The ledger that this gateway serves, once it has found one. Anchors of any other are ignored.
     ledger: Option<LedgerId>,
     /// The latest membership that this gateway's server has recorded, or that an anchor has served
     /// under beside others.
@@ -93,8 +94,9 @@ impl AnchorRouter {
     pub(super) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
         let anchors = settings.anchors.len();
         Self {
-            ledger: settings.cluster.map(|cluster| LedgerId { cluster, generation: 0 }),
-            membership: settings.last_membership,
+            cluster: settings.cluster,
+            ledger: None,
+            membership: settings.last_membership.clone(),
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),

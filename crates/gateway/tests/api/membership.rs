@@ -9,17 +9,68 @@ use tokio::time::sleep;
 
 use crate::rig::{FINISHED, Health, OWNER, Rig, settle, status, tokens};
 
+/// What `anchor` says while it serves a ledger of three voters, which has `replaced` those others.
+fn serving(anchor: usize, cluster: u64, generation: u64, replaced: &[u64]) -> ToGateway {
+    let ledger = LedgerId { cluster: ClusterId(cluster), generation };
+    let id = MembershipId { ledger, replaced: replaced.into(), ..membership(0) };
+    let membership = Some(Membership { id, is_lone: false });
+    ToGateway::Status(Status { ledger: Some(ledger), membership, ..status(anchor, true) })
+}
+
+/// A gateway that follows the ledger of this `generation`, which all three anchors hold.
+async fn following(generation: u64, replaced: &[u64]) -> Rig {
+    let rig = Rig::start().await;
+    (0..3).for_each(|anchor| rig.set_serving(anchor, false));
+    settle().await;
+    (0..3).for_each(|anchor| rig.say(anchor, serving(anchor, 0, generation, replaced)));
+    let listing = (0..3).map(|id| (AnchorId(id), format!("anchor-{id}")));
+    rig.say(0, ToGateway::Anchors(listing.collect()));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 3);
+    rig
+}
+
 #[tokio::test(start_paused = true)]
-async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed() {
-    let serving = |anchor, cluster, generation| {
-        let ledger = Some(LedgerId { cluster: ClusterId(cluster), generation });
-        ToGateway::Status(Status { ledger, ..status(anchor, true) })
-    };
+async fn a_gateway_never_goes_back_to_a_ledger_that_was_replaced() {
+    let rig = following(5, &[4]).await;
+    rig.set_serving(0, false);
+    (1..3).for_each(|anchor| rig.say(anchor, serving(anchor, 0, 4, &[])));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 0);
+    // The operator has chosen the earlier ledger after all.
+    rig.say(0, serving(0, 0, 4, &[5]));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_starts_after_its_server_has_served_the_later_ledger() {
+    let ledger = LedgerId { generation: 5, ..LedgerId::default() };
+    let recorded = MembershipId { ledger, replaced: vec![0], ..membership(9) };
+    let rig = Rig::with(|settings| settings.last_membership = Some(recorded)).await;
+    (0..3).for_each(|anchor| rig.say(anchor, serving(anchor, 0, 0, &[])));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_rival_that_serves_nor_an_election_makes_a_gateway_leave_its_ledger() {
+    let rig = following(5, &[4]).await;
+    rig.say(2, serving(2, 0, 6, &[4]));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 2);
+    (0..2).for_each(|anchor| rig.set_serving(anchor, false));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn anchors_of_another_cluster_or_of_a_ledger_that_was_replaced_are_not_believed() {
     for changes in [vec![(0, 7, 0), (OWNER, 7, 0)], vec![(2, 0, 1)]] {
         let mut rig = Rig::start().await;
         let (stream, mut response) = rig.stream(&[]).await;
         for (anchor, cluster, generation) in changes {
-            rig.say(anchor, serving(anchor, cluster, generation));
+            rig.say(anchor, serving(anchor, cluster, generation, &[0]));
         }
         let follow = (2, FromGateway::Follow { stream, from: Position(0) });
         assert!(rig.all_heard().await.contains(&follow));
@@ -32,16 +83,13 @@ async fn anchors_of_another_cluster_or_of_an_earlier_generation_are_not_believed
 
 #[tokio::test(start_paused = true)]
 async fn when_the_ledger_has_split_the_side_that_serves_is_followed() {
-    let status = |anchor, generation, awaited: Option<Awaited>| {
-        let ledger = Some(LedgerId { generation, ..LedgerId::default() });
-        let serving = awaited.is_none();
-        ToGateway::Status(Status { ledger, awaited, ..status(anchor, serving) })
-    };
-    let mut rig = Rig::start().await;
+    let mut rig = following(5, &[4]).await;
     let (stream, mut response) = rig.stream(&[]).await;
-    rig.say(2, status(2, 1, None));
+    (0..2).for_each(|anchor| rig.say(anchor, serving(anchor, 0, 6, &[4])));
     rig.all_heard().await;
-    rig.say(2, status(2, 1, Some(Awaited::Choice(vec![AnchorId(0), AnchorId(1)]))));
+    let awaited = Some(Awaited::Choice(vec![AnchorId(0), AnchorId(1)]));
+    let ledger = Some(LedgerId { generation: 5, ..LedgerId::default() });
+    rig.say(2, ToGateway::Status(Status { ledger, awaited, ..status(2, false) }));
     let heard = rig.all_heard().await;
     let follow = FromGateway::Follow { stream, from: Position(0) };
     let (anchor, _) = heard.iter().find(|(_, message)| *message == follow).expect("it is followed");
@@ -72,7 +120,7 @@ async fn a_removed_anchor_that_serves_again_from_an_old_disk_is_not_believed() {
 }
 
 fn membership(index: u64) -> MembershipId {
-    MembershipId { ledger: LedgerId::default(), term: 1, index }
+    MembershipId { ledger: LedgerId::default(), term: 1, index, replaced: Vec::new() }
 }
 
 /// Has `anchor` say that it serves, and that it has had these `members` since the entry at `index`.

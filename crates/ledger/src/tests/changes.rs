@@ -90,11 +90,3 @@ fn a_copy_that_is_too_old_to_be_recognised_changes_nothing() {
     assert_eq!(cluster.apply(copy), Outcome::TooLate);
     assert_eq!(cluster.state.page.system_prompt, "Closed.");
 }
-
-/// A restored pilot keeps its log for such a command. Its secrets folder may not have the change yet.
-#[test]
-fn an_operators_change_of_keys_counts_as_a_clients_command_and_a_folders_does_not() {
-    let (revocation, _) = Cluster::with_operators().change_keys(KeyAction::Revoke("bob".into()));
-    assert!(revocation.is_from_client());
-    assert!(!Command::RecordGrants(vec![operator("bob")], Voters::Several(None)).is_from_client());
-}

@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
 
+use crate::extensions::Extensions;
+
 /// More voters than this slow every commit and add little safety.
 const MAX_VOTERS: usize = 5;
 
@@ -20,19 +22,22 @@ pub(crate) fn voters_among(replicas: usize) -> usize {
 
 /// What the log records of each replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Member {
-    pub(crate) address: Address,
+pub struct Member {
+    /// Where the others reach it.
+    pub address: Address,
     /// It has been a member since the founding, and so may be in other replicas' settings.
-    pub(crate) founder: bool,
+    pub founder: bool,
     /// A voter that restarts must hear from it.
-    pub(crate) consulted: bool,
+    pub consulted: bool,
     /// It is consulted, or has been. Until then it can have neither voted nor led.
-    pub(crate) ever_consulted: bool,
+    pub ever_consulted: bool,
     /// The operator has asked for it to be removed.
-    pub(crate) leaving: bool,
+    pub leaving: bool,
     /// Replicas that have been removed, each with an index after the last membership that listed it.
     /// Raft stores nothing beside its members, so each leader keeps the removals that it made.
-    pub(crate) removals: BTreeMap<AnchorId, u64>,
+    pub removals: BTreeMap<AnchorId, u64>,
+    /// What later releases record of it.
+    pub extensions: Extensions,
 }
 
 /// One replica of a cluster.

@@ -29,11 +29,12 @@ use openraft::LogIdOptionExt;
 use protocol::cluster::Awaited;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::lineage::{Lineage, Origin};
-use crate::membership::bootstrap;
+use crate::ancestry::Ancestry;
+use crate::founding::orders::{self, Orders};
+use crate::founding::plan;
 use crate::membership::survey::{Admission, Survey};
 use crate::node::Node;
-use crate::rpc::messages::{Registered, Registration, Reply, Request};
+use crate::rpc::messages::{Founding, Order, Registered, Registration, Reply, Request};
 use crate::{Error, Settings, lock};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
@@ -47,20 +48,51 @@ const TRUST_DISK_AFTER: Duration = Duration::from_secs(1);
 /// How long a replica that has been refused keeps answering surveys before it stops, since other
 /// voters may be waiting to hear from it.
 const LINGER: Duration = Duration::from_secs(2);
+/// How long a lone replica listens before it serves, since a cluster may have grown out of it. A leader
+/// calls its members far more often.
+const LISTEN_FOR: Duration = Duration::from_millis(900);
+/// How long a replica that has pledged itself to a founding stays out of its old ledger once it could
+/// rejoin, so that an operator's command has time to repeat the order.
+const AWAIT_ORDER_FOR: Duration = Duration::from_secs(2);
+
+/// What a replica may do as the result of a survey.
+enum Step {
+    TakePart(Admission),
+    MoveTo(Ancestry),
+    /// Found a ledger from the log that it has inherited.
+    Found(Box<Founding>),
+    FoundAlone,
+}
 
 /// Returns once Raft may be started on this replica's log.
-pub(crate) async fn prepare(node: &Node) -> Result<(), Error> {
-    let Admission { lineage, ballot, floor, has_lost_log } = tokio::select! {
-        biased;
-        () = bootstrap::wait_for_order(node) => return Ok(()),
-        admission = seek_admission(node) => admission?,
+pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Error> {
+    let mut survey = Survey::new(node);
+    let Admission { ballot, floor, has_lost_log } = loop {
+        let step = tokio::select! {
+            biased;
+            Some((order, obeyed)) = ordered.recv() => Err((order, obeyed)),
+            step = next_step(node, &mut survey) => Ok(step?),
+        };
+        let has_founded = match step {
+            Ok(Step::TakePart(admission)) => break admission,
+            Ok(Step::MoveTo(next)) => orders::move_to(node, next).await.map(|()| false)?,
+            Ok(Step::Found(founding)) => orders::found(node, *founding).await?,
+            Ok(Step::FoundAlone) => orders::found_alone(node).await.map(|()| true)?,
+            Err((order, obeyed)) => {
+                if matches!(order, Order::Choose(..)) {
+                    survey = Survey::new(node);
+                }
+                orders::obey(node, order, obeyed).await?
+            }
+        };
+        if has_founded {
+            return Ok(());
+        }
     };
-    // A replica that has asked no one may be an old copy, so it goes on under a new origin.
-    if floor.is_none() && node.log.summary().is_of_lone(node.settings.id) {
-        let origin = Origin { number: lineage.origin.number + 1, boot_id: node.settings.seed };
-        node.log.set_lineage(Lineage { origin, ..lineage.clone() });
+    let own = node.log.summary();
+    if let Some((ancestry, last)) = own.ancestry.zip(own.last).filter(|_| survey.is_alone()) {
+        node.log.set_ancestry(ancestry.restarted(node.settings.seed, last));
     }
-    node.log.join(lineage);
     if has_lost_log {
         node.log.set_cut_back();
     }
@@ -96,13 +128,10 @@ pub(crate) async fn reach_floor(node: &Node) -> Result<(), Error> {
 async fn lower_floor(node: &Node) -> Error {
     loop {
         sleep(BETWEEN_SURVEYS).await;
-        match seek_admission(node).await {
-            Ok(Admission { lineage, floor, .. }) => {
-                node.log.join(lineage);
-                if !node.floor.admits(floor) {
-                    node.floor.set(floor);
-                }
-            }
+        match next_step(node, &mut Survey::new(node)).await {
+            Ok(Step::TakePart(Admission { floor, .. })) if node.floor.admits(floor) => {}
+            Ok(Step::TakePart(Admission { floor, .. })) => node.floor.set(floor),
+            Ok(_) => return Error::Recovering,
             Err(refusal) => return refusal,
         }
     }
@@ -122,7 +151,9 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
         if status.borrow().leader.is_none() {
             let mut survey = Survey::new(node);
             let asking = async {
-                survey.round().await?;
+                if survey.round().await?.is_some() {
+                    return Err(Error::Recovering);
+                }
                 if survey.refusal() == Some(Error::OtherModel) {
                     return Err(Error::OtherModel);
                 }
@@ -136,12 +167,11 @@ pub(crate) async fn await_removal(node: &Node) -> Error {
     }
 }
 
-/// Asks until this replica may take part, or is refused.
-async fn seek_admission(node: &Node) -> Result<Admission, Error> {
-    let (settings, started) = (&*node.settings, Instant::now());
-    let mut survey = Survey::new(node);
+/// Asks until this replica may take a step, or is refused.
+async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> {
+    let (settings, started, mut ready_since) = (&*node.settings, Instant::now(), None);
     loop {
-        survey.round().await?;
+        let next = survey.round().await?;
         if let Some(refusal) = survey.refusal() {
             sleep(LINGER).await;
             return Err(refusal);
@@ -153,25 +183,39 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
             sleep(BETWEEN_SURVEYS).await;
             continue;
         }
-        check_id_is_free(settings, &survey)?;
+        check_id_is_free(settings, survey)?;
+        match next {
+            Some(next) if node.log.last().is_some() || node.raft.get().is_some() => {
+                return Ok(Step::MoveTo(next));
+            }
+            Some(next) => node.log.set_ancestry(next),
+            None => {}
+        }
         let is_new = !settings.join.is_empty() && node.log.summary().last.is_none();
         let members = &survey.best().members;
         if is_new && members.get_node(&settings.id).is_some() && !survey.is_outdated() {
             record_joining(node, members.log_id().index()).await;
         }
         let trusted = settings.trust_disk && started.elapsed() > TRUST_DISK_AFTER;
-        let admission = if !survey.is_on_branch() {
-            None
-        } else if survey.is_voter() {
-            let is_current =
-                |own: &Lineage| Some(own.branch()) == node.log.branch() && !survey.is_outdated();
-            let own_word = node.log.caught_up_in().filter(|own| trusted && is_current(own));
-            survey.admission().or(own_word.map(Admission::unconditional))
-        } else {
-            register(node, &survey, is_new).await?
+        let is_stopped = !survey.may_go_on() && node.raft.get().is_none();
+        node.awaits_choice.store(is_stopped, Ordering::Relaxed);
+        let step = match () {
+            () if !survey.may_go_on() => None,
+            () if survey.is_alone() && survey.best().last.is_none() => Some(Step::FoundAlone),
+            () if survey.best().is_inherited => {
+                survey.admission().and_then(|_| inherit(node, survey))
+            }
+            () if survey.is_voter() => {
+                let own_word = (trusted && survey.may_trust_disk()).then(Admission::default);
+                survey.admission().or(own_word).map(Step::TakePart)
+            }
+            () => register(node, survey, is_new).await?.map(Step::TakePart),
         };
-        if let Some(admission) = admission {
-            return Ok(admission);
+        ready_since = step.as_ref().and(ready_since.or(Some(Instant::now())));
+        if let Some((step, since)) = step.zip(ready_since)
+            && since.elapsed() >= delay(node, survey)
+        {
+            return Ok(step);
         }
         let awaited = survey.awaited();
         let pause = match awaited {
@@ -187,11 +231,33 @@ async fn seek_admission(node: &Node) -> Result<Admission, Error> {
     }
 }
 
+/// How long a replica waits before it takes the step that a survey allows.
+fn delay(node: &Node, survey: &Survey) -> Duration {
+    let ledger = survey.best().ancestry.as_ref();
+    let is_kept = |generation| ledger.is_some_and(|it| it.includes(generation));
+    match () {
+        () if !node.pledges.given().iter().all(|it| is_kept(it.generation)) => AWAIT_ORDER_FOR,
+        // Only a replica that has been told its cluster can have grown.
+        () if survey.is_alone() && node.settings.cluster.is_some() => LISTEN_FOR,
+        () => Duration::ZERO,
+    }
+}
+
+/// The founding that converts an inherited ledger, if this voter has its most advanced log.
+fn inherit(node: &Node, survey: &Survey) -> Option<Step> {
+    let own = node.report();
+    let has_voted = |id| survey.best().members.get_node(id).is_some_and(|it| it.ever_consulted);
+    let voters = survey.reports().filter(|report| has_voted(&report.id)).chain([&own]);
+    let survivors = plan::survivors(&Vec::from_iter(voters)).ok()?;
+    (survivors[0].id == own.id).then(|| Step::Found(Box::new(plan::recovery(&survivors, None))))
+}
+
 /// Asks the leader to confirm that this replica is a learner. Every voter is asked, since any may
 /// lead. `None` if no leader answers.
 async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<Admission>, Error> {
-    let Some(lineage) = survey.best().lineage.clone() else { return Ok(None) };
-    node.log.join(lineage.clone());
+    if node.log.ledger().is_none() {
+        return Ok(None);
+    }
     let id = node.settings.id;
     let address = new.then(|| node.settings.address().clone());
     let asker = Registration { id, address, since: node.log.joining_since() };
@@ -204,7 +270,7 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
         return match registered {
             Registered::Learner { ballot, floor } => {
                 let (ballot, floor) = (Some(ballot), Some(floor));
-                Ok(Some(Admission { lineage, ballot, floor, has_lost_log: false }))
+                Ok(Some(Admission { ballot, floor, has_lost_log: false }))
             }
             Registered::Unlisted { as_of } => {
                 record_joining(node, Some(as_of)).await;

@@ -11,7 +11,6 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -19,54 +18,20 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join, try_join_all};
 use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
+use crate::membership::hearing::Heard;
 use crate::membership::policy::{Health, Member};
 use crate::node::Node;
 use crate::raft::{HEARTBEAT, LEASE, is_following};
 use crate::rpc::dispatch::ask_member;
-use crate::rpc::messages::{Reply, Request};
+use crate::rpc::messages::{Reply, Request, Silence};
 use crate::{Settings, lock};
 
 /// A voter whose process is stopped, as by a debugger or by swapping, is taken for dead after this
 /// long.
 const LONGEST_STOP: Duration = Duration::from_secs(300);
-
-/// When this replica last heard each other voter.
-#[derive(Default)]
-pub(crate) struct Hearing(Mutex<BTreeMap<AnchorId, Heard>>);
-
-#[derive(Clone, Copy)]
-enum Heard {
-    At(Instant),
-    /// Not since this replica began to listen for it.
-    NotSince(Instant),
-}
-
-impl Heard {
-    fn silence(self) -> Duration {
-        let (Self::At(at) | Self::NotSince(at)) = self;
-        at.elapsed()
-    }
-}
-
-/// One voter's word that another has not answered it lately, and does not now.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Silence {
-    /// It has lasted at least this long.
-    time: Duration,
-    /// The silent voter's port takes connections and holds them, so its process still exists.
-    is_listening: bool,
-    /// The silent voter has closed its links. Its port refused connections before and after a whole
-    /// attempt to reach it, and it made no call meanwhile.
-    has_ended: bool,
-    /// The voter that says so would not wait for the silent one after a restart.
-    trusts_disk: bool,
-    /// The voter that says so is about to be stopped, most likely to be restarted.
-    is_stopping: bool,
-}
 
 /// How long a voter goes on calling another before it gives up.
 fn attempt_time(settings: &Settings) -> Duration {
@@ -79,7 +44,7 @@ fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
     others.filter_map(|id| Some((id, members.get_node(&id)?.clone()))).collect()
 }
 
-/// Keeps [`Hearing`] up to date while this replica votes.
+/// Keeps [`Node::hearing`] up to date while this replica votes.
 pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
     loop {
         sleep(attempt_time(&node.settings) / 2).await;

@@ -2,58 +2,44 @@
 //! from them. `rejoin` explains why.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::future::{join_all, join3};
 use protocol::AnchorId;
-use protocol::cluster::{Awaited, MembershipId};
-use tokio::time::{Instant, timeout};
+use protocol::cluster::{Awaited, LedgerId};
+use tokio::time::timeout;
 
-use crate::Error;
-use crate::clock::WallTime;
-use crate::lineage::{Lineage, LogSummary};
-use crate::membership::bootstrap::founders;
-use crate::membership::branches::{best_of, follow, may_interrupt};
+use crate::ancestry::{Ancestry, LogSummary};
+use crate::founding::meeting::{is_free_to_vote, successor};
+use crate::founding::plan::founders;
 use crate::membership::policy::Member;
-use crate::membership::successors::Successors;
 use crate::membership::witnesses::Witnesses;
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
-
-/// How long a voter that must copy the ledger afresh lets another go first.
-const TURN: Duration = Duration::from_secs(2);
+use crate::{Error, lock};
 
 /// The ballot and the floor with which a replica may take part.
+#[derive(Default)]
 pub(super) struct Admission {
-    pub(super) lineage: Lineage,
     pub(super) ballot: Option<Ballot>,
     pub(super) floor: Option<LogId>,
     /// The voter's log is empty, and the disk that it had before may have acknowledged commands.
     pub(super) has_lost_log: bool,
 }
 
-impl Admission {
-    pub(super) fn unconditional(lineage: Lineage) -> Self {
-        Self { lineage, ballot: None, floor: None, has_lost_log: false }
-    }
-}
-
 /// A survey in progress, which asks the other replicas for reports in rounds.
 pub(super) struct Survey<'a> {
     node: &'a Node,
-    /// The newest log that any round has come across, on the branch that this replica should follow.
+    /// The newest log that any round has come across, of the ledger that this replica should follow.
     best: LogSummary,
-    /// Whether this replica's log has been moved to that branch.
-    is_following: bool,
-    /// The last entry of the log that could not be moved in the latest round. The disk has a copy of it.
-    copied: Option<LogId>,
-    /// When this voter could first have set its log aside, if it had not allowed for others.
-    ready_since: Option<Instant>,
-    /// The replicas that answered the latest round with a log that is a rival of `best`.
-    rivals: BTreeSet<AnchorId>,
-    successors: Successors,
+    /// The replicas whose last answer had a log that is a rival of `best`, and whether an operator
+    /// has ordered that ledger to replace this one.
+    rivals: BTreeMap<AnchorId, bool>,
+    /// Whether a replica that answered the latest round serves the ledger of `best`.
+    is_served: bool,
+    /// Whether the answers to that round left this replica's pledges no hold on its vote.
+    is_free_to_vote: bool,
     /// The other voters' reports in the latest round.
     reports: BTreeMap<AnchorId, Report>,
     /// The reports in that round of the learners, if they were asked as voters are.
@@ -67,17 +53,13 @@ pub(super) struct Survey<'a> {
 impl<'a> Survey<'a> {
     pub(super) fn new(node: &'a Node) -> Self {
         let (best, reports) = (node.log.summary(), BTreeMap::new());
-        // A replica that has yet to reach the branch that it follows may know none of its voters.
-        let is_on_the_way = best.last.is_some() && best.branch() != node.log.branch();
-        let stuck = is_on_the_way || (best.last.is_none() && !node.settings.join.is_empty());
+        let stuck = best.last.is_none() && !node.settings.join.is_empty();
         Self {
             node,
             best,
-            is_following: true,
-            copied: None,
-            ready_since: None,
-            rivals: BTreeSet::new(),
-            successors: Successors::default(),
+            rivals: BTreeMap::new(),
+            is_served: false,
+            is_free_to_vote: false,
             reports,
             learners: BTreeMap::new(),
             unchanged: false,
@@ -87,6 +69,11 @@ impl<'a> Survey<'a> {
 
     pub(super) fn best(&self) -> &LogSummary {
         &self.best
+    }
+
+    /// The reports of the voters that answered the latest round.
+    pub(super) fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.reports.values()
     }
 
     /// The replicas that must be heard from, as the newest log lists them.
@@ -114,12 +101,16 @@ impl<'a> Survey<'a> {
     /// Asks the voters for reports. If that gave no usable answer, also asks at the addresses that
     /// the operator gave, and any replica that has called this one, since the voters that this
     /// replica knows of may all have been retired.
-    pub(super) async fn round(&mut self) -> Result<(), Error> {
+    ///
+    /// Returns the ledger that this replica must move to, if it is not on it.
+    pub(super) async fn round(&mut self) -> Result<Option<Ancestry>, Error> {
         let (node, mut asked) = (self.node, self.voters());
         if asked.keys().eq([&node.settings.id]) || self.witnesses().is_quorum_empty() {
             // A learner may show that the log is old.
             asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
         }
+        let sources = node.pledges.given().into_iter().map(|pledge| pledge.source);
+        asked.extend(sources.filter_map(|id| Some((id, self.best.members.get_node(&id)?.clone()))));
         asked.remove(&node.settings.id);
         let calls = asked.iter().map(async |(id, member)| {
             match node.connections.get(*id, member).control.call(Request::Report).await {
@@ -127,8 +118,8 @@ impl<'a> Survey<'a> {
                 _ => None,
             }
         });
-        let (mut leads, taken) = (BTreeSet::from_iter(node.log.lead()), node.log.now());
-        if self.stuck {
+        let mut leads = BTreeSet::from_iter(node.log.lead());
+        if self.stuck || self.is_alone() {
             leads.extend(node.settings.join.iter().cloned());
             let callers = node.callers.addresses().into_iter();
             leads.extend(callers.filter(|(id, _)| !self.reports.contains_key(id)).map(|it| it.1));
@@ -137,19 +128,14 @@ impl<'a> Survey<'a> {
         let (reports, introductions, unasked) =
             join3(join_all(calls), join_all(introductions), self.other_learners(&asked)).await;
         let mut reports: BTreeMap<_, _> = reports.into_iter().flatten().collect();
-        let (empty, recovered): (Vec<_>, _) =
+        let (empty, apart): (Vec<_>, _) =
             unasked.into_iter().partition(|report| report.summary.last.is_none());
         reports.extend(empty.into_iter().map(|report| (report.id, report)));
-        let answers = reports.values().chain(introductions.iter().flatten()).chain(&recovered);
+        let answers = reports.values().chain(introductions.iter().flatten()).chain(&apart);
         let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
-        self.choose_best(&answers, taken);
-        let is_served =
-            answers.iter().any(|it| it.serving && it.summary.branch() == self.best.branch());
+        self.choose_best(&answers);
+        let is_held = answers.iter().any(|it| it.summary.ledger() == self.best.ledger());
         let voters = self.voters();
-        let times = BTreeMap::from_iter(answers.iter().map(|it| (it.id, it.summary.taken)));
-        let others = Vec::from_iter(voters.keys().filter(|id| **id != node.settings.id));
-        let is_complete = !others.is_empty() && others.iter().all(|id| reports.contains_key(id));
-        node.log.compare_clocks(taken, &times, is_complete);
         let (reports, learners) = reports.into_iter().partition(|(id, _)| voters.contains_key(id));
         let boots = |reports: &BTreeMap<_, Report>| {
             Vec::from_iter(reports.iter().map(|(id, report)| (*id, report.boot_id)))
@@ -157,53 +143,16 @@ impl<'a> Survey<'a> {
         self.unchanged = boots(&reports) == boots(&self.reports);
         (self.reports, self.learners) = (reports, learners);
         self.check_version()?;
-        let last = node.log.last();
-        let is_copied = last.is_some() && self.copied == last;
-        let can_copy = is_served || self.takes_its_turn(is_copied);
-        self.is_following = follow(node, &self.best, is_copied, can_copy).await?;
-        self.copied = last.filter(|_| !self.is_following);
         self.stuck = self.awaited().is_some();
-        Ok(())
-    }
-
-    /// Whether this voter should set its log aside now, although no leader of the newest log serves.
-    ///
-    /// Voters that are mostly empty elect no one, so it allows for every voter with a lower id that
-    /// may be about to do the same. The rest copy once those serve. But such a voter may be unable
-    /// to, so after each [`TURN`] one more of them is passed over.
-    ///
-    /// It decides only once its log `is_copied`, or the others' turns could come while it waits for
-    /// its disk.
-    fn takes_its_turn(&mut self, is_copied: bool) -> bool {
-        let is_ready = is_copied && self.may_elect_with_empty_logs(&[]);
-        let since = self.ready_since.filter(|_| !self.is_following);
-        self.ready_since = since.or(is_ready.then(Instant::now));
-        let passed_over = since.map_or(0, |it| it.elapsed().div_duration_f32(TURN) as usize);
-        let must_move = |log: &LogSummary| {
-            log.last.is_some() && log.branch() != self.best.branch() && log.yields_to(&self.best)
-        };
-        let lower = self.best.members.voter_ids().filter(|id| *id < self.node.settings.id);
-        let ahead =
-            lower.filter(|id| self.reports.get(id).is_some_and(|it| must_move(&it.summary)));
-        is_ready && self.may_elect_with_empty_logs(&Vec::from_iter(ahead.skip(passed_over)))
-    }
-
-    /// Whether this voter could help to elect a leader of the newest log, if it and the `others` set
-    /// their own logs aside.
-    fn may_elect_with_empty_logs(&self, others: &[AnchorId]) -> bool {
-        let (own, mut witnesses) = (self.node.settings.id, self.witnesses());
-        for Report { id, summary, is_enlisted, has_aside, .. } in &mut witnesses.reports {
-            if *id == own || others.contains(id) {
-                (*summary, *is_enlisted, *has_aside) = (LogSummary::default(), false, true);
-            }
+        let is_copying = node.log.summary().last.is_none() && lock(&node.former).is_some();
+        if is_copying && self.best.last.is_some() && !is_held && self.missing().is_empty() {
+            // No voter has the ledger any more, so the next start takes back the log that was set aside.
+            return Err(Error::Recovering);
         }
-        self.best.members.voter_ids().any(|voter| voter == own)
-            && self.is_unopposed()
-            && !self.is_outnumbered()
-            && self.awaited_among(&witnesses).is_none()
+        Ok(self.best.ancestry.clone().filter(|next| Some(next.id) != node.log.ledger()))
     }
 
-    /// The reports of learners that have been through a later recovery, of which no voter may know.
+    /// The reports of learners that hold another ledger, of which no voter may know.
     /// If one of two voters is empty, those of empty learners count too: see [`Witnesses`].
     /// Only a voter that is starting asks, and not for long, since a learner may well be dead.
     async fn other_learners(&self, asked: &BTreeMap<AnchorId, Member>) -> Vec<Report> {
@@ -217,70 +166,84 @@ impl<'a> Survey<'a> {
         let calls = learners.map(async |(id, member)| {
             let call = node.connections.get(*id, member).control.call(Request::Report);
             let Ok(Ok(Reply::Report(report))) = timeout(LEASE, call).await else { return None };
-            let is_recovered = report.summary.ledger().is_some_and(|its| its.supersedes(own));
+            let is_apart = report.summary.ledger().is_some_and(|its| its != own);
             let is_witness = report.summary.last.is_none()
                 && member.ever_consulted
                 && self.witnesses().is_one_of_two_empty();
-            (is_recovered || is_witness).then_some(*report)
+            (is_apart || is_witness).then_some(*report)
         });
         join_all(calls).await.into_iter().flatten().collect()
     }
 
-    /// Takes in the answers to a round that began at `taken`. A log from an earlier round is
-    /// forgotten unless it is on the same branch, since a recovery can be cancelled.
-    fn choose_best(&mut self, answers: &[&Report], taken: WallTime) {
-        let node = self.node;
-        answers.iter().flat_map(|it| &it.summary.lineage).for_each(|its| node.log.learn_from(its));
-        answers.iter().for_each(|report| node.log.hear_time(report.summary.taken));
-        let own = LogSummary { taken, ..node.log.summary() };
-        let candidates = answers.iter().copied().filter(|report| may_interrupt(node, report));
-        let latest = best_of(&own, candidates).map_or(&own, |report| &report.summary);
-        let is_same_branch = latest.branch().is_none_or(|its| Some(its) == self.best.branch());
-        if !is_same_branch || latest.last >= self.best.last {
-            self.best = latest.clone();
+    /// Takes in the answers to a round.
+    fn choose_best(&mut self, answers: &[&Report]) {
+        let (node, own) = (self.node, self.node.report());
+        if let Some(next) = successor(&own, answers)
+            && next.summary.ledger() != self.best.ledger()
+        {
+            (self.best, self.rivals) = (next.summary.clone(), BTreeMap::new());
         }
-        let rivals = answers.iter().filter(|report| latest.is_rival_of(&report.summary));
-        let grown = rivals.clone().find(|report| latest.is_outgrown_by(&report.summary));
-        if let Some(grown) = grown.filter(|_| self.is_alone() && node.log.lead().is_none()) {
-            node.log.set_lead(grown.anchors.get(&grown.id).cloned());
+        let ours = self.best.ledger().or(node.log.ledger());
+        for Report { summary, .. } in answers.iter().copied().chain([&own]) {
+            if summary.ledger() == ours && summary.last >= self.best.last {
+                self.best = summary.clone();
+            }
         }
-        self.rivals = rivals.map(|report| report.id).collect();
-        if node.raft.get().is_none() {
-            self.successors.observe(latest, answers);
-            self.rivals.extend(self.successors.ids());
+        for Report { id, summary, .. } in answers {
+            self.rivals.remove(id);
+            if self.best.is_rival_of(summary) {
+                self.rivals.insert(*id, self.best.is_replaced_by(summary));
+            }
+        }
+        let grown = answers.iter().find(|it| own.summary.is_outgrown_by(&it.summary, own.id));
+        if let Some(grown) = grown.filter(|_| node.log.lead().is_none()) {
+            node.log.set_lead(grown.address().clone());
+        }
+        self.is_served =
+            answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
+        self.is_free_to_vote =
+            self.best.ancestry.as_ref().is_none_or(|it| is_free_to_vote(&own, it, answers));
+    }
+
+    /// Whether this replica is the whole cluster, as far as it has found.
+    pub(super) fn is_alone(&self) -> bool {
+        let (settings, own) = (&self.node.settings, self.node.log.last());
+        match self.best.last {
+            None => settings.is_lone(),
+            Some(_) => own == self.best.last && self.best.is_of_lone(settings.id),
         }
     }
 
-    /// Whether the newest log is this replica's own, from before it had any other to ask.
-    fn is_alone(&self) -> bool {
-        self.node.log.summary().last.is_some() && self.best.is_of_lone(self.node.settings.id)
-    }
-
-    /// Whether this replica's log is a lone one, though it has met the cluster that grew out of it.
+    /// Whether this replica is a lone one, though it has met the cluster that grew out of it.
     fn has_met_the_others(&self) -> bool {
         self.is_alone() && self.node.log.lead().is_some()
     }
 
-    /// Whether this replica is on the branch that it should follow, and that branch may serve.
-    pub(super) fn is_on_branch(&self) -> bool {
-        self.is_following && !self.has_met_the_others() && self.is_unopposed()
+    /// Whether the ledger that this replica follows may go on. One that serves already does, with all its
+    /// replicas. Any other waits for the operator if it has been replaced, or half its voters have left it.
+    pub(super) fn may_go_on(&self) -> bool {
+        let voters = self.voters();
+        let rivals = voters.keys().filter(|id| self.rivals.contains_key(id)).count();
+        let is_opposed =
+            (rivals > 0 && 2 * rivals >= voters.len()) || self.rivals.values().any(|it| *it);
+        let is_chosen =
+            |it: LedgerId| self.best.ancestry.iter().any(|own| own.includes(it.generation));
+        (self.is_served || !is_opposed)
+            && !self.has_met_the_others()
+            && self.node.log.chosen().is_none_or(is_chosen)
     }
 
-    /// Whether most of the voters are not on a rival branch, and no later one serves in this one's place.
-    fn is_unopposed(&self) -> bool {
-        let voters = self.voters();
-        let rivals = voters.keys().filter(|id| self.rivals.contains(id)).count();
-        (rivals == 0 || 2 * rivals < voters.len()) && self.successors.ids().next().is_none()
+    /// Whether this replica could vote on the word of its own disk, if that were trusted.
+    pub(super) fn may_trust_disk(&self) -> bool {
+        let node = self.node;
+        node.log.is_caught_up()
+            && node.pledges.given().is_empty()
+            && !self.best.is_inherited
+            && !self.is_outdated()
     }
 
     fn check_version(&self) -> Result<(), Error> {
-        let expected = self.node.machine_version;
-        match self.best.lineage {
-            Some(Lineage { version: found, .. }) if found != expected => {
-                Err(Error::OtherVersion { found, expected })
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
     fn is_foreign(&self, report: &Report) -> bool {
@@ -292,28 +255,20 @@ impl<'a> Survey<'a> {
     /// Whether some member has served under a later membership than the newest log has. That log's
     /// voters may all have been retired since, and must not serve beside their successors.
     pub(super) fn is_outdated(&self) -> bool {
-        self.is_outdated_among(&self.witnesses())
-    }
-
-    fn is_outdated_among(&self, witnesses: &Witnesses) -> bool {
-        let Some((ledger, entry)) = self.best.ledger().zip(*self.best.members.log_id()) else {
+        let Some((ancestry, entry)) = self.best.ancestry.as_ref().zip(*self.best.members.log_id())
+        else {
             return false;
         };
-        let is_served =
-            self.reports.values().any(|it| it.serving && it.summary.branch() == self.best.branch());
-        let counts = |id: &AnchorId| *id == self.node.settings.id || !self.rivals.contains(id);
-        witnesses.reports.iter().filter(|report| counts(&report.id)).any(|report| {
-            match report.last_membership {
-                Some(MembershipId { ledger: its, term, index }) if its == ledger => {
-                    (term, index) > (entry.leader_id.term, entry.index)
-                }
-                // If the voter still has its log, `lineage` decides between the two generations. If the
-                // earlier one serves, the ledger had split, and the operator has emptied the later side.
-                Some(last) => {
-                    last.ledger.supersedes(ledger) && report.summary.last.is_none() && !is_served
-                }
-                None => false,
+        let reports = self.witnesses().reports;
+        reports.iter().filter(|report| !self.rivals.contains_key(&report.id)).any(|report| {
+            let Some(last) = &report.last_membership else { return false };
+            if last.ledger == ancestry.id {
+                return (last.term, last.index) > (entry.leader_id.term, entry.index);
             }
+            // A member that has lost the log of another ledger can no longer show that it replaced
+            // this one. If this one serves or the member is pledged to it, the operator has kept it.
+            let is_kept = self.is_served || report.is_pledged_to(&self.best);
+            last.replaces(ancestry.id) && report.held().last.is_none() && !is_kept
         })
     }
 
@@ -355,65 +310,56 @@ impl<'a> Survey<'a> {
     /// The terms on which this voter may take part. `None` if it needs another round.
     pub(super) fn admission(&self) -> Option<Admission> {
         let is_settled = self.unchanged && self.awaited().is_none();
-        let lineage = self.best.lineage.clone().filter(|_| is_settled)?;
+        let ledger = self.best.ledger().filter(|_| is_settled)?;
         let summaries = || self.reports.values().map(|report| &report.summary);
         // An empty replica cannot tell which of two clusters it belongs to.
         let is_bound =
             self.node.log.summary().last.is_some() || self.node.settings.cluster.is_some();
         let mut clusters = summaries().filter_map(|summary| summary.ledger());
-        if !is_bound && clusters.any(|its| its.cluster != lineage.cluster) {
+        if !is_bound && clusters.any(|its| its.cluster != ledger.cluster) {
             return None;
         }
-        // A replica that has yet to move to this branch may have voted on it before it restarted.
-        let is_related = |it: &&LogSummary| {
-            it.lineage.as_ref().is_none_or(|its| its.shared_forks(&lineage).is_some())
-                && !it.is_rival_of(&self.best)
-        };
-        let ballot = summaries().filter(is_related).filter_map(|summary| summary.ballot).max();
-        // The source of a recovery that is pending still answers for the entries that it kept.
-        let forks = lineage.forks.len();
-        let ours = summaries().filter(|it| {
-            it.lineage.as_ref().is_some_and(|its| lineage.leads_to(its) && its.completed <= forks)
-        });
-        let floor = ours.filter_map(|summary| summary.end_after(forks)).max();
-        let is_in_use = !self.best.commands_until.is_zero() && !lineage.is_pending();
-        let has_lost_log = is_in_use && self.node.log.last().is_none();
-        Some(Admission { lineage, ballot, floor, has_lost_log })
+        // A replica that has yet to finish its copy may have voted in this ledger before it restarted.
+        let related = summaries().filter(|summary| !self.best.is_rival_of(summary));
+        let ballot = related.filter_map(|summary| summary.ballot).max();
+        let ours = summaries().filter(|summary| summary.ledger() == Some(ledger));
+        let floor = ours.filter_map(|summary| summary.last).max();
+        let has_lost_log = self.witnesses().is_empty(&self.node.report());
+        Some(Admission { ballot, floor, has_lost_log })
     }
 
     /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.
     pub(super) fn awaited(&self) -> Option<Awaited> {
-        let awaited = self.awaited_among(&self.witnesses());
-        match () {
-            () if awaited.is_none() && self.is_on_branch() => None,
-            () if !self.rivals.is_empty() && !self.is_on_branch() => {
-                Some(Awaited::Choice(self.rivals.iter().copied().collect()))
-            }
-            () => awaited.or(Some(Awaited::CatchUp)),
+        if !self.may_go_on() && !self.rivals.is_empty() {
+            return Some(Awaited::Choice(self.rivals.keys().copied().collect()));
         }
-    }
-
-    fn awaited_among(&self, witnesses: &Witnesses) -> Option<Awaited> {
         let (missing, own) = (self.missing(), self.node.log.summary());
         let was_founded = self.best.last.is_some() || self.node.settings.cluster.is_some();
         let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
-        let has_ledger = |it: &LogSummary| it.last.is_some() && it.branch() == self.best.branch();
+        let has_ledger = |it: &LogSummary| it.last.is_some() && it.ledger() == self.best.ledger();
         let some_voter_has_it = summaries.into_iter().any(has_ledger);
-        // The log lists only this replica, but its settings name others, or it has met them. So
-        // its disk is an old copy, from before they joined.
+        // The log lists only this replica, but its settings name others. So its disk is an old copy,
+        // from before they joined.
         let ids = self.best.members.nodes().map(|(id, _)| *id);
-        let is_outgrown = (ids.eq([self.node.settings.id]) && !self.node.settings.join.is_empty())
-            || self.has_met_the_others();
+        let is_outgrown = ids.eq([self.node.settings.id]) && !self.node.settings.join.is_empty();
         match () {
-            () if is_outgrown => Some(Awaited::CatchUp),
+            () if is_outgrown || self.has_met_the_others() => Some(Awaited::CatchUp),
+            () if self.best.is_inherited && !(self.is_voter() && missing.is_empty()) => {
+                Some(Awaited::Upgrade(missing))
+            }
             () if was_founded && self.is_voter() && !missing.is_empty() => {
                 Some(Awaited::Voters(missing))
             }
-            () if self.best.last.is_none() => Some(Awaited::Founding),
+            () if self.best.last.is_none() => (!self.is_alone()).then_some(Awaited::Founding),
             () if !self.is_voter() => Some(Awaited::leader_among(self.best.members.voter_ids())),
-            () if self.is_outdated_among(witnesses) => Some(Awaited::LaterLedger),
+            () if self.is_outdated() => Some(Awaited::LaterLedger),
             () if !some_voter_has_it => Some(Awaited::Recovery),
-            () => witnesses.awaited(),
+            () if !self.may_go_on() => Some(Awaited::CatchUp),
+            () if !self.is_free_to_vote => {
+                let sources = self.node.pledges.given().into_iter().map(|pledge| pledge.source);
+                Some(Awaited::Voters(Vec::from_iter(BTreeSet::from_iter(sources))))
+            }
+            () => self.witnesses().awaited(),
         }
     }
 }

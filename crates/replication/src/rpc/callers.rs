@@ -17,7 +17,7 @@ pub(crate) struct Callers(Mutex<BTreeMap<AnchorId, Caller>>);
 struct Caller {
     address: Address,
     called: Instant,
-    /// It was on another branch than this replica.
+    /// It had another ledger than this replica.
     is_apart: bool,
 }
 
@@ -30,8 +30,8 @@ impl Callers {
         lock(&self.0).get(&id).is_some_and(|caller| caller.called.elapsed() < time)
     }
 
-    /// Those whose last call came from another branch, within `time`.
-    pub(crate) fn on_other_branches(&self, time: Duration) -> BTreeMap<AnchorId, Address> {
+    /// Those whose last call came from another ledger, within `time`.
+    pub(crate) fn of_other_ledgers(&self, time: Duration) -> BTreeMap<AnchorId, Address> {
         let callers = lock(&self.0);
         let apart = callers.iter().filter(|(_, it)| it.is_apart && it.called.elapsed() < time);
         apart.map(|(id, caller)| (*id, caller.address.clone())).collect()

@@ -28,7 +28,7 @@ pub(crate) async fn call_once(
 ) -> Result<Option<Reply>, link::Error> {
     let (mut calls, mut answers) = links.dial(address, Purpose::Replication).await?.split();
     let (to, model) = (AnchorId::default(), Fingerprint([0; 16]));
-    calls.send(&Call { number: 0, to, model, branch: None, from: None, request }).await?;
+    calls.send(&Call { number: 0, to, model, ledger: None, from: None, request }).await?;
     answers.recv().await.map(|answer: Answer| answer.reply)
 }
 
@@ -154,10 +154,10 @@ impl Route {
             if !caller.is_closed() {
                 number += 1;
                 lock(unanswered).insert(number, caller);
-                let (settings, to, branch) = (&self.settings, self.to, self.log.branch());
+                let (settings, to, ledger) = (&self.settings, self.to, self.log.ledger());
                 let from = (number == 1).then(|| (settings.id, settings.address().clone()));
                 calls
-                    .send(&Call { number, to, model: settings.model, branch, from, request })
+                    .send(&Call { number, to, model: settings.model, ledger, from, request })
                     .await?;
             }
             next = queued.recv().await;

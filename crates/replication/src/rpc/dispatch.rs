@@ -10,7 +10,6 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::bootstrap::{complete_founding, complete_recovery};
 use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
@@ -72,11 +71,7 @@ pub(crate) async fn ask_raft(
 ) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
-        Request::Report
-        | Request::Introduction
-        | Request::Bootstrap(_)
-        | Request::Enlist(_)
-        | Request::Chunk(_) => {
+        Request::Report | Request::Introduction | Request::Order(..) | Request::Chunk(_) => {
             return None;
         }
         Request::Digest(index) => {
@@ -92,6 +87,7 @@ pub(crate) async fn ask_raft(
             let leads = node.status.borrow().leader == Some(node.settings.id);
             Reply::Applied(leads.then(|| node.applier.count())?)
         }
+        Request::Register(_) if node.is_vetoed.load(Ordering::Relaxed) => return None,
         Request::Register(asker) => {
             Reply::Registered(requests::register(node, raft, asker).boxed().await?)
         }
@@ -124,11 +120,6 @@ pub(crate) async fn ask_raft(
             Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
         }
         Request::Propose(command) => {
-            // After the first command, founders that are still empty count as having lost a disk.
-            timeout(WAIT_FOR_LEADER, complete_founding(node)).await.ok()?;
-            // A pending recovery may still be cancelled, so it must hold no command.
-            timeout(WAIT_FOR_LEADER, complete_recovery(node)).await.ok()?;
-            node.log.note_use(|| (node.is_from_client)(&command.bytes));
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }
         }

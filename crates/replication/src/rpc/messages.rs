@@ -1,6 +1,7 @@
 //! What replicas say to each other.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use model::Fingerprint;
@@ -9,15 +10,15 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use protocol::cluster::MembershipId;
+use protocol::cluster::{LedgerId, MembershipId};
 use protocol::{Address, AnchorId, ClusterId};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::WallTime;
-use crate::lineage::{Branch, LogSummary};
+use crate::ancestry::{Ancestry, LogSummary};
+use crate::extensions::Extensions;
 use crate::membership::policy::Member;
-use crate::membership::silence::Silence;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
+use crate::storage::pledges::Pledge;
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(crate) const MAX_CALLS: usize = 16_384;
@@ -42,7 +43,7 @@ pub(crate) struct Call {
     /// one address cannot make one replica count twice.
     pub(crate) to: AnchorId,
     pub(crate) model: Fingerprint,
-    pub(crate) branch: Option<Branch>,
+    pub(crate) ledger: Option<LedgerId>,
     /// Who calls, and where it listens. A replica says so in its first call on a link.
     pub(crate) from: Option<(AnchorId, Address)>,
     pub(crate) request: Request,
@@ -63,12 +64,9 @@ pub(crate) enum Request {
     Report,
     /// Asks for a [`Report`], for a caller that knows the address but not which replica is there.
     Introduction,
-    /// An operator's order to begin a ledger. It too is answered whatever the caller's model and
-    /// cluster.
-    Bootstrap(Box<Bootstrap>),
-    /// Tells a replica that an operator who orders a ledger to begin has seen it empty, in the run
-    /// that has this `boot_id`. It is answered as that order is.
-    Enlist(u64),
+    /// An order for the run that has this `boot_id`. It too is answered whatever the caller's model
+    /// and cluster.
+    Order(u64, Box<Order>),
     Register(Registration),
     /// Asks for a replica to be removed, if the membership is still the one at this entry.
     Remove(AnchorId, Option<LogId>),
@@ -131,38 +129,77 @@ pub(crate) struct Report {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) last_membership: Option<MembershipId>,
     pub(crate) serving: bool,
-    /// It has set a log aside, which may hold more than `summary` says.
-    pub(crate) has_aside: bool,
-    /// It has had a [`Request::Enlist`] since it started.
-    pub(crate) is_enlisted: bool,
+    /// It is gathering pledges, and may yet found a ledger with them.
+    pub(crate) is_founding: bool,
+    pub(crate) pledges: BTreeSet<Pledge>,
+    /// It takes no part in its ledger until an operator has chosen that one.
+    pub(crate) awaits_choice: bool,
+    /// The ledger that an operator has told it to copy in place of its own.
+    pub(crate) chosen: Option<LedgerId>,
     /// A random number that differs at every start, by which others can tell that it has restarted.
     pub(crate) boot_id: u64,
     pub(crate) model: Fingerprint,
     /// It serves, and the ledger records its model as the cluster's.
     pub(crate) serves_model: bool,
     pub(crate) summary: LogSummary,
+    /// The log that it has set aside to copy another ledger.
+    pub(crate) former: Option<LogSummary>,
+    pub(crate) extensions: Extensions,
 }
 
 impl Report {
-    /// Whether its log is empty, and no operator has seen that.
-    pub(crate) fn is_empty_unexpectedly(&self) -> bool {
-        self.summary.last.is_none() && !self.is_enlisted
+    pub(crate) fn address(&self) -> &Address {
+        &self.anchors[&self.id]
+    }
+
+    /// The log that it would have after a restart.
+    pub(crate) fn held(&self) -> &LogSummary {
+        self.former.as_ref().filter(|_| !self.summary.is_whole()).unwrap_or(&self.summary)
+    }
+
+    pub(crate) fn is_pledged_to(&self, log: &LogSummary) -> bool {
+        let generation = log.ledger().map(|ledger| ledger.generation);
+        self.pledges.iter().any(|pledge| Some(pledge.generation) == generation)
     }
 }
 
-/// An operator's order to one replica, to begin a ledger.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Bootstrap {
-    /// The `boot_id` in the report that the operator saw. If the replica has restarted since, it
-    /// ignores the order.
-    pub(crate) boot_id: u64,
-    /// The branch that its log was then on, if any.
-    pub(crate) parent: Option<Branch>,
-    /// When it made that report, by its own clock.
-    pub(crate) ordered: WallTime,
-    /// A term above that of any ballot that the operator saw.
-    pub(crate) term: u64,
+/// An order that changes which ledger a replica holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// From an operator to the source of a founding.
+    Found(Founding),
+    /// From that source to each other survivor.
+    Pledge(Ancestry),
+    /// From an operator, who keeps the ledger that the replica at this address holds, and gives up any
+    /// other.
+    Choose(LedgerId, Address),
+}
+
+/// A ledger that is about to be founded.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Founding {
+    pub(crate) ancestry: Ancestry,
+    /// The replicas that must pledge themselves to it, each with the `boot_id` of its report.
+    pub(crate) survivors: BTreeMap<AnchorId, u64>,
     pub(crate) members: Membership<AnchorId, Member>,
+    /// The first command of the new ledger.
+    pub(crate) command: Option<Command>,
+}
+
+/// One voter's word that another has not answered it lately, and does not now.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Silence {
+    /// It has lasted at least this long.
+    pub(crate) time: Duration,
+    /// The silent voter's port takes connections and holds them, so its process still exists.
+    pub(crate) is_listening: bool,
+    /// The silent voter has closed its links. Its port refused connections before and after a whole
+    /// attempt to reach it, and it made no call meanwhile.
+    pub(crate) has_ended: bool,
+    /// The voter that says so would not wait for the silent one after a restart.
+    pub(crate) trusts_disk: bool,
+    /// The voter that says so is about to be stopped, most likely to be restarted.
+    pub(crate) is_stopping: bool,
 }
 
 /// The question with which a replica that believes that it is a learner asks the leader to confirm

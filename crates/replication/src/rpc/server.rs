@@ -8,7 +8,7 @@ use link::{Link, Receiver};
 use tokio::sync::mpsc;
 use tokio::task::coop::unconstrained;
 
-use crate::membership::bootstrap;
+use crate::founding::orders;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
@@ -45,7 +45,7 @@ async fn take_calls<'a>(
         let mut call = calls.recv().await?;
         let (id, address) = call.from.take().unzip();
         caller = id.or(caller);
-        let is_apart = call.branch.is_some() && call.branch != node.log.branch();
+        let is_apart = call.ledger.is_some() && call.ledger != node.log.ledger();
         caller.inspect(|id| node.callers.record(*id, address, is_apart));
         let number = call.number;
         let mut answer =
@@ -79,17 +79,10 @@ fn reply<'a>(
     call: Call,
     snapshot: &mut SnapshotChunks,
 ) -> BoxFuture<'a, Option<Reply>> {
-    let ours = call.model == node.settings.model && call.branch == node.log.branch();
+    let ours = call.model == node.settings.model && call.ledger == node.log.ledger();
     let at_once = match call.request {
         Request::Introduction => Some(Reply::Report(Box::new(node.report()))),
-        Request::Bootstrap(order) => {
-            bootstrap::accept(node, *order);
-            Some(Reply::Received)
-        }
-        Request::Enlist(boot_id) => {
-            bootstrap::enlist(node, boot_id);
-            Some(Reply::Received)
-        }
+        Request::Order(boot_id, order) => return orders::receive(node, boot_id, *order).boxed(),
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
         _ if !ours => None,

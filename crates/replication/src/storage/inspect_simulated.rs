@@ -4,7 +4,7 @@ use openraft::EntryPayload;
 use protocol::AnchorId;
 
 use super::memory_disk::{DiskCopy, MemoryDisk};
-use super::{Unread, read};
+use super::{Unread, read, take_back_if_unfinished};
 use crate::machine::ErasedMachine;
 use crate::{Error, Machine};
 
@@ -25,6 +25,7 @@ impl DiskCopy {
     pub fn replay(&self, machine: &mut impl Machine) -> Result<Option<Replayed>, Error> {
         let disk = MemoryDisk::new();
         disk.roll_back(self);
+        take_back_if_unfinished(&disk)?;
         let found = read(&disk).map_err(|unread| match unread {
             Unread::Corrupt(reason) => Error::Disk(reason),
             Unread::Failed(error) => error,
@@ -50,7 +51,7 @@ impl DiskCopy {
         let in_snapshot = contents.header.snapshot.as_ref().and_then(|it| it.meta.last_log_id);
         let last = contents.entries.iter().map(|entry| entry.log_id).max().max(in_snapshot);
         let last = last.map(|id| (id.leader_id.term, id.index));
-        let lineage = contents.header.lineage.as_ref().filter(|_| !memberships.is_empty());
-        Ok(lineage.map(|lineage| Replayed { cluster: lineage.cluster.0, last, voters }))
+        let ancestry = contents.header.ancestry.as_ref().filter(|_| !memberships.is_empty());
+        Ok(ancestry.map(|ancestry| Replayed { cluster: ancestry.id.cluster.0, last, voters }))
     }
 }

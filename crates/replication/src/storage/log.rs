@@ -3,10 +3,10 @@
 //! Raft changes the memory and goes on. The writer commits whatever has changed since its last
 //! commit, so a slow disk makes larger batches and no queue.
 
-mod branch;
 mod compaction_wait;
 #[cfg(feature = "simulation")]
 mod damage;
+mod ledger;
 mod promotion;
 mod writer;
 
@@ -15,18 +15,20 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::AnchorId;
+use protocol::cluster::LedgerId;
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::writer::Writer;
 use super::Provenance;
 use super::disk::Disk;
+use super::inheritance::Inherited;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
-use crate::clock::Clock;
-use crate::lineage::{Lineage, LogSummary};
+use crate::ancestry::LogSummary;
 use crate::raft::{Ballot, Command, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
 
@@ -47,10 +49,9 @@ struct Shared {
 }
 
 struct Memory {
-    clock: Clock,
-    /// The clock has jumped forward since it was last compared with every voter's.
-    has_clock_jumped: bool,
     header: Header,
+    /// Present while the log is one of an earlier format, whose header exists only in memory.
+    inherited: Option<Inherited>,
     /// The id of the last entry before `entries`. It can be earlier than the snapshot, while a
     /// follower still needs older entries.
     purged: Option<LogId>,
@@ -105,10 +106,6 @@ impl Memory {
         self.finish_truncation();
         assert_eq!(entry.log_id.index, self.last().next_index(), "the log has no gaps");
         self.rewrite_from(entry.log_id.index);
-        if matches!(entry.payload, EntryPayload::Normal(_)) {
-            self.note_command();
-            self.complete_forks_before(entry.log_id);
-        }
         self.entries.push_back(entry);
     }
 
@@ -130,15 +127,14 @@ impl Log {
         contents: Contents,
         file: LogFile,
         disk: Arc<dyn Disk>,
-        clock: Clock,
+        inherited: Option<Inherited>,
     ) -> (Self, Writer) {
         let Contents { header, entries } = contents;
         let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
         let memory = Mutex::new(Memory {
-            clock,
-            has_clock_jumped: false,
             header,
+            inherited,
             purged,
             entries,
             unwritten: Unwritten::default(),
@@ -157,15 +153,14 @@ impl Log {
     pub(crate) fn summary(&self) -> LogSummary {
         let memory = lock(&self.0.memory);
         let last = memory.last().max(memory.header.snapshot_end());
-        let Header { lineage, ballot, commands_until, is_cut_back, .. } = &memory.header;
+        let Header { ancestry, ballot, is_cut_back, .. } = &memory.header;
         LogSummary {
-            lineage: lineage.as_ref().zip(last).map(|(lineage, last)| lineage.up_to(last)),
+            ancestry: last.and_then(|_| ancestry.clone()),
             ballot: *ballot,
             last,
             members: memory.members(),
-            commands_until: *commands_until,
             is_cut_back: *is_cut_back,
-            taken: memory.clock.now(),
+            is_inherited: memory.inherited.is_some(),
         }
     }
 
@@ -193,14 +188,15 @@ impl Log {
         (reached == Some(last)).then(|| (memory.header.snapshot.clone(), commands))
     }
 
-    /// Begins a ledger with `first`. Both become durable together.
-    pub(crate) fn begin(&self, lineage: Lineage, first: Entry) {
-        self.change(|memory| {
-            memory.header.lineage = Some(lineage);
-            memory.header.ballot = Some(first.log_id.leader_id);
-            memory.unwritten.header = true;
-            memory.push(first);
+    /// The commands that follow the snapshot.
+    pub(crate) fn commands(&self) -> Vec<Bytes> {
+        let memory = lock(&self.0.memory);
+        let entries = memory.between(memory.header.snapshot_end().next_index(), u64::MAX);
+        let commands = entries.filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => Some(command.bytes.clone()),
+            _ => None,
         });
+        commands.collect()
     }
 
     /// Records that this log lacks entries which its replica may have acknowledged, until it reaches
@@ -217,14 +213,17 @@ impl Log {
         self.change(|memory| {
             memory.unwritten.header |= !std::mem::replace(&mut memory.header.caught_up, true);
             memory.unwritten.header |= memory.header.lead.take().is_some();
+            let Header { ancestry, chosen, .. } = &mut memory.header;
+            let is_held =
+                |it: &mut LedgerId| ancestry.iter().any(|own| own.includes(it.generation));
+            memory.unwritten.header |= chosen.take_if(is_held).is_some();
             memory.unwritten.header |= std::mem::take(&mut memory.header.is_cut_back);
         });
     }
 
-    /// This log's lineage, if it has ever caught up.
-    pub(crate) fn caught_up_in(&self) -> Option<Lineage> {
-        let caught_up = lock(&self.0.memory).header.caught_up;
-        self.summary().lineage.filter(|_| caught_up)
+    /// Whether this log has ever reached its floor.
+    pub(crate) fn is_caught_up(&self) -> bool {
+        lock(&self.0.memory).header.caught_up
     }
 
     /// Whether the state is a copy of a leader's, and may share a fault that no one has noticed yet.
@@ -326,10 +325,7 @@ impl Log {
     /// and a crash at that moment would lose them. So the log keeps them until the snapshot
     /// replaces them, in one commit.
     pub(crate) async fn installing<T>(self, install: impl Future<Output = T>) -> T {
-        self.change(|memory| {
-            memory.installs += 1;
-            memory.note_command();
-        });
+        self.change(|memory| memory.installs += 1);
         let outcome = install.await;
         self.change(|memory| {
             memory.installs -= 1;
@@ -340,10 +336,6 @@ impl Log {
         outcome
     }
 
-    pub(crate) fn is_installing(&self) -> bool {
-        lock(&self.0.memory).installs > 0
-    }
-
     /// Switches to the file `fresh`, keeping only the entries after `snapshot`. Returns the old
     /// file.
     pub(super) async fn move_to(
@@ -352,12 +344,10 @@ impl Log {
         snapshot: SnapshotFile,
         provenance: Provenance,
     ) -> io::Result<LogFile> {
-        let (moved, old) = oneshot::channel();
-        self.change(|memory| {
+        let compact = |memory: &mut Memory| {
             if memory.truncate_from < Some(snapshot.meta.last_log_id.next_index()) {
                 memory.finish_truncation();
             }
-            snapshot.meta.last_log_id.inspect(|last| memory.complete_forks_before(*last));
             let (header, count) = (&mut memory.header, snapshot.meta.last_log_id.next_index());
             match provenance {
                 Provenance::Replayed => {}
@@ -366,6 +356,19 @@ impl Log {
                 Provenance::Derived => (header.copied_at, header.unchecked_at) = (None, None),
             }
             memory.header.snapshot = Some(snapshot);
+        };
+        self.switch_file(fresh, compact).await
+    }
+
+    /// Makes a change, and writes the whole log to the file `fresh`. Returns the old file.
+    async fn switch_file(
+        &self,
+        fresh: LogFile,
+        change: impl FnOnce(&mut Memory),
+    ) -> io::Result<LogFile> {
+        let (moved, old) = oneshot::channel();
+        self.change(|memory| {
+            change(memory);
             memory.unwritten.header = true;
             memory.unwritten.fresh = Some((fresh, moved));
             memory.rewrite_from(0);
@@ -425,20 +428,11 @@ impl RaftLogStorage<Types> for Log {
     /// Tells Raft that the log is committed up to the membership before the last. That must be so,
     /// since a membership is logged only once the one before it is committed. Raft assumes it of
     /// that membership, but would not otherwise know it of the entries before it. A
-    /// recovery logs its membership without waiting, so one that is pending does not count.
+    /// founding does not wait, but all that it keeps counts as committed in the new ledger.
     async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
         let memory = lock(&self.0.memory);
         let is_membership = |entry: &&Entry| matches!(entry.payload, EntryPayload::Membership(_));
-        let pending = memory.header.lineage.as_ref().and_then(|it| it.forks.get(it.completed));
-        let is_settled = |entry: &&Entry| pending.is_none_or(|fork| entry.log_id <= fork.kept);
-        Ok(memory
-            .entries
-            .iter()
-            .rev()
-            .filter(is_settled)
-            .filter(is_membership)
-            .nth(1)
-            .map(|entry| entry.log_id))
+        Ok(memory.entries.iter().rev().filter(is_membership).nth(1).map(|entry| entry.log_id))
     }
 
     async fn get_log_reader(&mut self) -> Self {

@@ -1,11 +1,13 @@
 //! The log on disk: a redb database of a header and the entries that follow the snapshot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
+use protocol::cluster::LedgerId;
 use protocol::{Address, AnchorId, decode, encode};
+use redb::backends::InMemoryBackend;
 use redb::{
     BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition,
 };
@@ -15,15 +17,15 @@ use super::Unread;
 use super::disk::Disk;
 use super::snapshot_file::SnapshotFile;
 use crate::Error;
-use crate::clock::WallTime;
-use crate::lineage::Lineage;
+use crate::ancestry::Ancestry;
+use crate::extensions::Extensions;
 use crate::raft::{Ballot, Entry, LogId};
 
 pub(super) const NAME: &str = "log";
 pub(super) const NEXT_NAME: &str = "log.next";
 
 /// Raised whenever the meaning of any byte on the disk changes. A machine has its own version.
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 /// The size of redb's cache. It can be small, since only the end of the log is ever written, and
 /// the whole log is in memory already.
 const CACHE_BYTES: usize = 4 << 20;
@@ -33,18 +35,17 @@ const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Header {
-    /// The branch that the replica follows. The log may not have reached all of its forks yet.
-    pub(super) lineage: Option<Lineage>,
-    /// No command has been added to the log after this time.
-    pub(super) commands_until: WallTime,
-    /// How far this machine's clock was ahead of each slower one when the two were last compared.
-    pub(super) clock_ahead_by: BTreeMap<AnchorId, Duration>,
-    /// Where a ledger was found that this one yields to. It is kept until the log has caught up.
+    /// The ledger that the replica follows.
+    pub(super) ancestry: Option<Ancestry>,
+    /// Where a ledger was found that is ahead of this log. It is kept until the log has caught up.
     pub(super) lead: Option<Address>,
+    /// The ledger that an operator has told the replica to copy. It is kept for as long.
+    pub(super) chosen: Option<LedgerId>,
+    /// The generations that the replica gave up on such an order.
+    pub(super) given_up: Vec<u64>,
     /// The log has reached a floor since it was last empty, and has lost nothing since.
     pub(super) caught_up: bool,
-    /// The log has dropped entries for a recovery's sake, or lost them with its disk, and has not
-    /// reached a floor since.
+    /// The log has lost entries with its disk, and has not reached a floor since.
     pub(super) is_cut_back: bool,
     /// The index of the membership that was in force when this disk, still empty, first took part.
     pub(super) joining_since: Option<u64>,
@@ -59,6 +60,7 @@ pub(super) struct Header {
     pub(super) dissenters: BTreeSet<AnchorId>,
     /// How long the latest runs have served while they waited for their first compaction.
     pub(super) compaction_awaited_for: Duration,
+    pub(super) extensions: Extensions,
 }
 
 impl Header {
@@ -74,11 +76,10 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    /// Whether the log has an entry of the branch that it follows.
-    pub(super) fn has_passed_forks(&self) -> bool {
+    /// Whether the log has all that its ledger was founded with.
+    pub(super) fn is_whole(&self) -> bool {
         let last = self.entries.last().map(|entry| entry.log_id).or(self.header.snapshot_end());
-        let lineage = self.header.lineage.as_ref().zip(last);
-        lineage.is_some_and(|(lineage, last)| lineage.forks_before(last) == lineage.forks.len())
+        self.header.ancestry.as_ref().is_some_and(|ancestry| last >= Some(ancestry.start))
     }
 }
 
@@ -100,13 +101,10 @@ impl LogFile {
         Ok(Self { database, named: false })
     }
 
-    /// Writes a whole log to a new file, which does not take the place of the log.
-    pub(super) fn write_whole(disk: &dyn Disk, name: &str, contents: Contents) -> io::Result<()> {
-        let database = database(disk.open(name)?).map_err(io::Error::other)?;
-        let mut file = Self { database, named: true };
-        let tail = Tail { from: 0, entries: contents.entries };
-        file.commit(disk, Some(&contents.header), Some(&tail))?;
-        file.repeat_commit()
+    /// A stand-in for the file of a replica that must not write to its disk yet.
+    pub(super) fn in_memory() -> io::Result<Self> {
+        let database = database(Box::new(InMemoryBackend::new())).map_err(io::Error::other)?;
+        Ok(Self { database, named: true })
     }
 
     pub(super) fn open(disk: &dyn Disk) -> Result<(Self, Contents), Unread> {

@@ -34,16 +34,9 @@ impl SnapshotFile {
         Ok(Self { meta, length, digest })
     }
 
-    pub(super) fn copy_to(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        let (file, copy) = (disk.open(&self.name())?, disk.open(name)?);
-        copy.set_len(self.length)?;
-        for start in (0..self.length).step_by(SYNC_EVERY_BYTES as usize) {
-            let mut piece = vec![0; (self.length - start).min(SYNC_EVERY_BYTES) as usize];
-            file.read(start, &mut piece)?;
-            copy.write(start, &piece)?;
-            copy.sync_data()?;
-        }
-        Ok(())
+    /// What [`Self::write`] would return for `data`.
+    pub(super) fn of(meta: SnapshotMeta, data: &[u8]) -> Self {
+        Self { meta, length: data.len() as u64, digest: blake3::hash(data).into() }
     }
 
     pub(super) fn read(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Status};
 use link::{Identity, Links, Simulated};
@@ -77,23 +77,6 @@ pub(crate) struct Cluster {
     hidden: Vec<usize>,
 }
 
-/// The most anchors that a simulated cluster may have.
-const MAX_ANCHORS: usize = 8;
-
-thread_local! {
-    /// How far behind each anchor's clock is.
-    static CLOCK_LAGS: RefCell<[Duration; MAX_ANCHORS]> = RefCell::default();
-}
-
-const CLOCKS: [fn() -> SystemTime; MAX_ANCHORS] = [
-    clock::<0>, clock::<1>, clock::<2>, clock::<3>, clock::<4>, clock::<5>, clock::<6>, clock::<7>,
-];
-
-fn clock<const ANCHOR: usize>() -> SystemTime {
-    let lag = CLOCK_LAGS.with_borrow(|lags| lags[ANCHOR]);
-    link::earliest_date() + Duration::from_hours(24) + now() - lag
-}
-
 fn name(anchor: usize) -> String {
     format!("anchor-{anchor}")
 }
@@ -114,7 +97,6 @@ impl Cluster {
     pub(crate) fn new(size: usize, seed: u64) -> Self {
         let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or("off".into());
         _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        CLOCK_LAGS.take();
         let mut sim = turmoil::Builder::new()
             .rng_seed(seed)
             .max_message_latency(ms(2))
@@ -229,11 +211,6 @@ impl Cluster {
     /// From now on every note comes with a command of this size.
     pub(crate) fn set_bulk(&self, bytes: usize) {
         self.world.borrow_mut().bulk_bytes = bytes;
-    }
-
-    /// Sets an anchor's clock to `lag` before the true time.
-    pub(crate) fn set_clock_behind(&self, anchor: usize, lag: Duration) {
-        CLOCK_LAGS.with_borrow_mut(|lags| lags[anchor] = lag);
     }
 
     pub(crate) fn set_idle(&self, idle: bool) {
@@ -464,8 +441,6 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         let World { hosts, agreed, acknowledged, .. } = &mut *world.borrow_mut();
         let host = &mut hosts[anchor];
         host.settings.seed += 1;
-        host.settings.started = CLOCKS[anchor]();
-        host.settings.system_clock = Some(CLOCKS[anchor]);
         // The operator repeats the founding until the cluster has worked.
         host.settings.found = acknowledged.is_empty() && host.settings.join.is_empty();
         let is_faulty = host.notes.is_faulty;

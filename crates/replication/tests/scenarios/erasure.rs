@@ -96,22 +96,11 @@ fn erased_text_that_a_returning_follower_gets_from_the_log_leaves_its_disk_in_ti
 /// Bug 421. No run lasts for the tenth of the interval that a first compaction waits at least.
 #[test]
 fn erased_text_leaves_the_disks_of_anchors_that_keep_restarting() {
-    erase_and_keep_restarting(Duration::ZERO);
-}
-
-/// Bug 477. The logs then date their last commands ahead of every clock.
-#[test]
-fn so_it_does_after_their_clocks_have_been_set_back() {
-    erase_and_keep_restarting(Duration::from_hours(1));
-}
-
-fn erase_and_keep_restarting(clocks_set_back_by: Duration) {
     let (mut cluster, interval) = (Cluster::new(3, 5), ms(20_000));
     cluster.anchors().for_each(|it| cluster.configure(it, |it| it.compact_every = interval));
     cluster.recovers();
     keep(&mut cluster, 0, SECRET);
     erase(&mut cluster, 0);
-    cluster.anchors().for_each(|anchor| cluster.set_clock_behind(anchor, clocks_set_back_by));
     let mut served = Duration::ZERO;
     while served < interval {
         cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));

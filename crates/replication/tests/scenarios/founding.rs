@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use draftmesh_replication::{Error, MemoryDisk};
 use model::Fingerprint;
-use protocol::AnchorId;
 use protocol::cluster::Awaited;
+use protocol::{AnchorId, encode};
 
 use crate::cluster::{Cluster, ms};
 use crate::membership::replace_founders;
+use crate::notes::Command;
 use crate::recovery::{carry_out, plan};
 
 #[test]
@@ -19,6 +20,25 @@ fn a_cluster_is_founded_only_when_every_voter_has_answered() {
     assert_eq!(cluster.acknowledged_since(Duration::ZERO), []);
     cluster.start(2);
     cluster.recovers();
+}
+
+#[test]
+fn the_command_of_a_founding_is_applied_once_and_before_anything_is_served() {
+    for size in [1, 3] {
+        let mut cluster = Cluster::new(size, 1);
+        let command = encode(&Command::Keep("imported".into()));
+        for anchor in cluster.anchors() {
+            cluster.configure(anchor, |it| it.founding_command = Some(command.clone()));
+        }
+        for _ in 0..2 {
+            cluster.always(ms(2_000), |it| {
+                it.anchors()
+                    .all(|any| !it.status(any).serving || it.state(any).kept == ["imported"])
+            });
+            cluster.recovers();
+            cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+        }
+    }
 }
 
 #[test]
@@ -168,13 +188,11 @@ fn a_power_cut_just_after_the_founder_has_logged_its_first_command_needs_no_oper
     }
 }
 
-/// `journal/bugs/bug-145-two-lost-disks-need-an-operator.md` says what this cannot be told from.
 #[test]
-#[should_panic(expected = "they wait for an operator")]
 fn one_disk_that_is_lost_before_the_third_founder_has_had_an_entry_needs_no_operator() {
     let mut cluster = Cluster::new(3, 8);
     cluster.record_memberships();
-    cluster.until(|cluster| cluster.awaited(2).is_some());
+    cluster.until(|cluster| cluster.ledger(0).is_some());
     cluster.disk(2).set_delay(ms(60_000));
     cluster.recovers_on(&[0, 1]);
     cluster.kill(2);

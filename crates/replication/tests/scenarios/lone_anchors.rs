@@ -2,9 +2,10 @@
 
 use protocol::ClusterId;
 
-use crate::branches::{force_recovery, keep, keep_unasked};
+use crate::branches::{force_recovery, keep};
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
+use crate::recovery::choose;
 
 pub(crate) fn about_to_grow(seed: u64) -> Cluster {
     let mut cluster = founded(1, 1, seed);
@@ -37,6 +38,7 @@ fn a_recovery_on_a_newcomer_does_not_give_up_what_the_lone_anchor_commits_after_
             assert_eq!(cluster.stored(1).kept, ["recovered"]);
         } else {
             cluster.start(0);
+            choose(&mut cluster, 1);
             cluster.until(|cluster| cluster.state(0).kept == ["recovered"]);
         }
         cluster.take_restarts();
@@ -52,11 +54,12 @@ fn the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk() {
     cluster.allow_splits();
     cluster.isolate(0);
     cluster.restart_after(0, |disk| disk.roll_back(&image));
-    keep_unasked(&mut cluster, 0, "given up");
+    keep(&mut cluster, 0, "given up");
     cluster.run(COMPACT_EVERY);
-    keep_unasked(&mut cluster, 0, "given up as well");
+    keep(&mut cluster, 0, "given up as well");
     cluster.set_idle(true);
     cluster.heal();
+    choose(&mut cluster, 1);
     cluster.run(2 * COMPACT_EVERY);
     assert!(!cluster.disk(0).contains(b"given up"));
     cluster.take_restarts();

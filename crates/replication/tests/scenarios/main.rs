@@ -1,17 +1,16 @@
 //! Failures, as scenarios in a simulated cluster under load.
 
 mod branches;
-mod clocks;
 mod cluster;
-mod corrected_clocks;
+mod copying;
 mod dead_voters;
 mod disks;
 mod divergence;
 mod elections;
 mod erasure;
 mod founding;
-mod given_up;
 mod histories;
+mod inheritance;
 mod lone_anchors;
 mod long_logs;
 mod membership;
@@ -26,4 +25,5 @@ mod replays;
 mod restored_pilots;
 mod returning_voters;
 mod sockets;
+mod splits;
 mod stored_histories;

@@ -13,8 +13,6 @@ pub(crate) enum Command {
     /// Takes the next place.
     Note(u64),
     Keep(String),
-    /// Keeps a text that no client has asked for, as a reply that goes on by itself does.
-    KeepUnasked(String),
     EraseKept,
     Ignore(Vec<u8>),
 }
@@ -106,16 +104,11 @@ impl Machine for Notes {
                 state.notes.push(note);
             }
             Command::Keep(text) if self.is_faulty => state.kept.push(text.to_uppercase()),
-            Command::Keep(text) | Command::KeepUnasked(text) => state.kept.push(text),
+            Command::Keep(text) => state.kept.push(text),
             Command::EraseKept => state.kept.clear(),
             Command::Ignore(_) => {}
         }
         place
-    }
-
-    /// Notes stand for the heartbeats that every anchor commits all the time.
-    fn is_from_client(command: &Command) -> bool {
-        matches!(command, Command::Keep(_) | Command::EraseKept)
     }
 
     fn snapshot(&self) -> State {

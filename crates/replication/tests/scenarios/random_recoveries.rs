@@ -3,18 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use draftmesh_replication::MemoryDisk;
 use draftmesh_replication::operator::{Recovery, recover};
 use protocol::cluster::Awaited;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::branches::{force_recovery, ordered_beside_voters_that_must_copy};
+use crate::branches::force_recovery;
 use crate::cluster::{Cluster, ms};
-use crate::given_up::all_on_disks;
+use crate::copying::{TEXT, just_founded};
 use crate::random_faults::for_seeds;
-use crate::recovery::{carry_out, plan};
+use crate::recovery::{carry_out, choose, plan};
 
 struct Search {
     cluster: Cluster,
@@ -122,6 +121,14 @@ impl Search {
         assert_eq!(self.cluster.take_restarts(), [], "the restarts do not end");
     }
 
+    fn assert_nothing_is_lost(&self) {
+        let Self { cluster, given_up, .. } = self;
+        let stored = BTreeSet::from_iter(cluster.anchors().flat_map(|it| cluster.stored(it).notes));
+        let acknowledged = cluster.acknowledged_since(Duration::ZERO).into_iter();
+        let mut lost = acknowledged.filter(|ack| !stored.contains(&ack.note));
+        assert_eq!(lost.find(|ack| !given_up.contains(&ack.note)), None);
+    }
+
     /// If the ledger has split, gives up every side but one, as the operator is told to.
     fn choose_a_side(&mut self) {
         let cluster = &mut self.cluster;
@@ -135,11 +142,7 @@ impl Search {
         assert!(
             cluster.anchors().any(is_told) || apart.iter().any(|&it| cluster.status(it).serving)
         );
-        apart.into_iter().for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
-        cluster.run(ms(2_000));
-        if let Ok(plan) = plan(cluster) {
-            carry_out(cluster, plan);
-        }
+        choose(cluster, chosen);
     }
 
     /// Does what the anchors ask of the operator, after which all of them must commit.
@@ -169,68 +172,48 @@ fn with_any_anchors(seed: u64) {
     search.cluster.allow_splits();
     search.inflict_faults(1);
     search.mend();
-    let Search { cluster, given_up, .. } = &search;
-    let stored = BTreeSet::from_iter(cluster.anchors().flat_map(|it| cluster.stored(it).notes));
-    let acknowledged = cluster.acknowledged_since(Duration::ZERO).into_iter();
-    let mut lost = acknowledged.filter(|ack| !stored.contains(&ack.note));
-    assert_eq!(lost.find(|ack| !given_up.contains(&ack.note)), None);
+    search.assert_nothing_is_lost();
     search.choose_a_side();
     let all = Vec::from_iter(search.cluster.anchors());
     search.cluster.commits_through(&all);
     search.cluster.take_restarts();
 }
 
-/// The search begins with a recovery whose source has a fast clock, while the others go on. Snapshots
-/// are taken by size, so that no copy of a log grows old enough to be deleted.
-fn after_a_wrong_clock(seed: u64) -> Search {
+/// The search begins with a recovery on one anchor, while the others go on.
+fn after_a_split(seed: u64) -> Search {
     let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
     let Search { cluster, random, .. } = &mut search;
-    let (bytes, lag) = (*[2_000, 1 << 30].choose(random).unwrap(), ms(5_000));
-    for anchor in cluster.anchors() {
-        cluster.configure(anchor, |it| {
-            (it.compact_every, it.compact_after_bytes) = (ms(600_000), bytes);
-        });
-        cluster.kill(anchor);
-        cluster.set_clock_behind(anchor, lag);
-    }
-    cluster.run(lag);
-    cluster.anchors().for_each(|anchor| cluster.start(anchor));
-    cluster.recovers();
     cluster.allow_splits();
     cluster.isolate(0);
     cluster.hide_from_operators(&Vec::from_iter(cluster.others(0)));
-    cluster.set_clock_behind(0, Duration::ZERO);
     force_recovery(cluster);
     cluster.run(ms(random.random_range(0..3_000)));
     cluster.anchors().for_each(|anchor| cluster.kill(anchor));
-    cluster.set_clock_behind(0, lag);
-    cluster.run(lag);
     cluster.heal();
     cluster.anchors().for_each(|anchor| cluster.start(anchor));
     search.inflict_faults(1);
     search.mend();
-    let states = all_on_disks(&search.cluster);
-    let stored = BTreeSet::from_iter(states.into_iter().flat_map(|state| state.notes));
-    let mut acknowledged = search.cluster.acknowledged_since(Duration::ZERO).into_iter();
-    assert_eq!(acknowledged.find(|ack| !stored.contains(&ack.note)), None);
+    search.assert_nothing_is_lost();
     search
 }
 
-fn with_a_wrong_clock(seed: u64) {
-    after_a_wrong_clock(seed);
+fn with_a_split(seed: u64) {
+    after_a_split(seed);
 }
 
-/// The search begins with a recovery that only its source can complete without a fresh copy.
+/// The search begins with a ledger that only its source has yet.
 fn with_voters_that_must_copy(seed: u64) {
-    let (cluster, _) = ordered_beside_voters_that_must_copy([3, 3, 4, 5][seed as usize % 4], seed);
+    let (mut cluster, _) = just_founded([3, 3, 4, 5][seed as usize % 4], seed, |_, _| {});
+    cluster.allow_splits();
+    cluster.start(0);
     let random = SmallRng::seed_from_u64(seed);
     let mut search = Search { cluster, random, down: BTreeSet::new(), given_up: BTreeSet::new() };
     search.inflict_faults(1);
     search.mend();
     let mut logs = search.cluster.anchors().map(|anchor| search.cluster.stored(anchor));
-    assert!(logs.any(|log| log.kept == ["on every disk", "alone"]));
+    assert!(logs.any(|log| log.kept == [TEXT]));
     search.resume();
-    assert_eq!(search.cluster.state(0).kept[0], "on every disk");
+    assert_eq!(search.cluster.state(0).kept, [TEXT]);
 }
 
 #[test]
@@ -239,19 +222,18 @@ fn the_operator_can_bring_back_voters_that_must_copy_the_ledger_after_any_faults
 }
 
 #[test]
-fn after_a_wrong_clock_and_any_faults_every_commit_is_in_some_log_or_in_a_copy_of_one() {
-    for_seeds("0..16", with_a_wrong_clock);
+fn after_a_split_and_any_faults_every_commit_is_in_some_log() {
+    for_seeds("0..16", with_a_split);
 }
 
 #[test]
-fn after_a_wrong_clock_and_any_faults_the_operator_can_bring_every_anchor_back() {
-    for_seeds("16..32", |seed| after_a_wrong_clock(seed).resume());
+fn after_a_split_and_any_faults_the_operator_can_bring_every_anchor_back() {
+    for_seeds("16..32", |seed| after_a_split(seed).resume());
 }
 
-/// See `journal/bugs/bug-274-restarts-while-a-recovery-waits.md`.
 #[test]
 fn voters_do_not_keep_restarting_while_a_failed_recovery_waits_for_the_operator() {
-    [71_018, 71_047, 71_243].into_iter().for_each(with_a_wrong_clock);
+    [71_018, 71_047, 71_243].into_iter().for_each(with_a_split);
 }
 
 #[test]

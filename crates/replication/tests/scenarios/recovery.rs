@@ -1,6 +1,6 @@
 //! Resuming when no rule can do it safely: by an operator's order, or by trusting the disks.
 
-use draftmesh_replication::operator::{Recovery, Refusal, plan_recovery, recover};
+use draftmesh_replication::operator::{self, Choice, Recovery, Refusal, plan_recovery, recover};
 use draftmesh_replication::{Disk, Error, MemoryDisk};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
@@ -18,6 +18,15 @@ pub(crate) fn carry_out(cluster: &mut Cluster, plan: Recovery) {
     let outcome = cluster
         .operate(async move |links, addresses| recover(links, addresses, &plan, ms(10_000)).await);
     assert_eq!(outcome, Ok(()));
+}
+
+/// Keeps the ledger of `keeper`, and returns what the operator was told.
+pub(crate) fn choose(cluster: &mut Cluster, keeper: usize) -> Choice {
+    cluster.operate(async move |links, addresses| {
+        let choice = operator::plan_choice(links, addresses, id(keeper)).await.unwrap();
+        assert_eq!(operator::choose(links, addresses, &choice, ms(10_000)).await, Ok(()));
+        choice
+    })
 }
 
 pub(crate) fn id(anchor: usize) -> AnchorId {
@@ -70,7 +79,7 @@ fn a_survivor_that_never_stopped_is_the_source_for_one_that_lost_its_disk() {
 
 /// The other two may be dead, or merely out of the operator's sight and still committing.
 #[test]
-fn one_survivor_resumes_alone_and_the_others_give_up_what_only_they_had() {
+fn one_survivor_resumes_alone_and_the_others_give_up_what_only_they_had_on_one_more_order() {
     for are_dead in [true, false] {
         let mut cluster = Cluster::serving(3, 4);
         let [first, second, survivor] = cluster.roles();
@@ -91,11 +100,14 @@ fn one_survivor_resumes_alone_and_the_others_give_up_what_only_they_had() {
         if are_dead {
             [first, second].into_iter().for_each(|anchor| cluster.start(anchor));
         }
+        let held = cluster.stored(first).notes;
+        cluster.run(ms(3_000));
+        assert_eq!(cluster.stored(first).notes, held);
+        choose(&mut cluster, survivor);
         cluster.until(|cluster| cluster.members(survivor)[0].len() == 3);
         cluster.set_idle(false);
         cluster.recovers();
-        let restarts = cluster.take_restarts();
-        assert!([first, second].iter().all(|it| restarts.contains(&(*it, Error::Forked))));
+        assert!(cluster.take_restarts().iter().all(|(_, why)| *why == Error::Recovering));
     }
 }
 

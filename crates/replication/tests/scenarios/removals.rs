@@ -115,9 +115,9 @@ fn erased_retired_anchors_do_not_serve_although_their_record_of_the_membership_i
 /// Gives anchors 1 and 2 the record that anchor 0 died with, less `entries` of the log.
 fn restore_records(cluster: &Cluster, entries: u64) {
     let mut record = None;
-    cluster.configure(0, |it| record = it.last_membership);
+    cluster.configure(0, |it| record = it.last_membership.clone());
     let record = record.map(|it| MembershipId { index: it.index - entries, ..it });
-    (1..3).for_each(|anchor| cluster.configure(anchor, |it| it.last_membership = record));
+    (1..3).for_each(|anchor| cluster.configure(anchor, |it| it.last_membership = record.clone()));
 }
 
 #[test]

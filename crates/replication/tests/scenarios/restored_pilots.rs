@@ -7,12 +7,12 @@ use protocol::cluster::Awaited;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::branches::{force_recovery, keep};
+use crate::branches::keep;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
 use crate::notes::Command;
 use crate::random_faults::for_seeds;
-use crate::recovery::plan;
+use crate::recovery::{choose, plan};
 
 /// A cluster of `size` that has grown from anchor 0, and an image from several of its runs before.
 fn grown(size: usize, seed: u64) -> (Cluster, DiskCopy) {
@@ -106,13 +106,11 @@ fn the_operator_can_choose_a_restored_first_anchor_or_the_others() {
         cluster.until(awaits_a_choice);
         assert!(matches!(plan(&mut cluster), Err(Refusal::Split(..) | Refusal::Serving(_))));
         if keeps_the_first {
-            (1..size).for_each(|anchor| cluster.kill(anchor));
-            (1..size).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
-            force_recovery(&mut cluster);
+            choose(&mut cluster, 0);
             cluster.commits_through(&Vec::from_iter(cluster.anchors()));
             assert!(cluster.anchors().all(|anchor| has_stored(&cluster, anchor, "confirmed")));
         } else {
-            cluster.restart_after(0, MemoryDisk::wipe);
+            choose(&mut cluster, 1);
             all_follow_the_grown_cluster(&mut cluster);
         }
         cluster.take_restarts();
@@ -120,12 +118,14 @@ fn the_operator_can_choose_a_restored_first_anchor_or_the_others() {
 }
 
 #[test]
-fn a_restored_first_anchor_that_served_clients_only_before_its_image_rejoins_by_itself() {
+fn a_restored_first_anchor_that_has_run_alone_stops_and_rejoins_on_one_order() {
     let (mut cluster, image) = grown(3, 4);
     cluster.isolate(0);
     restore(&mut cluster, &image);
     cluster.commits_through(&[0]);
     cluster.heal();
+    cluster.until(awaits_a_choice);
+    choose(&mut cluster, 1);
     cluster.until(|cluster| cluster.state(0).kept.contains(&"since it grew".into()));
     all_follow_the_grown_cluster(&mut cluster);
     assert_eq!(cluster.take_restarts(), [(0, Error::Recovering)]);
@@ -184,7 +184,7 @@ fn amid_faults(seed: u64) {
     cluster.until(awaits_a_choice);
     assert!(cluster.take_restarts().iter().all(|(anchor, _)| *anchor == 0));
     assert!(has_stored(&cluster, 0, "confirmed"));
-    cluster.restart_after(0, MemoryDisk::wipe);
+    choose(&mut cluster, 1);
     all_follow_the_grown_cluster(&mut cluster);
     cluster.take_restarts();
 }

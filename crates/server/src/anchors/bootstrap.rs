@@ -1,4 +1,4 @@
-//! `draftmesh anchors found` and `recover`: the two orders that need no quorum.
+//! `draftmesh anchors found`, `recover` and `choose`: the orders that need no quorum.
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use link::Links;
-use protocol::Address;
 use protocol::cluster::names;
-use replication::operator::{self, Recovery, Refusal};
+use protocol::{Address, AnchorId};
+use replication::operator::{self, Choice, Recovery, Refusal, Side};
 use secrets::Folder;
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +29,11 @@ there is any such thing, or how much. It could be:
   - erasures, so that an erased stream can be read again, or runs again;
   - revocations, so that a revoked key or join token works again;
   - new keys, and orders to drain or remove an anchor.";
+
+const ONLY_ON_ONE_SIDE: &str = "\
+Those entries hold all that clients and operators did there since the ledgers parted: replies,
+erasures, new keys, revocations and the page's settings. An idle ledger adds entries too. To keep a
+copy, first stop one of those anchors and copy its --data.";
 
 const AFTER_RECOVERY: &str = "\
 Now undo what may have come back:
@@ -111,7 +116,7 @@ async fn found_anew(
     if !anchors.iter().any(|address| former.contains(address)) {
         former.clear();
     }
-    let found = |wait| operator::found_again(links, anchors, &former, wait);
+    let found = |wait| operator::found_again(links, anchors, &former, None, wait);
     let cluster = match found(wait.min(QUIET_WAIT)).await {
         Err(obstacle) if wait > QUIET_WAIT && !matches!(obstacle, Refusal::Founded(..)) => {
             eprintln!("Still waiting: {obstacle}");
@@ -134,13 +139,7 @@ pub(super) async fn recover(
 ) -> Result<()> {
     let plan = operator::plan_recovery(links, anchors).await?;
     println!("{}", describe(&plan));
-    if !yes {
-        print!("Type yes to resume: ");
-        io::stdout().flush()?;
-        let mut answer = String::new();
-        io::stdin().read_line(&mut answer)?;
-        ensure!(answer.trim() == "yes", "nothing was changed; answer yes, or pass --yes");
-    }
+    confirm("resume", yes)?;
     operator::recover(links, anchors, &plan, wait).await?;
     println!("The cluster is serving.\n{AFTER_RECOVERY}");
     Ok(())
@@ -155,9 +154,9 @@ fn describe(plan: &Recovery) -> String {
     lines.push(MAY_BE_LOST.into());
     if !missing.is_empty() {
         lines.push(format!(
-            "No answer from {}. Make sure that no client can still reach it: when it returns, it \
-             discards what the others lack, and rejoins by itself. If it has served since this \
-             order, or after another recovery, it keeps its disk and asks you to choose a side.",
+            "No answer from {}. Make sure that no client can still reach it. When it returns, it \
+             discards what the others lack, and rejoins by itself. But if the missing voters could \
+             form a quorum, they keep their disks until you run `draftmesh anchors choose`.",
             names(missing)
         ));
     }
@@ -165,4 +164,52 @@ fn describe(plan: &Recovery) -> String {
         lines.push("Until another anchor returns or joins, tokens will have no standby.".into());
     }
     lines.join("\n")
+}
+
+/// Says what only the other ledgers hold, asks unless `yes`, and has their anchors copy that of `keeper`.
+pub(super) async fn choose(
+    links: &Links,
+    anchors: &[Address],
+    keeper: AnchorId,
+    yes: bool,
+    wait: Duration,
+) -> Result<()> {
+    let choice = operator::plan_choice(links, anchors, keeper).await?;
+    println!("{}", describe_choice(&choice));
+    confirm("give that up", yes || choice.given_up.is_empty())?;
+    operator::choose(links, anchors, &choice, wait).await?;
+    println!("The cluster is serving.");
+    if !choice.given_up.is_empty() {
+        println!("{AFTER_RECOVERY}");
+    }
+    Ok(())
+}
+
+fn describe_choice(Choice { keeper, kept, given_up }: &Choice) -> String {
+    let mut lines = vec![format!("Ledger {kept}, which {keeper} holds, would be kept.")];
+    for Side { ledger, anchors, is_serving, shared, lost } in given_up {
+        let state = if *is_serving { "IS SERVING" } else { "does not serve" };
+        lines.push(format!(
+            "Ledger {ledger} on {} {state}, and would be deleted. The two have their first {shared} \
+             entries in common, and only this one has the {lost} that follow.",
+            names(anchors)
+        ));
+    }
+    let consequence = match given_up.is_empty() {
+        true => "No anchor that answers holds another ledger.",
+        false => ONLY_ON_ONE_SIDE,
+    };
+    lines.push(consequence.into());
+    lines.join("\n")
+}
+
+fn confirm(action: &str, is_confirmed: bool) -> Result<()> {
+    if !is_confirmed {
+        print!("Type yes to {action}: ");
+        io::stdout().flush()?;
+        let mut answer = String::new();
+        io::stdin().read_line(&mut answer)?;
+        ensure!(answer.trim() == "yes", "nothing was changed; answer yes, or pass --yes");
+    }
+    Ok(())
 }

@@ -1,8 +1,8 @@
 //! Works out, from the anchors' statuses and listings, which of them to believe and which to dial.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use protocol::cluster::{Awaited, LedgerId, Membership, MembershipId};
+use protocol::cluster::{LedgerId, Membership, MembershipId};
 use protocol::serving::Status;
 use protocol::{Address, AnchorId};
 
@@ -10,33 +10,29 @@ use super::{AnchorRouter, ConnectionId};
 
 impl AnchorRouter {
     pub(super) fn handle_status(&mut self, connection: ConnectionId, status: Status) {
-        let is_newest = |its: &LedgerId| self.ledger.is_none_or(|ours| its.supersedes(ours));
-        if let Some(newer) = status.ledger.filter(|its| status.serving && is_newest(its)) {
+        let next = status.ledger.filter(|_| self.should_move_to(&status, connection));
+        if let Some(next) = next {
             // A forced recovery may have brought back anchors that were removed.
             self.last_addresses.retain(|id, _| self.listed.contains_key(id));
-            self.ledger = Some(newer);
+            (self.cluster, self.ledger) = (Some(next.cluster), Some(next));
+            for connection in &mut self.connections {
+                let status = connection.disowned.take_if(|status| status.ledger == Some(next));
+                connection.status = status.or(connection.status.take());
+            }
         }
-        let is_news = |its: &Membership| {
+        let is_news = |its: &&Membership| {
             let is_later =
-                |known: MembershipId| known.ledger != its.id.ledger || known.precedes(its.id);
+                |known: &MembershipId| known.ledger != its.id.ledger || known.precedes(&its.id);
             !its.is_lone
                 && Some(its.id.ledger) == self.ledger
-                && self.membership.is_none_or(is_later)
+                && self.membership.as_ref().is_none_or(is_later)
         };
-        if let Some(later) = status.membership.filter(is_news) {
-            self.membership = Some(later.id);
+        if let Some(later) = status.membership.as_ref().filter(is_news) {
+            self.membership = Some(later.id.clone());
         }
         self.connections[connection.0].status = Some(status);
         self.connections[connection.0].disowned = None;
-        for (index, connection) in self.connections.iter_mut().enumerate() {
-            connection.disown_unless_of(self.ledger);
-            if let Some(latest) = self.membership {
-                connection.disown_if_outgrown(latest);
-                if self.unlisted.contains_key(&index) {
-                    connection.disown_if_earlier(latest);
-                }
-            }
-        }
+        self.disown_strangers();
         if let Some(status) = &self.connections[connection.0].status {
             if status.serving || self.model.borrow().is_none() {
                 self.model.send_replace(Some(status.model.clone()));
@@ -51,25 +47,63 @@ impl AnchorRouter {
         self.mark_removed();
         self.update_page();
         self.reroute();
-        self.follow_serving_side();
+        self.reconsider_disowned();
     }
 
-    /// If the ledger has split and this gateway's side says that it cannot serve, goes over to the
-    /// side that does, even though its generation is earlier.
-    fn follow_serving_side(&mut self) {
-        let (Some(Awaited::Choice(rivals)), Some(ours), 0) =
-            (self.awaited(), self.ledger, self.anchors_serving())
-        else {
-            return;
-        };
-        let disowned = self.connections.iter().filter_map(|it| it.disowned.as_ref());
-        let serving = disowned.filter(|it| it.serving && rivals.contains(&it.anchor));
-        let mut ledgers = serving.filter_map(|status| status.ledger).filter(|its| *its != ours);
-        let Some(other) = ledgers.find(|its| its.cluster == ours.cluster) else { return };
-        self.ledger = Some(other);
+    /// Whether to serve from the ledger of the anchor that says `status` from now on.
+    ///
+    /// A ledger that serves is left only for one that an operator has ordered to replace it. Any other is
+    /// left only once most of its anchors hold the new one, since it may just be electing a leader.
+    fn should_move_to(&self, status: &Status, from: ConnectionId) -> bool {
+        let is_of_cluster = |its: &LedgerId| self.cluster.is_none_or(|ours| ours == its.cluster);
+        let Some(its) = status.ledger.filter(is_of_cluster) else { return false };
+        let known = self.membership.as_ref();
+        if !status.serving || Some(its) == self.ledger || is_outgrown(status, known) {
+            return false;
+        }
+        let ours = self.ledger.or(known.map(|known| known.ledger));
+        if status.membership.as_ref().zip(ours).is_some_and(|(it, ours)| it.id.replaces(ours)) {
+            return true;
+        }
+        let others = self.connections.iter().enumerate().filter(|(index, _)| *index != from.0);
+        let is_served = others.clone().any(|(_, other)| other.serving().is_some());
+        let holders = others
+            .filter_map(|(_, other)| other.status.as_ref().or(other.disowned.as_ref()))
+            .chain([status]);
+        let holders =
+            BTreeSet::from_iter(holders.filter(|it| it.ledger == Some(its)).map(|it| it.anchor));
+        let moved = self.listed.keys().filter(|id| holders.contains(id)).count();
+        let has_grown = known.is_some_and(|known| Some(known.ledger) == self.ledger);
+        !is_served
+            && !known.is_some_and(|known| known.replaces(its))
+            && (!has_grown || 2 * moved > self.listed.len())
+    }
+
+    fn disown_strangers(&mut self) {
+        let known = self.membership.as_ref();
+        for (index, connection) in self.connections.iter_mut().enumerate() {
+            connection.disown_if("an anchor that serves another ledger", |status| {
+                let Some(its) = status.ledger else { return false };
+                // One that does not serve may be about to, or may say why none does.
+                self.cluster.is_some_and(|ours| ours != its.cluster)
+                    || (Some(its) != self.ledger
+                        && (status.serving || known.is_some_and(|it| it.replaces(its))))
+            });
+            let what = "an anchor that serves from before the cluster grew";
+            connection.disown_if(what, |status| is_outgrown(status, known));
+            connection.disown_if("a retired anchor that this server's folder lists", |status| {
+                let both = status.membership.as_ref().zip(known).filter(|_| status.serving);
+                self.unlisted.contains_key(&index)
+                    && both.is_some_and(|(its, it)| its.id.precedes(it))
+            });
+        }
+    }
+
+    /// An anchor says its status only when that changes, so one that was ignored is looked at again.
+    fn reconsider_disowned(&mut self) {
         for index in 0..self.connections.len() {
-            let is_that_side = |status: &mut Status| status.ledger == Some(other);
-            if let Some(status) = self.connections[index].disowned.take_if(is_that_side) {
+            let Some(status) = self.connections[index].disowned.clone() else { continue };
+            if self.should_move_to(&status, ConnectionId(index)) {
                 self.handle_status(ConnectionId(index), status);
             }
         }
@@ -135,4 +169,17 @@ impl AnchorRouter {
         let discovered = discovered.map(|(_, address)| address).chain(recorded).cloned().collect();
         self.discovered.send_if_modified(|old| std::mem::replace(old, discovered) != *old);
     }
+}
+
+/// Whether an anchor serves alone, from before the membership that is `known`. It is then a pilot that was
+/// restored from an old image, and its list of anchors would shut out the others. A pilot's ledger has a
+/// new id after every start, but its entries keep their numbers.
+fn is_outgrown(status: &Status, known: Option<&MembershipId>) -> bool {
+    let both = status.membership.as_ref().zip(known).filter(|_| status.serving);
+    both.is_some_and(|(Membership { id: its, is_lone }, known)| {
+        *is_lone
+            && its.ledger.cluster == known.ledger.cluster
+            && (its.term, its.index) < (known.term, known.index)
+            && !its.replaces(known.ledger)
+    })
 }

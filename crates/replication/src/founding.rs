@@ -1,0 +1,18 @@
+//! How a ledger begins, and what a replica does when it meets another ledger of its cluster.
+//!
+//! Every ledger begins in the same way. One replica, the *source*, founds a new id from its own log,
+//! which may be empty, may be the most advanced that has survived, or may be of an earlier disk format:
+//!
+//! 1. The source asks each *survivor* for a durable *pledge* to vote in no other ledger.
+//! 2. With all the pledges, it writes the new id and the first members after its log, in one commit.
+//! 3. The others set their logs aside and copy the new ledger. They delete the old files once the new
+//!    ledger has committed.
+//!
+//! A founding that stops before the second step has changed no log, and its pledges lapse when the
+//! source says so. `plan` works out a founding, `orders` carries it out, and `meeting` says which ledger
+//! a replica follows.
+
+pub(crate) mod meeting;
+pub(crate) mod orders;
+pub(crate) mod plan;
+pub(crate) mod rivals;

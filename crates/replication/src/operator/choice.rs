@@ -1,0 +1,123 @@
+//! The operator's choice between ledgers of one cluster, of which none gives way to another.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use link::Links;
+use openraft::LogIdOptionExt;
+use protocol::cluster::LedgerId;
+use protocol::{Address, AnchorId};
+use tokio::time::{Instant, sleep};
+
+use super::inquiry::{Answer, BETWEEN_ATTEMPTS, Refusal, ask_everyone, require};
+use crate::ancestry::LogSummary;
+use crate::rpc::messages::Order;
+
+/// What keeping one anchor's ledger would do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Choice {
+    /// The anchor whose ledger is kept.
+    pub keeper: AnchorId,
+    /// That ledger.
+    pub kept: LedgerId,
+    /// The other ledgers that anchors which answer hold.
+    pub given_up: Vec<Side>,
+}
+
+/// A ledger that would be given up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Side {
+    /// Which it is.
+    pub ledger: LedgerId,
+    /// The anchors that hold it.
+    pub anchors: Vec<AnchorId>,
+    /// Whether it serves.
+    pub is_serving: bool,
+    /// How many entries it has in common with the ledger that is kept.
+    pub shared: u64,
+    /// How many later entries only it holds.
+    pub lost: u64,
+}
+
+/// Works out what keeping the ledger of `keeper` would do, from the anchors that answer. Changes nothing.
+pub async fn plan_choice(
+    links: &Links,
+    addresses: &[Address],
+    keeper: AnchorId,
+) -> Result<Choice, Refusal> {
+    let mut answers = ask_everyone(links, addresses).await?;
+    let (kept, log) =
+        whole_log_of(keeper, &answers).map(|(id, it)| (id, it.report.summary.clone()))?;
+    answers.sort_by_key(|answer| std::cmp::Reverse(answer.report.held().last));
+    let mut given_up = Vec::<Side>::new();
+    for Answer { report, .. } in &answers {
+        let held = report.held();
+        let is_other = |its: &LedgerId| its.cluster == kept.cluster && *its != kept;
+        let Some(ledger) = held.ledger().filter(is_other) else { continue };
+        if given_up.iter().all(|side| side.ledger != ledger) {
+            let shared = shared_entries(held, &log);
+            let lost = held.last.next_index() - shared;
+            given_up.push(Side { ledger, anchors: Vec::new(), is_serving: false, shared, lost });
+        }
+        for side in given_up.iter_mut().filter(|side| side.ledger == ledger) {
+            side.anchors.push(report.id);
+            side.anchors.sort();
+            side.is_serving |= report.serving;
+        }
+    }
+    Ok(Choice { keeper, kept, given_up })
+}
+
+/// The length of the shorter log where the two leave their latest common ledger.
+fn shared_entries(one: &LogSummary, other: &LogSummary) -> u64 {
+    let Some(ancestry) = &one.ancestry else { return 0 };
+    let ledgers = ancestry.generations().map(|generation| LedgerId { generation, ..ancestry.id });
+    let ends = ledgers.map(|it| one.end_in(it).next_index().min(other.end_in(it).next_index()));
+    ends.max().unwrap_or(0).min(one.last.next_index())
+}
+
+fn whole_log_of(keeper: AnchorId, answers: &[Answer]) -> Result<(LedgerId, &Answer), Refusal> {
+    let answer = answers.iter().find(|answer| answer.report.id == keeper);
+    let answer = answer.ok_or(Refusal::Missing(vec![keeper]))?;
+    let ledger = answer.report.summary.ledger().filter(|_| answer.report.summary.is_whole());
+    Ok((ledger.ok_or(Refusal::NothingToKeep(keeper))?, answer))
+}
+
+/// Carries out a choice, and returns once the ledger that is kept serves, and the anchors of the others
+/// have copied it. After `wait`, fails with the last reason why that is not so.
+pub async fn choose(
+    links: &Links,
+    addresses: &[Address],
+    agreed: &Choice,
+    wait: Duration,
+) -> Result<(), Refusal> {
+    let started = Instant::now();
+    loop {
+        match try_to_choose(links, addresses, agreed).await {
+            Err(_) if started.elapsed() < wait => sleep(BETWEEN_ATTEMPTS).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+async fn try_to_choose(
+    links: &Links,
+    addresses: &[Address],
+    agreed: &Choice,
+) -> Result<(), Refusal> {
+    let answers = ask_everyone(links, addresses).await?;
+    let (kept, keeper) = whole_log_of(agreed.keeper, &answers)?;
+    let order = || Order::Choose(kept, keeper.report.address().clone());
+    let losers = || agreed.given_up.iter().flat_map(|side| side.anchors.iter().copied());
+    let has_lost = |it: &&Answer| losers().any(|id| id == it.report.id);
+    let is_kept = |it: &&Answer| it.report.held().ledger() == Some(kept);
+    let uninformed = answers.iter().filter(has_lost).filter(|it| {
+        !is_kept(it) && it.report.summary.ledger() != Some(kept) && it.report.chosen != Some(kept)
+    });
+    // A replica that has met a rival may have stopped for good, and must be told that it may go on.
+    let stopped = answers.iter().filter(is_kept).filter(|it| it.report.awaits_choice);
+    join_all(uninformed.chain(stopped).map(|answer| answer.order(links, order()))).await;
+    require(losers(), &answers)?;
+    let have_copied = answers.iter().filter(has_lost).all(|answer| is_kept(&answer));
+    (have_copied && keeper.report.serving).then_some(()).ok_or(Refusal::NotServing)
+}

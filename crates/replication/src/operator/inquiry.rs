@@ -1,0 +1,104 @@
+//! How an operator's command hears from the anchors and gives them orders, and why it may refuse.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use link::Links;
+use protocol::cluster::names;
+use protocol::{Address, AnchorId, ClusterId};
+
+use crate::rpc::channel::{call_once, introduce};
+use crate::rpc::messages::{Order, Report, Request};
+
+pub(super) const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(25);
+
+/// Why an order was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// No anchor answered.
+    #[error("no answer from {0}: {1}")]
+    NoAnswer(Address, String),
+    /// Some of the anchors that are needed did not answer.
+    #[error("no answer from {}; start it, or check its address", names(.0))]
+    Missing(Vec<AnchorId>),
+    /// One anchor would have no standby.
+    #[error("a cluster needs at least two anchors; give the addresses of three")]
+    TooFew,
+    /// The anchor already has a `cluster-id` file, so its cluster has been founded.
+    #[error(
+        "{0} belongs to cluster {1}, which has been founded already; to start afresh, delete \
+         cluster-id from every secrets folder and restart every node"
+    )]
+    Founded(AnchorId, ClusterId),
+    /// No anchor that answers has a ledger to recover from.
+    #[error("no anchor that answers has a ledger; to start afresh, run `draftmesh anchors found`")]
+    NoLedger,
+    /// An anchor is serving, so no recovery is needed.
+    #[error("{0} is serving, so the cluster has a quorum; use `draftmesh anchors remove` instead")]
+    Serving(AnchorId),
+    /// The anchors that answer have gone on apart, so a recovery would give up one side's commits.
+    #[error(
+        "the ledger has split: {} and {} may each have committed what the other lacks; run \
+         `draftmesh anchors choose` with the number of an anchor whose ledger you want to keep",
+        names(.0), names(.1)
+    )]
+    Split(Vec<AnchorId>, Vec<AnchorId>),
+    /// The anchor whose ledger is to be kept has none, or only part of one.
+    #[error("{0} has no whole ledger to keep; name another anchor")]
+    NothingToKeep(AnchorId),
+    /// The anchors have a ledger, and none serves yet.
+    #[error("the anchors have a ledger and do not serve yet; `draftmesh status` says why")]
+    NotServing,
+}
+
+pub(super) struct Answer {
+    pub(super) address: Address,
+    pub(super) report: Report,
+}
+
+impl Answer {
+    /// Gives this anchor an order. The caller learns the outcome from the next reports.
+    pub(super) async fn order(&self, links: &Links, order: Order) {
+        let request = Request::Order(self.report.boot_id, Box::new(order));
+        _ = call_once(links, &self.address, request).await;
+    }
+}
+
+/// Asks for a report at `addresses`, and then from every anchor that an answer names. Returns one
+/// answer for each anchor.
+pub(super) async fn ask_everyone(
+    links: &Links,
+    addresses: &[Address],
+) -> Result<Vec<Answer>, Refusal> {
+    let (mut answers, mut asked) = (Vec::<Answer>::new(), BTreeSet::new());
+    let mut silence = Refusal::TooFew;
+    let mut next = addresses.to_vec();
+    while !next.is_empty() {
+        asked.extend(next.iter().cloned());
+        let reports = join_all(next.iter().map(|address| introduce(links, address))).await;
+        for (address, report) in next.into_iter().zip(reports) {
+            match report {
+                Ok(report) if answers.iter().any(|it| it.report.id == report.id) => {}
+                Ok(report) => answers.push(Answer { address, report }),
+                Err(error) => silence = Refusal::NoAnswer(address, error.to_string()),
+            }
+        }
+        let named = answers.iter().flat_map(|Answer { report, .. }| {
+            let members = report.held().members.nodes().map(|(id, it)| (id, &it.address));
+            members.chain(&report.anchors)
+        });
+        let unheard = named.filter(|(id, _)| answers.iter().all(|it| it.report.id != **id));
+        let unheard = BTreeSet::from_iter(unheard.map(|(_, address)| address.clone()));
+        next = unheard.difference(&asked).cloned().collect();
+    }
+    if answers.is_empty() { Err(silence) } else { Ok(answers) }
+}
+
+pub(super) fn require(
+    needed: impl Iterator<Item = AnchorId>,
+    answers: &[Answer],
+) -> Result<(), Refusal> {
+    let missing = Vec::from_iter(needed.filter(|id| answers.iter().all(|it| it.report.id != *id)));
+    if missing.is_empty() { Ok(()) } else { Err(Refusal::Missing(missing)) }
+}

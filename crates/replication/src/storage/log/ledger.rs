@@ -1,0 +1,135 @@
+//! Which ledger the log belongs to. That changes only while Raft is not running.
+
+use std::io;
+use std::sync::Arc;
+
+use protocol::Address;
+use protocol::cluster::LedgerId;
+
+use super::{Log, Memory};
+use crate::ancestry::Ancestry;
+use crate::lock;
+use crate::raft::Entry;
+use crate::storage::disk::{Disk, on_disk};
+use crate::storage::former;
+use crate::storage::inheritance::Inherited;
+use crate::storage::log_file::{Header, LogFile};
+use crate::storage::snapshot_file::SnapshotFile;
+
+impl Memory {
+    fn set_ancestry(&mut self, ancestry: Ancestry) {
+        self.unwritten.header |= self.header.ancestry.as_ref() != Some(&ancestry);
+        self.header.ancestry = Some(ancestry);
+    }
+}
+
+impl Log {
+    /// The ledger that this replica follows, even if its log is still empty.
+    pub(crate) fn ledger(&self) -> Option<LedgerId> {
+        lock(&self.0.memory).header.ancestry.as_ref().map(|ancestry| ancestry.id)
+    }
+
+    /// The generations of the ledgers that an operator has replaced by this one, or has had this replica
+    /// give up for it.
+    pub(crate) fn replaced(&self) -> Vec<u64> {
+        let Header { ancestry, given_up, .. } = &lock(&self.0.memory).header;
+        ancestry.iter().flat_map(Ancestry::replaced).chain(given_up.iter().copied()).collect()
+    }
+
+    pub(crate) fn set_ancestry(&self, ancestry: Ancestry) {
+        self.change(|memory| memory.set_ancestry(ancestry));
+    }
+
+    /// Makes this the log of a new ledger, with `entries` at its end. Both become durable together.
+    pub(crate) async fn begin(
+        &self,
+        disk: &Arc<dyn Disk>,
+        ancestry: Ancestry,
+        entries: Vec<Entry>,
+    ) -> io::Result<()> {
+        let begin = |memory: &mut Memory| {
+            let header = &mut memory.header;
+            (header.ballot, header.chosen) = (Some(ancestry.start.leader_id), None);
+            memory.inherited = None;
+            memory.set_ancestry(ancestry);
+            entries.into_iter().for_each(|entry| memory.push(entry));
+        };
+        let (inherited, snapshot) = {
+            let memory = lock(&self.0.memory);
+            (memory.inherited.clone(), memory.header.snapshot.clone())
+        };
+        let Some((Inherited { state, files }, snapshot)) = inherited.zip(snapshot) else {
+            self.change(begin);
+            return Ok(());
+        };
+        let fresh = on_disk(disk, move |disk| {
+            former::set_aside(disk, &files)?;
+            SnapshotFile::write(disk, snapshot.meta, Box::new(move |sink| sink.write_all(&state)))?;
+            LogFile::create(disk)
+        });
+        self.switch_file(fresh.await?, begin).await.map(drop)
+    }
+
+    /// Sets this log's files aside, and goes on with an empty log of the ledger `next`.
+    pub(crate) async fn set_aside(&self, disk: &Arc<dyn Disk>, next: Ancestry) -> io::Result<()> {
+        let inherited = lock(&self.0.memory).inherited.clone();
+        let fresh = on_disk(disk, move |disk| {
+            let files = inherited.map_or_else(|| former::present_files(disk), |it| Ok(it.files))?;
+            former::set_aside(disk, &files)?;
+            LogFile::create(disk)
+        });
+        let empty = |memory: &mut Memory| {
+            let Header { ancestry, lead, chosen, ballot, joining_since, .. } =
+                std::mem::take(&mut memory.header);
+            let mut header = Header { lead, chosen, ballot, ..Header::default() };
+            if chosen.is_some() {
+                let held = ancestry.iter().flat_map(Ancestry::generations);
+                let is_kept = |generation| generation == next.id.generation;
+                header.given_up = held.filter(|generation| !is_kept(*generation)).collect();
+            } else {
+                // No operator has emptied this log, so any removal of its anchor still holds.
+                header.joining_since = joining_since.or(Some(0));
+            }
+            (memory.header, memory.purged, memory.inherited) = (header, None, None);
+            memory.entries.clear();
+            memory.set_ancestry(next);
+        };
+        self.switch_file(fresh.await?, empty).await.map(drop)
+    }
+
+    /// Deletes the files that were set aside, once all that this log holds is durable.
+    pub(crate) async fn delete_former(&self, disk: &Arc<dyn Disk>) -> io::Result<()> {
+        if on_disk(disk, former::exists).await? {
+            self.flush().await;
+            on_disk(disk, former::delete).await?;
+        }
+        Ok(())
+    }
+
+    /// Where a ledger was found that is ahead of this log, unless this log has caught up since.
+    pub(crate) fn lead(&self) -> Option<Address> {
+        lock(&self.0.memory).header.lead.clone()
+    }
+
+    pub(crate) fn set_lead(&self, lead: Address) {
+        self.change(|memory| {
+            memory.header.lead = Some(lead);
+            memory.unwritten.header = true;
+        });
+    }
+
+    /// The ledger that an operator has told this replica to copy in place of its own.
+    pub(crate) fn chosen(&self) -> Option<LedgerId> {
+        lock(&self.0.memory).header.chosen
+    }
+
+    /// Returns once it is durable that the operator has chosen `ledger`, which is held at `address`.
+    pub(crate) async fn choose(&self, ledger: LedgerId, address: Address) {
+        let other = (self.summary().ledger() != Some(ledger)).then_some((ledger, address));
+        self.change(|memory| {
+            (memory.header.chosen, memory.header.lead) = other.unzip();
+            memory.unwritten.header = true;
+        });
+        self.flush().await;
+    }
+}

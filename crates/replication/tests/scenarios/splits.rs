@@ -1,0 +1,113 @@
+//! A recovery that leaves out a quorum, which keeps its ledger until the operator chooses.
+
+use std::time::Duration;
+
+use protocol::cluster::Awaited;
+
+use crate::branches::{force_recovery, keep};
+use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+use crate::recovery::{choose, id};
+
+#[test]
+fn what_a_quorum_that_was_left_out_commits_before_or_after_the_order_is_kept() {
+    let mut cluster = Cluster::serving(3, 10);
+    cluster.allow_splits();
+    cluster.isolate(0);
+    keep(&mut cluster, 1, "before the order");
+    cluster.hide_from_operators(&[1, 2]);
+    force_recovery(&mut cluster);
+    keep(&mut cluster, 1, "after the order");
+    cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    cluster.heal();
+    cluster.run(3 * COMPACT_EVERY);
+    assert!((1..3).all(|it| cluster.stored(it).kept == ["before the order", "after the order"]));
+    assert_eq!(cluster.awaited(1), Some(Awaited::Choice(vec![id(0)])));
+    cluster.take_restarts();
+}
+
+/// Anchor 2 is recovered alone after it has been away for `away`. The other two are a quorum, so they
+/// keep their disks when they return.
+fn return_as_a_quorum(away: Duration, trust_disk: bool) -> Cluster {
+    let mut cluster = Cluster::new(3, 11);
+    cluster.anchors().for_each(|it| cluster.configure(it, |it| it.trust_disk = trust_disk));
+    cluster.recovers();
+    cluster.allow_splits();
+    cluster.kill(2);
+    keep(&mut cluster, 0, "before the order");
+    cluster.run(away);
+    (0..2).for_each(|anchor| cluster.kill(anchor));
+    cluster.start(2);
+    force_recovery(&mut cluster);
+    cluster.take_restarts();
+    (0..2).for_each(|anchor| cluster.start(anchor));
+    cluster
+}
+
+fn only_the_recovered_anchor_serves(cluster: &Cluster) -> bool {
+    cluster.status(2).serving && (0..2).all(|anchor| cluster.status(anchor).leader.is_none())
+}
+
+/// After 13 s away it is a learner, and after 1 s it is still a voter.
+#[test]
+fn voters_that_return_do_not_serve_beside_a_recovered_learner() {
+    for (away, trust_disk) in [(13_000, false), (13_000, true), (1_000, false), (1_000, true)] {
+        let mut cluster = return_as_a_quorum(ms(away), trust_disk);
+        cluster.always(ms(12_000), only_the_recovered_anchor_serves);
+        cluster.isolate(2);
+        cluster.always(ms(3_000), only_the_recovered_anchor_serves);
+        cluster.heal();
+        cluster.always(ms(3_000), only_the_recovered_anchor_serves);
+        assert_eq!(cluster.awaited(0), Some(Awaited::Choice(vec![id(2)])));
+        assert_eq!(cluster.stored(0).kept, ["before the order"]);
+    }
+}
+
+#[test]
+fn voters_that_wait_beside_a_recovered_learner_serve_once_the_operator_has_chosen_either_side() {
+    for (keeper, others, kept) in
+        [(2, vec![id(0), id(1)], vec![]), (0, vec![id(2)], vec!["before the order"])]
+    {
+        let mut cluster = return_as_a_quorum(ms(13_000), false);
+        cluster.run(ms(2_000));
+        let [side] = &choose(&mut cluster, keeper).given_up[..] else { panic!("one side loses") };
+        assert_eq!((&side.anchors, side.is_serving), (&others, keeper == 0));
+        assert!(side.shared > 0 && side.lost > 0);
+        cluster.commits_through(&[0, 1, 2]);
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == kept));
+        let is_on_a_disk =
+            |it: &Cluster| it.anchors().any(|any| it.disk(any).contains(b"before the order"));
+        cluster.until(|cluster| is_on_a_disk(cluster) == (keeper == 0));
+        assert!(cluster.take_restarts().iter().all(|(anchor, _)| others.contains(&id(*anchor))));
+    }
+}
+
+#[test]
+fn voters_that_start_together_with_a_recovered_side_leave_it_to_serve() {
+    let mut cluster = Cluster::new(5, 13);
+    cluster.recovers();
+    cluster.allow_splits();
+    (3..5).for_each(|anchor| cluster.kill(anchor));
+    keep(&mut cluster, 0, "before the order");
+    (0..3).for_each(|anchor| cluster.kill(anchor));
+    (3..5).for_each(|anchor| cluster.start(anchor));
+    force_recovery(&mut cluster);
+    (3..5).for_each(|anchor| cluster.kill(anchor));
+    cluster.anchors().for_each(|anchor| cluster.start(anchor));
+    cluster.always(ms(12_000), |it| (0..3).all(|anchor| !it.status(anchor).serving));
+    cluster.commits_through(&[3, 4]);
+}
+
+#[test]
+fn a_voter_that_restarts_rejoins_a_side_that_still_serves_beside_a_recovered_one() {
+    let mut cluster = Cluster::serving(5, 12);
+    cluster.allow_splits();
+    cluster.isolate(0);
+    cluster.hide_from_operators(&[1, 2, 3, 4]);
+    force_recovery(&mut cluster);
+    cluster.run(ms(12_000));
+    cluster.heal();
+    cluster.restart_after(1, |_| {});
+    cluster.commits_through(&[0, 1, 2]);
+    assert_ne!(cluster.ledger(1), cluster.ledger(0));
+    cluster.take_restarts();
+}
