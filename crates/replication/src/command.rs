@@ -11,7 +11,6 @@ use protocol::integrity::verify;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::Error;
-use crate::raft::LogId;
 
 /// It prints as its length, since logs must hold no text.
 #[derive(Clone)]
@@ -26,9 +25,9 @@ impl Command {
         Self { checksum: checksum(&bytes), bytes }
     }
 
-    /// Its bytes, unless they have gone bad. `entry` is where it was logged.
-    pub(crate) fn verified(&self, entry: LogId) -> Result<&[u8], Error> {
-        if self.is_intact() { Ok(&self.bytes) } else { Err(Error::Damaged { index: entry.index }) }
+    /// Its bytes, unless they have gone bad. `index` is where it was logged.
+    pub(crate) fn verified(&self, index: u64) -> Result<&[u8], Error> {
+        if self.is_intact() { Ok(&self.bytes) } else { Err(Error::Damaged { index }) }
     }
 
     fn is_intact(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The errors that stop a replica.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use protocol::{Address, AnchorId};
 use tokio::sync::watch;
@@ -52,18 +53,26 @@ pub enum Error {
         /// The format of this release.
         expected: u32,
     },
-    /// The ledger was founded by a release whose commands mean something else.
+    /// This release cannot run the version that is in force in the ledger.
     #[error(
-        "the ledger is of version {found} and this release runs version {expected}; \
-         run the release that the other anchors run, or start the whole cluster afresh"
+        "the ledger runs version {found}, and this release runs only versions {} to {}; \
+         run the release that the other anchors run, or one that has version {found}",
+        supported.start(),
+        supported.end()
     )]
     OtherVersion {
         /// The ledger's version.
         found: u32,
         /// This release's.
-        expected: u32,
+        supported: RangeInclusive<u32>,
     },
-    /// This replica's state differs from the others'. Its disk has been emptied.
+    /// A lone replica's disk is corrupt. It is left as it is, since no other has what it holds.
+    #[error(
+        "the ledger on the disk is corrupt ({0}), and no other anchor has a copy; restore --data \
+         from a backup, or move it elsewhere to begin an empty ledger"
+    )]
+    Corrupt(String),
+    /// This replica's state differs from the others'. Its files have been put in quarantine.
     #[error(
         "this anchor's copy of the ledger differed from the other anchors' at entry {index}, so it \
          takes theirs; if this recurs, check its memory and its release"

@@ -69,7 +69,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.stalled.store(stalled, Ordering::Relaxed);
         let term = metrics.current_term;
         let awaited = match leader {
-            _ if node.is_disputed() => Awaited::Agreement,
+            _ if node.applier.checkpoints.is_in_doubt() => Awaited::Agreement,
             None if !node.rivals.borrow().is_empty() => {
                 Awaited::Choice(node.rivals.borrow().clone())
             }
@@ -84,7 +84,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.change_status(|old| Status {
             leader,
             term,
-            serving: old.serving && unbroken && current && !node.is_disputed(),
+            serving: old.serving && unbroken && current && !node.applier.checkpoints.is_in_doubt(),
         });
         let serving = node.status.borrow().serving;
         node.set_awaited((!serving).then_some(awaited));
@@ -170,7 +170,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
         }
         if asked.elapsed() > MAX_STALENESS
             || !may_vote
-            || node.is_disputed()
+            || node.applier.checkpoints.is_in_doubt()
             || is_needed_as_voter(node)
         {
             sleep(TICK).await;

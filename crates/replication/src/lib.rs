@@ -11,12 +11,14 @@
 //! - `membership` says who votes, and when a restarted replica may vote again.
 //! - `lineage` says which of two logs gives way, when a forced recovery has parted them.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
-//! - `divergence` checks that the machines are in the same state, and `history` lets a follower
-//!   that needs a snapshot compute its own.
+//! - `divergence` compares the machines' states at `checkpoints`. Only a state that it has confirmed
+//!   becomes a snapshot.
+//! - `versions` lets two releases run one ledger while they are swapped.
 //! - [`operator`] founds a cluster, and forces one to resume.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
 mod applier;
+mod checkpoints;
 mod clock;
 mod command;
 mod compaction;
@@ -24,7 +26,6 @@ mod divergence;
 mod elections;
 mod error;
 mod health;
-mod history;
 mod lifecycle;
 mod lineage;
 mod machine;
@@ -40,6 +41,8 @@ mod settings;
 mod status;
 mod storage;
 mod uptime;
+mod verdict;
+mod versions;
 
 pub use error::{Error, Unavailable};
 pub use machine::{Machine, Portable};
@@ -56,6 +59,9 @@ pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
 pub use uptime::within_uptime;
+
+/// The format of the files that a replica writes.
+pub const DISK_FORMAT: u32 = storage::FORMAT;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a panic elsewhere has broken this replica")

@@ -9,16 +9,14 @@ use link::Links;
 use openraft::async_runtime::WatchReceiver;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
 use crate::clock::Clock;
 use crate::compaction::compact;
-use crate::divergence::PendingCopy;
 use crate::error::FatalError;
-use crate::history::History;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
 use crate::membership::{branches, controller, rejoin, silence, skew};
@@ -27,9 +25,11 @@ use crate::node::Node;
 use crate::preview::Stored;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
-use crate::storage::history_file::HistoryFiles;
-use crate::storage::{self, Recovered, StoredSnapshot, Writer};
-use crate::{Disk, Error, Settings, Status, divergence, elections, health, lock, operator};
+use crate::storage::disk::on_disk;
+use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine};
+use crate::{
+    Disk, Error, Settings, Status, divergence, elections, health, lock, operator, versions,
+};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 
@@ -44,18 +44,20 @@ pub(crate) async fn start(
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
     let clock = Clock::new(settings.started, settings.system_clock);
-    let Recovered { log, writer, snapshots, data } = storage::recover(disk.clone(), clock).await?;
+    let Recovered { log, writer, snapshots, data } =
+        storage::recover(disk.clone(), clock, settings.is_lone()).await?;
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
     let has_aside = storage::has_aside(&disk).await?;
-    let (machine_version, is_from_client) = (machine.version(), machine.client_test());
-    let stored = Stored::new(&log, data.as_ref().map(|it| it.data.clone()), machine_version);
-    let history = History::new(settings.max_history_bytes, settings.compact_every);
-    let history_files = snapshots.history_files.clone();
-    let applier = Applier::new(machine, history, snapshots, io_mode, fatal.clone());
+    let (machine_versions, is_from_client) = (machine.versions(), machine.client_test());
+    let first = data.as_ref().map(|it| it.meta.last_membership.clone());
+    for members in first.into_iter().chain([log.summary().members]) {
+        versions::check(&machine_versions, members.membership())?;
+    }
+    let stored = Some(Stored::new(&log, data.as_ref()));
+    let applier = Applier::new(machine, log.clone(), snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
-    let (copies, pending) = mpsc::unbounded_channel();
     let connections = Connections {
         settings: settings.clone(),
         links,
@@ -64,8 +66,6 @@ pub(crate) async fn start(
         io_mode,
         stop: stop.clone(),
         members: members.subscribe(),
-        copies,
-        needs_checkpoint: Arc::default(),
         known: Arc::default(),
         muted_until: Arc::default(),
     };
@@ -75,7 +75,7 @@ pub(crate) async fn start(
         log,
         stored: Mutex::new(stored),
         connections,
-        machine_version,
+        machine_versions,
         is_from_client,
         callers: Default::default(),
         hearing: Default::default(),
@@ -83,7 +83,6 @@ pub(crate) async fn start(
         is_enlisted: false.into(),
         confirmed: Default::default(),
         stalled: Default::default(),
-        has_agreed: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),
         has_aside: has_aside.into(),
@@ -91,7 +90,6 @@ pub(crate) async fn start(
         rivals: Default::default(),
         other_models: Default::default(),
         crashed: Default::default(),
-        checkpoint: Default::default(),
         failure: FatalError::default(),
         raft: OnceLock::new(),
         floor: Floor::default(),
@@ -104,32 +102,21 @@ pub(crate) async fn start(
         stop,
         applier,
     });
-    tokio::spawn(Runtime::scope(
-        node.settings.seed,
-        run(node.clone(), disk, writer, data, history_files, pending),
-    ));
+    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), disk, writer, data)));
     Ok(node)
 }
 
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(
-    node: Arc<Node>,
-    disk: Arc<dyn Disk>,
-    writer: Writer,
-    data: Option<StoredSnapshot>,
-    history_files: HistoryFiles,
-    copies: mpsc::UnboundedReceiver<PendingCopy>,
-) {
-    let agreed = || node.applier.agreed_index();
+async fn run(node: Arc<Node>, disk: Arc<dyn Disk>, writer: Writer, data: Option<StoredSnapshot>) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
         error = writer.run(node.settings.trust_disk, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
-        Err(error) = take_part(&node, data, copies) => Some(error),
+        Err(error) = take_part(&node, data) => Some(error),
         Err(error) = branches::watch_aside(&node, &disk) => Some(error),
         Err(error) = branches::watch_given_up(&node) => Some(error),
-        Err(error) = history_files.tend(&disk, node.settings.compact_every, agreed) => Some(error),
+        Err(error) = end_quarantine(&node) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
     };
@@ -145,23 +132,15 @@ async fn run(
     }
 }
 
-async fn take_part(
-    node: &Node,
-    data: Option<StoredSnapshot>,
-    copies: mpsc::UnboundedReceiver<PendingCopy>,
-) -> Result<Infallible, Error> {
-    node.has_agreed.store(node.log.last().is_none(), Ordering::Relaxed);
+async fn take_part(node: &Node, data: Option<StoredSnapshot>) -> Result<Infallible, Error> {
     rejoin::prepare(node).await?;
     *lock(&node.stored) = None;
     branches::listen_if_lone(node).await?;
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
     // disk from another cluster, nor that of a log which has been cleared.
-    match data {
-        Some(stored) if node.log.last().is_some() => node.applier.resume(stored).await?,
-        // A lone voter agrees with no one, so its history would only grow.
-        None if node.log.summary().members.voter_ids().count() > 1 => node.applier.begin_history(),
-        _ => {}
+    if let Some(stored) = data.filter(|_| node.log.last().is_some()) {
+        node.applier.restore(stored).await?;
     }
     let (connections, log, applier) =
         (node.connections.clone(), node.log.clone(), node.applier.clone());
@@ -183,8 +162,7 @@ async fn take_part(
         overtaken = branches::watch_callers(node) => Err(overtaken),
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
-        damaged = divergence::check_copies(node, raft, copies) => Err(damaged),
-        never = divergence::log_checkpoints(node, raft) => Ok(never),
+        never = versions::raise::run(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
         never = silence::listen(node, raft) => Ok(never),
@@ -193,6 +171,14 @@ async fn take_part(
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }
+}
+
+/// Deletes the files in quarantine once this replica has caught up from the others.
+async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
+    let has_others = || node.members.borrow().voter_ids().count() > 1;
+    _ = node.status.subscribe().wait_for(|status| status.serving && has_others()).await;
+    on_disk(&node.disk, quarantine::delete).await?;
+    std::future::pending().await
 }
 
 /// Logs what the replica is waiting for, if the wait lasts longer than an election, and repeats

@@ -69,8 +69,6 @@ pub(crate) struct Lineage {
     pub(crate) forks: Vec<Fork>,
     /// How many of the forks are known to be completed.
     pub(crate) completed: usize,
-    /// See [`Machine::VERSION`](crate::Machine::VERSION).
-    pub(crate) version: u32,
 }
 
 impl Lineage {
@@ -247,7 +245,6 @@ mod tests {
             used_in: vec![],
             forks: vec![],
             completed: 0,
-            version: 0,
         };
         let (lineage, last, taken) = (Some(lineage), Some(entry(1, length - 1)), NOON + MINUTE);
         LogSummary { lineage, last, commands_until, taken, ..LogSummary::default() }

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::io::{self, BufWriter, Write};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,7 +10,8 @@ use protocol::{AnchorId, Malformed, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::rpc::messages::Digest;
+/// The digest of a machine's encoded state.
+pub(crate) type Digest = [u8; 32];
 
 /// A snapshot goes to a disk or a link in pieces of this size.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
@@ -21,19 +23,25 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Portable for T {}
 
 /// A deterministic state machine. Every replica applies the same commands in the same order.
 pub trait Machine: Send + 'static {
-    /// Raised whenever the meaning of a command or a snapshot changes. A ledger keeps the version
-    /// that it was founded with, and a replica that runs another version refuses to join it.
+    /// The newest version that this release can run. It is raised whenever a command or a snapshot
+    /// changes. A new ledger begins at it, and an older one moves to it once every member can.
     const VERSION: u32 = 0;
+    /// The oldest version that this release can still run, exactly as earlier releases did.
+    const OLDEST_VERSION: u32 = Self::VERSION;
 
     /// A change to the state.
     type Command: Portable + Clone;
     /// What a command's proposer is told.
     type Outcome: Portable;
     /// The whole state at one moment. Equal states must encode to equal bytes on every replica.
-    type Snapshot: Portable;
+    type Snapshot: Portable + Clone;
 
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+
+    /// Says under which version the commands that follow are to be applied. It may be repeated, so
+    /// it must leave the state as it is.
+    fn set_version(&mut self, _version: u32) {}
 
     /// Whether someone is told that this command has been saved, and nothing would repeat it. A lone
     /// replica that turns out to be an old copy keeps a log with such a command for the operator.
@@ -60,48 +68,76 @@ pub trait Machine: Send + 'static {
     /// Replaces the whole state with a later one.
     fn restore(&mut self, snapshot: Self::Snapshot);
 
+    /// Encodes a state as every release does that runs `version`, so that their digests are equal.
+    fn write_snapshot(
+        snapshot: &Self::Snapshot,
+        _version: u32,
+        sink: impl Write,
+    ) -> io::Result<()> {
+        postcard::to_io(snapshot, sink).map(drop).map_err(io::Error::other)
+    }
+
+    /// Decodes what [`write_snapshot`](Self::write_snapshot) wrote under `version`.
+    fn read_snapshot(bytes: &[u8], _version: u32) -> Result<Self::Snapshot, Malformed> {
+        decode(bytes)
+    }
+
     /// A machine in the first state, which shares nothing with this one and has no effect outside
-    /// itself. The disk is replayed into it, to check this one's state.
+    /// itself. A lone replica replays its log into it, to check this one's state.
     fn twin(&self) -> impl Machine<Command = Self::Command, Snapshot = Self::Snapshot>;
 }
 
-/// Writes out a snapshot that was taken earlier, so that its bytes are never all in memory.
-pub(crate) type Encoder = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+/// A [`Machine::Snapshot`] that is encoded whenever it is needed, so that its bytes are never all in
+/// memory. Clones share it.
+#[derive(Clone)]
+pub(crate) struct FrozenState {
+    snapshot: Arc<dyn Any + Send + Sync>,
+    version: u32,
+    write: fn(&Self, &mut dyn Write) -> io::Result<()>,
+}
 
-/// An [`Encoder`] that can be used more than once.
-pub(crate) type SharedEncoder = Arc<dyn Fn(&mut dyn Write) -> io::Result<()> + Send + Sync>;
+impl FrozenState {
+    pub(crate) fn write(&self, sink: &mut dyn Write) -> io::Result<()> {
+        (self.write)(self, sink)
+    }
 
-/// A [`Machine::Snapshot`] that has not been encoded.
-pub(crate) type ErasedState = Box<dyn Any + Send>;
+    pub(crate) fn digest(&self) -> io::Result<Digest> {
+        let mut hasher = blake3::Hasher::new();
+        self.write(&mut hasher).map(|()| hasher.finalize().into())
+    }
 
-pub(crate) fn digest_of(snapshot: Encoder) -> io::Result<Digest> {
-    let mut hasher = blake3::Hasher::new();
-    snapshot(&mut hasher).map(|()| hasher.finalize().into())
+    /// A twin's state, to be encoded in the same way as `original`.
+    pub(crate) fn encoded_like(self, original: &Self) -> Self {
+        Self { write: original.write, ..self }
+    }
+
+    fn snapshot<M: Machine>(&self) -> &M::Snapshot {
+        self.snapshot.downcast_ref().expect("a twin has the same type of state")
+    }
 }
 
 /// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
 /// not be generic.
 pub(crate) trait ErasedMachine: Send {
-    fn version(&self) -> u32;
+    fn versions(&self) -> RangeInclusive<u32>;
+    fn set_version(&mut self, version: u32);
     fn client_test(&self) -> fn(&[u8]) -> bool;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
     fn has_own_model(&self) -> bool;
-    fn shared_snapshot(&self) -> SharedEncoder;
-    fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed>;
-    fn state(&self) -> ErasedState;
-    fn set_state(&mut self, state: ErasedState);
+    fn freeze(&self, version: u32) -> FrozenState;
+    fn thaw(&mut self, state: &FrozenState);
+    fn restore(&mut self, snapshot: &[u8], version: u32) -> Result<(), Malformed>;
     fn twin(&self) -> Box<dyn ErasedMachine>;
-
-    fn snapshot(&self) -> Encoder {
-        let encode = self.shared_snapshot();
-        Box::new(move |sink| encode(sink))
-    }
 }
 
 impl<M: Machine> ErasedMachine for M {
-    fn version(&self) -> u32 {
-        M::VERSION
+    fn versions(&self) -> RangeInclusive<u32> {
+        M::OLDEST_VERSION..=M::VERSION
+    }
+
+    fn set_version(&mut self, version: u32) {
+        Machine::set_version(self, version);
     }
 
     fn client_test(&self) -> fn(&[u8]) -> bool {
@@ -120,25 +156,24 @@ impl<M: Machine> ErasedMachine for M {
         Machine::has_own_model(self)
     }
 
-    fn shared_snapshot(&self) -> SharedEncoder {
-        let snapshot = Machine::snapshot(self);
-        Arc::new(move |sink| {
-            let buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
-            postcard::to_io(&snapshot, buffered).map_err(io::Error::other)?.flush()
-        })
+    fn freeze(&self, version: u32) -> FrozenState {
+        let write = |state: &FrozenState, sink: &mut dyn Write| {
+            let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
+            M::write_snapshot(state.snapshot::<M>(), state.version, &mut buffered)?;
+            buffered.flush()
+        };
+        FrozenState { snapshot: Arc::new(self.snapshot()), version, write }
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> Result<(), Malformed> {
-        Machine::restore(self, decode(snapshot)?);
+    fn thaw(&mut self, state: &FrozenState) {
+        Machine::restore(self, state.snapshot::<M>().clone());
+        Machine::set_version(self, state.version);
+    }
+
+    fn restore(&mut self, snapshot: &[u8], version: u32) -> Result<(), Malformed> {
+        Machine::restore(self, M::read_snapshot(snapshot, version)?);
+        Machine::set_version(self, version);
         Ok(())
-    }
-
-    fn state(&self) -> ErasedState {
-        Box::new(Machine::snapshot(self))
-    }
-
-    fn set_state(&mut self, state: ErasedState) {
-        Machine::restore(self, *state.downcast().expect("a twin has the same type of state"));
     }
 
     fn twin(&self) -> Box<dyn ErasedMachine> {

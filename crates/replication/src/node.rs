@@ -1,6 +1,7 @@
 //! What the parts of one replica share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -22,23 +23,15 @@ use crate::metrics::Metrics;
 use crate::preview::Stored;
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
-use crate::rpc::messages::{Bootstrap, Digest, Report};
+use crate::rpc::messages::{Bootstrap, Report};
 use crate::storage::Log;
 use crate::{Disk, Listing, Settings, Status, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The latest state that a replica has digested. See `divergence`.
-#[derive(Clone, Copy)]
-pub(crate) struct Checkpoint {
-    pub(crate) index: u64,
-    pub(crate) digest: Digest,
-    pub(crate) took: Duration,
-}
-
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
-    pub(crate) machine_version: u32,
+    pub(crate) machine_versions: RangeInclusive<u32>,
     /// See [`Machine::is_from_client`](crate::Machine::is_from_client).
     pub(crate) is_from_client: fn(&[u8]) -> bool,
     pub(crate) disk: Arc<dyn Disk>,
@@ -61,8 +54,6 @@ pub(crate) struct Node {
     pub(crate) confirmed: Mutex<Option<TokioInstant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
-    /// Whether this replica's state has agreed with a majority's since it was read from the disk.
-    pub(crate) has_agreed: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
@@ -75,7 +66,6 @@ pub(crate) struct Node {
     /// The voters that have another model, while this replica has no leader.
     pub(crate) other_models: Mutex<Vec<AnchorId>>,
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
-    pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
     /// The membership as of the last entry in the log. Until Raft runs, as the others report it.
     pub(crate) members: watch::Sender<Membership<AnchorId, Member>>,
     /// The same membership, in the form that other crates use.
@@ -107,27 +97,9 @@ impl Node {
         }
     }
 
-    /// This replica's digest at a checkpoint, once it has got there. `None` if it has already moved
-    /// on to a later one.
-    pub(crate) async fn digest_at(&self, index: u64) -> Option<Digest> {
-        let mut latest = self.checkpoint.subscribe();
-        let reached = latest.wait_for(|latest| latest.is_some_and(|it| it.index >= index));
-        let latest = (*reached.await.ok()?)?;
-        (latest.index == index).then_some(latest.digest)
-    }
-
     /// Returns once the log would not count as lost after a restart.
     pub(crate) async fn until_whole(&self) {
         _ = self.is_cut_back.subscribe().wait_for(|is_cut_back| !is_cut_back).await;
-    }
-
-    pub(crate) fn is_disputed(&self) -> bool {
-        !self.log.dissenters().is_empty()
-    }
-
-    /// Whether this replica's state has been compared since it started, and is not in dispute.
-    pub(crate) fn is_in_agreement(&self) -> bool {
-        self.has_agreed.load(Ordering::Relaxed) && !self.is_disputed()
     }
 
     pub(crate) fn set_awaited(&self, awaited: Option<Awaited>) {

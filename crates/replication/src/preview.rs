@@ -7,11 +7,13 @@ use bytes::Bytes;
 use protocol::decode;
 
 use crate::Machine;
-use crate::storage::Log;
+use crate::storage::{Log, StoredSnapshot};
+use crate::versions;
 
 /// The encoded snapshot and commands that a replica started with.
 pub(crate) struct Stored {
-    snapshot: Option<Bytes>,
+    /// With the version under which it was written.
+    snapshot: Option<(Bytes, u32)>,
     commands: Vec<Bytes>,
 }
 
@@ -24,14 +26,14 @@ pub struct Preview<M: Machine> {
 }
 
 impl Stored {
-    /// `None` unless the log was written by a machine of this `version`.
-    pub(crate) fn new(log: &Log, snapshot: Option<Bytes>, version: u32) -> Option<Self> {
-        let is_readable = log.summary().lineage.is_some_and(|lineage| lineage.version == version);
-        is_readable.then(|| Self { snapshot, commands: log.commands() })
+    pub(crate) fn new(log: &Log, snapshot: Option<&StoredSnapshot>) -> Self {
+        let snapshot = snapshot.map(|it| (it.data.clone(), versions::of_snapshot(&it.meta)));
+        Self { snapshot, commands: log.commands() }
     }
 
     pub(crate) fn decode<M: Machine>(self) -> Option<Preview<M>> {
-        let snapshot = self.snapshot.map(|bytes| decode(&bytes)).transpose().ok()?;
+        let snapshot = self.snapshot.map(|(bytes, version)| M::read_snapshot(&bytes, version));
+        let snapshot = snapshot.transpose().ok()?;
         let commands = self.commands.iter().map(|bytes| decode(bytes).ok());
         Some(Preview { snapshot, commands: commands.collect::<Option<_>>()? })
     }

@@ -10,8 +10,8 @@ use openraft::{Config, Instant as _, LogIdOptionExt, RaftMetrics, SnapshotPolicy
 use protocol::AnchorId;
 
 pub(crate) use crate::command::Command;
+use crate::machine::{Digest, FrozenState};
 use crate::membership::policy::Member;
-use crate::rpc::messages::Manifest;
 
 /// How long a follower waits for a silent leader, and how long a leader goes on without hearing
 /// from a quorum. A stall that is shorter than this causes no election.
@@ -39,12 +39,12 @@ pub(crate) type Vote = alias::VoteOf<Types>;
 /// ballot never goes down.
 pub(crate) type Ballot = alias::LeaderIdOf<Types>;
 
-/// The data of a snapshot, as it passes through Raft.
+/// The data of a snapshot, as it passes through Raft, with the digest that was confirmed for it.
 pub(crate) enum SnapshotData {
-    /// The snapshot is to be taken from the live machine, once a follower is ready to receive it.
-    Live,
+    /// This replica's, which is encoded once a follower is ready to receive it.
+    Own(FrozenState, Digest),
     /// Sent by the leader.
-    Received(Bytes, Manifest),
+    Received(Bytes, Digest),
 }
 
 /// Whether a replica answers this leader's heartbeats, and has nearly all its entries.

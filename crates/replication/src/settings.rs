@@ -41,9 +41,6 @@ pub struct Settings {
     pub compact_every: Duration,
     /// The log is also compacted whenever it has grown by this much, since it is held in memory.
     pub compact_after_bytes: usize,
-    /// How much memory the commands since the last state on which two replicas agreed may take. Beyond
-    /// it, a follower that needs a snapshot copies the leader's state and does not compute its own.
-    pub max_history_bytes: usize,
     /// The time of day at this start. It tells the commands that were logged before a forced
     /// recovery was ordered from those that were logged after.
     pub started: SystemTime,
@@ -69,7 +66,6 @@ impl Settings {
             model,
             compact_every: Duration::from_secs(300),
             compact_after_bytes: 128 << 20,
-            max_history_bytes: 128 << 20,
             started: SystemTime::UNIX_EPOCH,
             system_clock: None,
             seed: 0,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::DirEntry;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, Mutex};
@@ -11,6 +11,7 @@ use draftmesh_replication::{Disk, Error, Folder, Machine, Replica, Settings};
 use link::{Identity, Links, Tcp};
 use model::Fingerprint;
 use protocol::AnchorId;
+use protocol::cluster::Awaited;
 use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 use tokio::time::{Duration, sleep, timeout};
@@ -40,13 +41,20 @@ impl Machine for Text {
     }
 }
 
-struct Running {
-    replicas: Vec<(Replica<Text>, Text)>,
+struct Running<M: Machine = Text> {
+    replicas: Vec<(Replica<M>, M)>,
     _listening: JoinSet<()>,
 }
 
 /// Starts a replica in each folder, on new ports.
 async fn start(folders: &[&Path]) -> Result<Running, Error> {
+    start_with(folders, |_| Text::default()).await
+}
+
+async fn start_with<M: Machine + Clone>(
+    folders: &[&Path],
+    machine_of: impl Fn(AnchorId) -> M,
+) -> Result<Running<M>, Error> {
     let links = Links::new(Arc::new(Tcp), Identity::unchecked());
     let (mut anchors, mut listeners) = (BTreeMap::new(), Vec::new());
     for id in 0..folders.len() as u32 {
@@ -59,9 +67,9 @@ async fn start(folders: &[&Path]) -> Result<Running, Error> {
         let mut settings = Settings::new(*id, anchors.clone(), Fingerprint([0; 16]));
         (settings.seed, settings.compact_every) = (rand::random(), Duration::from_millis(200));
         settings.found = true;
-        let (text, disk) = (Text::default(), Arc::new(Folder::new(folder)));
-        let replica = Replica::start(settings, text.clone(), links.clone(), disk).await?;
-        replicas.push((replica.clone(), text));
+        let (machine, disk) = (machine_of(*id), Arc::new(Folder::new(folder)));
+        let replica = Replica::start(settings, machine.clone(), links.clone(), disk).await?;
+        replicas.push((replica.clone(), machine));
         listening.spawn(async move {
             loop {
                 replica.accept(listener.next().await.1);
@@ -197,22 +205,26 @@ async fn a_ledger_of_another_version_is_refused() {
     let links = Links::new(Arc::new(Tcp), Identity::unchecked());
     let replica =
         Replica::start(settings, Later, links, Arc::new(Folder::new(folder.path()))).await;
-    assert_eq!(replica.unwrap().failed().await, Error::OtherVersion { found: 0, expected: 1 });
+    assert_eq!(replica.err(), Some(Error::OtherVersion { found: 0, supported: 1..=1 }));
 }
 
-/// Its snapshots cannot be encoded while the test holds this lock. A replica encodes any number of
-/// them, both to store them and to digest them, and a test that fails lets go of the lock too.
-struct Stalling(Arc<RwLock<()>>);
+/// Its snapshots cannot be encoded while the test holds the lock, if a file in the folder begins with
+/// the prefix. A test that fails lets go of the lock too.
+#[derive(Clone, Default)]
+struct Stalling(Arc<RwLock<()>>, PathBuf, &'static str);
 
-#[derive(serde::Deserialize)]
+#[derive(Clone, serde::Deserialize)]
 struct StallingSnapshot {
     #[serde(skip)]
-    gate: Arc<RwLock<()>>,
+    machine: Stalling,
 }
 
 impl serde::Serialize for StallingSnapshot {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        drop(futures::executor::block_on(self.gate.read()));
+        let Stalling(gate, folder, prefix) = &self.machine;
+        if folder.exists() && files(folder, prefix).next().is_some() {
+            drop(futures::executor::block_on(gate.read()));
+        }
         serializer.serialize_unit()
     }
 }
@@ -225,13 +237,13 @@ impl Machine for Stalling {
     fn apply(&mut self, (): ()) {}
 
     fn snapshot(&self) -> StallingSnapshot {
-        StallingSnapshot { gate: self.0.clone() }
+        StallingSnapshot { machine: self.clone() }
     }
 
     fn restore(&mut self, _: StallingSnapshot) {}
 
     fn twin(&self) -> impl Machine<Command = (), Snapshot = StallingSnapshot> {
-        Self(Arc::default())
+        Self::default()
     }
 }
 
@@ -239,7 +251,8 @@ impl Machine for Stalling {
 async fn storing_a_snapshot_holds_up_neither_commits_nor_stopping() {
     let (folder, gate) = (tempfile::tempdir().unwrap(), Arc::new(RwLock::new(())));
     let stall = gate.write().await;
-    let replica = start_alone(folder.path(), Stalling(gate.clone())).await;
+    let replica =
+        start_alone(folder.path(), Stalling(gate.clone(), folder.path().into(), "snapshot")).await;
     // A snapshot's file is made before the snapshot is encoded into it.
     eventually(async || files(folder.path(), "snapshot").next().is_some()).await;
     eventually(async || replica.propose(()).await.is_ok()).await;
@@ -249,6 +262,29 @@ async fn storing_a_snapshot_holds_up_neither_commits_nor_stopping() {
     eventually(async || status.borrow().leader.is_none()).await;
     drop(stall);
     eventually(async || Folder::new(folder.path()).list().is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_commits_for_long_with_no_witness_stores_nothing_and_stops_serving() {
+    let (folders, gate) =
+        ([(); 2].map(|()| tempfile::tempdir().unwrap()), Arc::new(RwLock::new(())));
+    let folders = folders.each_ref().map(|folder| folder.path());
+    let stall = gate.write().await;
+    let stalling = Stalling(gate.clone(), folders[1].into(), "log");
+    let machine_of = |id| if id == AnchorId(1) { stalling.clone() } else { Stalling::default() };
+    let running = start_with(&folders, machine_of).await.unwrap();
+    let replica = &running.replicas[0].0;
+    eventually(async || replica.status().borrow().serving).await;
+    eventually(async || {
+        _ = replica.propose(()).await;
+        *replica.awaited().borrow() == Some(Awaited::Agreement)
+    })
+    .await;
+    assert!(!replica.status().borrow().serving);
+    assert!(folders.iter().all(|folder| files(folder, "snapshot").next().is_none()));
+    drop(stall);
+    eventually(async || running.replicas.iter().all(|(it, _)| it.status().borrow().serving)).await;
+    eventually(async || files(folders[0], "snapshot").next().is_some()).await;
 }
 
 /// Its snapshots share their cells with it, as the ledger's share their streams.

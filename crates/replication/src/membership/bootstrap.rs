@@ -11,13 +11,13 @@ use std::sync::atomic::Ordering;
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use protocol::{Address, AnchorId, ClusterId};
 
-use crate::Error;
 use crate::clock::WallTime;
 use crate::lineage::{Fork, Lineage, Origin};
 use crate::membership::policy::{Member, voters_among};
 use crate::node::Node;
 use crate::raft::{Ballot, Entry, LogId};
 use crate::rpc::messages::Bootstrap;
+use crate::{Error, versions};
 
 /// The cluster id of every lone anchor. It is fixed because a lone anchor founds a new ledger
 /// whenever its disk is empty, and its gateways must still accept it afterwards.
@@ -89,12 +89,16 @@ fn begin(
 ) {
     let (own, seed) = (node.log.summary(), node.settings.seed);
     let was_lone = !own.has_grown();
+    let version = match own.last {
+        Some(_) => versions::in_force(own.members.membership()),
+        None => *node.machine_versions.end(),
+    };
+    let members = versions::stamped(&members, version);
     let lineage = match own.lineage.zip(own.last) {
         None => {
-            let version = node.machine_version;
             let origin = Origin { number: 0, boot_id: seed };
             let (used_in, forks) = (Vec::new(), Vec::new());
-            Lineage { cluster: new, origin, used_in, forks, completed: 0, version }
+            Lineage { cluster: new, origin, used_in, forks, completed: 0 }
         }
         Some((mut lineage, kept)) => {
             // Gateways follow the highest generation that serves, so its high half is the time of

@@ -65,8 +65,6 @@ fn inspect(
         match silence.min(listed_since[id].elapsed()) {
             _ if *id == node.settings.id => Health::Leading,
             _ if is_following(metrics, *id) => Health::Following,
-            // Its state may be the only sound one. Without its vote, the others would overwrite that.
-            _ if node.log.dissenters().contains(id) => Health::Behind,
             _ if votes(id) => absent.get(id).copied().unwrap_or(Health::Behind),
             silence if silence > node.settings.replace_after => Health::Lost,
             _ => Health::Behind,
@@ -75,8 +73,7 @@ fn inspect(
     let replicas = members.nodes().map(|(id, &Member { consulted, leaving, .. })| {
         let voter = votes(id);
         // A learner that the machine does not accept yet counts as one that is still catching up.
-        // So does one that may have copied a disputed state, which its vote would make the majority's.
-        let may_vote = voter || (node.applier.may_vote(*id) && node.is_in_agreement());
+        let may_vote = voter || node.applier.may_vote(*id);
         let best = if may_vote { Health::Leading } else { Health::Behind };
         (*id, MemberState { voter, consulted, leaving, health: health(id).min(best) })
     });
@@ -120,6 +117,6 @@ pub(super) async fn set_member(
     raft.change_membership_if(change, true, unchanged(members)).await.is_ok()
 }
 
-fn unchanged(members: &Members) -> [Precondition<Types>; 1] {
+pub(crate) fn unchanged(members: &Members) -> [Precondition<Types>; 1] {
     [Precondition::LastMembershipLogId { last_membership_log_id: *members.log_id() }]
 }

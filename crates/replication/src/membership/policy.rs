@@ -33,6 +33,8 @@ pub(crate) struct Member {
     /// Replicas that have been removed, each with an index after the last membership that listed it.
     /// Raft stores nothing beside its members, so each leader keeps the removals that it made.
     pub(crate) removals: BTreeMap<AnchorId, u64>,
+    /// The version of the machine that is in force. It is the same for every member: see `versions`.
+    pub(crate) version: u32,
 }
 
 /// One replica of a cluster.

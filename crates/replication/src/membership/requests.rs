@@ -16,6 +16,7 @@ use crate::membership::policy::Member;
 use crate::node::Node;
 use crate::raft::{LogId, Members};
 use crate::rpc::messages::{Registered, Registration, Removal};
+use crate::versions;
 
 /// The most replicas in a cluster, which bounds every list of anchors. It is far more than one
 /// leader could keep up to date.
@@ -52,7 +53,9 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
         }
         (None, Some(address)) => {
             tracing::info!(address, "{} joins the cluster", asker.id);
-            set_member(raft, &members, asker.id, Member { address, ..Member::default() }).await;
+            let version = versions::in_force(members.membership());
+            let member = Member { address, version, ..Member::default() };
+            set_member(raft, &members, asker.id, member).await;
             None
         }
     }

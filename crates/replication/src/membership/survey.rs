@@ -21,6 +21,7 @@ use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
+use crate::versions;
 
 /// How long a voter that must copy the ledger afresh lets another go first.
 const TURN: Duration = Duration::from_secs(2);
@@ -274,13 +275,7 @@ impl<'a> Survey<'a> {
     }
 
     fn check_version(&self) -> Result<(), Error> {
-        let expected = self.node.machine_version;
-        match self.best.lineage {
-            Some(Lineage { version: found, .. }) if found != expected => {
-                Err(Error::OtherVersion { found, expected })
-            }
-            _ => Ok(()),
-        }
+        versions::check(&self.node.machine_versions, self.best.members.membership())
     }
 
     fn is_foreign(&self, report: &Report) -> bool {

@@ -15,18 +15,16 @@ use openraft::raft::{
 };
 use openraft::{EntryPayload, Membership, RaftNetworkFactory, RaftNetworkV2};
 use protocol::AnchorId;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::channel::Channel;
 use super::connections::{Connection, Connections};
-use super::messages::{MAX_CALLS, Manifest, Reply, Request};
-use crate::applier::{Applier, Outgoing};
-use crate::divergence::PendingCopy;
+use super::messages::{MAX_CALLS, Reply, Request};
 use crate::machine::CHUNK_BYTES;
 use crate::membership::policy::Member;
 use crate::raft::{Entry, LEASE, Snapshot, SnapshotData, Types, Vote};
-use crate::{IoMode, Unavailable};
+use crate::{Error, IoMode, Unavailable};
 
 /// A leader stops sending entries to a follower that has answered nothing for this long. A leader
 /// that can send but not receive would otherwise keep renewing its lease with that follower, and
@@ -170,40 +168,38 @@ impl Client {
         }
     }
 
-    /// Encodes the machine's snapshot straight onto a link of its own.
-    async fn send_snapshot(&self, vote: Vote) -> Result<Reply, Unavailable> {
-        let channel = Channel::open(self.connection.route.clone());
-        channel.call(Request::Chunk(Bytes::new())).await?;
-        let is_dissenter = self.connections.log.dissenters().contains(&self.connection.route.to);
-        let (meta, snapshot) = self.connections.applier.snapshot(is_dissenter);
+    /// Encodes a snapshot straight onto a link of its own.
+    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Reply, Unavailable> {
+        let Snapshot { meta, snapshot: SnapshotData::Own(state, digest) } = snapshot else {
+            unreachable!("Raft sends only what the applier offers");
+        };
         if meta.last_log_id.is_some_and(|last| last.leader_id > vote.leader_id) {
             // This replica has lost the leadership meanwhile, and its state includes its
             // successor's entries, so it must not send that state.
             return Err(Unavailable);
         }
+        let channel = Channel::open(self.connection.route.clone());
+        channel.call(Request::Chunk(Bytes::new())).await?;
         // If the encoder runs inline, as in a simulation, it cannot wait for room in the queue.
         let room =
             if self.connections.io_mode == IoMode::Thread { 1 } else { Semaphore::MAX_PERMITS };
         let (sink, mut chunks) = mpsc::channel(room);
-        let applier = self.connections.applier.clone();
         let encoding = self.connections.io_mode.run(move || {
-            let sink = ChunkSink { chunks: sink, hasher: blake3::Hasher::new() };
-            sink.send(snapshot, &applier).map_err(|_| Unavailable)
+            let mut sink = ChunkSink { chunks: sink, hasher: blake3::Hasher::new() };
+            state.write(&mut sink).map(|()| sink.hasher.finalize()).map_err(|_| Unavailable)
         });
         let sending = stream::poll_fn(move |context| chunks.poll_recv(context))
             .map(|chunk| channel.call(Request::Chunk(chunk)))
             .buffered(CHUNKS_IN_FLIGHT)
             .try_for_each(async |_| Ok(()));
-        let (manifest, ()) = futures::try_join!(encoding, sending)?;
-        let (go_on, compared) = oneshot::channel();
-        _ = self.connections.copies.send(PendingCopy { to: self.connection.route.to, go_on });
-        compared.await.map_err(|_| Unavailable)?;
-        let install = Request::Install(vote, meta, manifest, self.connections.log.dissenters());
-        let reply = channel.call(install).await;
-        if manifest.commands_at.is_some() {
-            self.connections.needs_checkpoint.notify_one();
+        let (sent, ()) = futures::try_join!(encoding, sending)?;
+        if sent != digest {
+            // The state has gone bad in memory since it was confirmed.
+            let index = meta.last_log_id.map_or(0, |last| last.index);
+            self.connections.applier.fatal.raise(Error::Damaged { index });
+            return Err(Unavailable);
         }
-        reply
+        channel.call(Request::Install(vote, meta, digest)).await
     }
 }
 
@@ -273,14 +269,14 @@ impl RaftNetworkV2<Types> for Client {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        _: Snapshot,
+        snapshot: Snapshot,
         cancelled: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
             biased;
             closed = cancelled => Err(closed.into()),
-            reply = self.send_snapshot(vote) => match reply {
+            reply = self.send_snapshot(vote, snapshot) => match reply {
                 Ok(Reply::Installed(response)) => Ok(response),
                 _ => Err(unreachable().into()),
             },
@@ -295,27 +291,6 @@ fn unreachable() -> Unreachable<Types> {
 struct ChunkSink {
     chunks: mpsc::Sender<Bytes>,
     hasher: blake3::Hasher,
-}
-
-impl ChunkSink {
-    fn send(mut self, snapshot: Outgoing, applier: &Applier) -> io::Result<Manifest> {
-        let commands_at = match snapshot {
-            Outgoing::State(encode) => encode(&mut self).map(|()| None)?,
-            Outgoing::Derivation(derivation) => {
-                (derivation.start.encode)(&mut self)?;
-                let is_intact = self.hasher.finalize() == derivation.start.digest;
-                if !is_intact || !derivation.are_commands_intact() {
-                    // Raft tries again, and the live state is then checked and sent instead.
-                    applier.forget_history();
-                    return Err(io::ErrorKind::InvalidData.into());
-                }
-                let commands_at = self.hasher.count() as usize;
-                derivation.write_commands(&mut self)?;
-                Some(commands_at)
-            }
-        };
-        Ok(Manifest { digest: self.hasher.finalize().into(), commands_at })
-    }
 }
 
 impl Write for ChunkSink {

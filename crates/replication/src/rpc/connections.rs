@@ -8,13 +8,12 @@ use std::time::Duration;
 use link::Links;
 use openraft::Membership;
 use protocol::{Address, AnchorId};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::channel::{Channel, Route};
 use crate::applier::Applier;
-use crate::divergence::PendingCopy;
 use crate::membership::policy::Member;
 use crate::storage::Log;
 use crate::{IoMode, Settings, lock};
@@ -33,10 +32,6 @@ pub(crate) struct Connections {
     pub(crate) io_mode: IoMode,
     pub(crate) stop: CancellationToken,
     pub(crate) members: watch::Receiver<Membership<AnchorId, Member>>,
-    pub(crate) copies: mpsc::UnboundedSender<PendingCopy>,
-    /// Notified when a follower has computed its state from this replica's history, and when a large
-    /// log has been compacted.
-    pub(crate) needs_checkpoint: Arc<Notify>,
     pub(crate) known: Arc<Mutex<BTreeMap<AnchorId, Connection>>>,
     pub(crate) muted_until: Arc<Mutex<Option<Instant>>>,
 }

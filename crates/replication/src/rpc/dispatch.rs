@@ -79,12 +79,10 @@ pub(crate) async fn ask_raft(
         | Request::Chunk(_) => {
             return None;
         }
-        Request::Digest(index) => {
-            let digest = timeout(REQUEST_TIMEOUT, node.digest_at(index)).await.ok()??;
-            Reply::Digest { digest, is_copy: node.log.is_copy() }
-        }
+        Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
+        Request::NewestVersion => Reply::NewestVersion(*node.machine_versions.end()),
         Request::Ping | Request::ReadIndex
-            if node.stalled.load(Ordering::Relaxed) || node.is_disputed() =>
+            if node.stalled.load(Ordering::Relaxed) || node.applier.checkpoints.is_in_doubt() =>
         {
             return None;
         }
@@ -115,10 +113,9 @@ pub(crate) async fn ask_raft(
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }
-        Request::Install(vote, meta, manifest, dissenters) => {
-            node.log.add_dissenters(dissenters.into_iter().filter(|id| *id != node.settings.id));
+        Request::Install(vote, meta, digest) => {
             let snapshot =
-                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), manifest) };
+                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), digest) };
             let raft = raft.clone();
             let install = async move { raft.install_full_snapshot(vote, snapshot).await };
             Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)

@@ -1,6 +1,6 @@
 //! What replicas say to each other.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use model::Fingerprint;
@@ -15,25 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::WallTime;
 use crate::lineage::{Branch, LogSummary};
+use crate::machine::Digest;
 use crate::membership::policy::Member;
 use crate::membership::silence::Silence;
 use crate::raft::{Ballot, Command, LogId, SnapshotMeta, Types, Vote};
 
 /// The most calls that one link has unanswered. It covers seconds of a slow disk under full load.
 pub(crate) const MAX_CALLS: usize = 16_384;
-
-/// The digest of a machine's state.
-pub(crate) type Digest = [u8; 32];
-
-/// What a leader says of the pieces of a snapshot that it has sent.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Manifest {
-    /// The digest of all of them together.
-    pub(crate) digest: Digest,
-    /// If they hold an earlier state and the commands since, the byte at which those begin. See
-    /// `history`.
-    pub(crate) commands_at: Option<usize>,
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Call {
@@ -84,9 +72,8 @@ pub(crate) enum Request {
     TransferLeader(TransferLeaderRequest<Types>),
     /// The next piece of a snapshot.
     Chunk(Bytes),
-    /// The pieces sent on this link are a whole snapshot, from a leader whose state these voters
-    /// dispute.
-    Install(Vote, SnapshotMeta, Manifest, BTreeSet<AnchorId>),
+    /// The pieces sent on this link are a whole snapshot, whose confirmed digest this is.
+    Install(Vote, SnapshotMeta, Digest),
     Propose(Command),
     /// Asks the leader for an index that covers all that is committed.
     ReadIndex,
@@ -94,6 +81,8 @@ pub(crate) enum Request {
     Ping,
     /// Asks for the digest of the state at a checkpoint.
     Digest(u64),
+    /// Asks for the newest version of the machine that the receiver can run.
+    NewestVersion,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,10 +99,8 @@ pub(crate) enum Reply {
     LeaderTransferred(TransferLeaderResponse<Types>),
     Received,
     Applied(u64),
-    Digest {
-        digest: Digest,
-        is_copy: bool,
-    },
+    Digest(Digest),
+    NewestVersion(u32),
     Installed(SnapshotResponse<Types>),
     /// The entry at `index` is committed. A read index has an empty outcome.
     Committed {

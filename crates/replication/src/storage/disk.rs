@@ -34,9 +34,6 @@ pub trait Disk: Send + Sync + 'static {
     /// Deletes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
 
-    /// How many more bytes the disk can take.
-    fn free_bytes(&self) -> io::Result<u64>;
-
     /// How the next piece of work on this disk is to be run.
     fn io_mode(&self) -> IoMode {
         IoMode::Thread
@@ -85,14 +82,6 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 ) -> T {
     let disk = disk.clone();
     disk.io_mode().run(move || work(&*disk)).await
-}
-
-/// Deletes a file that another task may be deleting too.
-pub(super) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    match disk.remove(name) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    }
 }
 
 /// A folder on a real disk. It is created when first listed, and then locked until it is dropped.
@@ -171,11 +160,6 @@ impl Disk for Folder {
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))?;
         self.sync_names()
-    }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        let disk = rustix::fs::statvfs(&self.path)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 }
 

@@ -4,9 +4,10 @@ use openraft::EntryPayload;
 use protocol::AnchorId;
 
 use super::memory_disk::{DiskCopy, MemoryDisk};
-use super::{Unread, read};
+use super::read;
+use super::unread::Unread;
 use crate::machine::ErasedMachine;
-use crate::{Error, Machine};
+use crate::{Error, Machine, versions};
 
 /// What a log says of its cluster.
 #[derive(Clone, Debug)]
@@ -33,8 +34,8 @@ impl DiskCopy {
         // Make all further writes fail, which saves the time that the database would take to close
         // cleanly.
         disk.fail_after(0);
-        if let Some(data) = &data {
-            ErasedMachine::restore(machine, data)?;
+        if let Some((data, file)) = data.zip(contents.header.snapshot.as_ref()) {
+            ErasedMachine::restore(machine, &data, versions::of_snapshot(&file.meta))?;
         }
         let mut memberships = Vec::new();
         memberships
@@ -42,7 +43,10 @@ impl DiskCopy {
         for entry in &contents.entries {
             match &entry.payload {
                 EntryPayload::Normal(command) => _ = ErasedMachine::apply(machine, &command.bytes)?,
-                EntryPayload::Membership(members) => memberships.push(members),
+                EntryPayload::Membership(members) => {
+                    Machine::set_version(machine, versions::in_force(members));
+                    memberships.push(members);
+                }
                 EntryPayload::Blank => {}
             }
         }

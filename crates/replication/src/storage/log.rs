@@ -10,31 +10,26 @@ mod damage;
 mod promotion;
 mod writer;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
-use protocol::AnchorId;
 use tokio::sync::{Notify, oneshot, watch};
 
 pub(crate) use self::writer::Writer;
-use super::Provenance;
 use super::disk::Disk;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
 use crate::clock::Clock;
 use crate::lineage::{Lineage, LogSummary};
-use crate::raft::{Ballot, Command, Entry, LogId, Members, Types, Vote};
+use crate::raft::{Ballot, Entry, LogId, Members, Types, Vote};
 use crate::{Unavailable, lock};
 
 /// The size of one message of entries. The last entry may take it past this size.
 const MESSAGE_BYTES: usize = 256 << 10;
-
-/// Commands in their order, each with the id of its entry.
-pub(super) type Commands = Vec<(LogId, Command)>;
 
 #[derive(Clone)]
 pub(crate) struct Log(Arc<Shared>);
@@ -173,24 +168,8 @@ impl Log {
         lock(&self.0.memory).last()
     }
 
-    pub(super) fn snapshot_end(&self) -> Option<LogId> {
+    pub(crate) fn snapshot_end(&self) -> Option<LogId> {
         lock(&self.0.memory).header.snapshot_end()
-    }
-
-    /// The stored snapshot and the commands after it, up to `last`, if the log has them all.
-    pub(super) fn leading_to(&self, last: LogId) -> Option<(Option<SnapshotFile>, Commands)> {
-        let memory = lock(&self.0.memory);
-        let (mut reached, mut commands) = (memory.header.snapshot_end(), Vec::new());
-        if memory.purged > reached {
-            return None;
-        }
-        for entry in memory.between(reached.next_index(), last.index + 1) {
-            if let EntryPayload::Normal(command) = &entry.payload {
-                commands.push((entry.log_id, command.clone()));
-            }
-            reached = Some(entry.log_id);
-        }
-        (reached == Some(last)).then(|| (memory.header.snapshot.clone(), commands))
     }
 
     /// Begins a ledger with `first`. Both become durable together.
@@ -227,43 +206,14 @@ impl Log {
         self.summary().lineage.filter(|_| caught_up)
     }
 
-    /// Whether the state is a copy of a leader's, and may share a fault that no one has noticed yet.
-    pub(crate) fn is_copy(&self) -> bool {
-        lock(&self.0.memory).header.copied_at.is_some()
+    pub(crate) fn disputed_at(&self) -> Option<u64> {
+        lock(&self.0.memory).header.disputed_at
     }
 
-    /// Whether the stored snapshot comes from a state that nothing has checked.
-    pub(super) fn is_unchecked(&self) -> bool {
-        lock(&self.0.memory).header.unchecked_at.is_some()
-    }
-
-    /// Notes that the state was sound at the checkpoint with this index.
-    pub(crate) fn confirm(&self, index: u64) {
+    pub(crate) fn set_disputed_at(&self, index: Option<u64>) {
         self.change(|memory| {
-            for doubt in [&mut memory.header.copied_at, &mut memory.header.unchecked_at] {
-                memory.unwritten.header |= doubt.take_if(|count| *count <= index).is_some();
-            }
-        });
-    }
-
-    /// The voters with which this replica is in dispute. See `divergence`.
-    pub(crate) fn dissenters(&self) -> BTreeSet<AnchorId> {
-        lock(&self.0.memory).header.dissenters.clone()
-    }
-
-    pub(crate) fn set_dissenters(&self, dissenters: BTreeSet<AnchorId>) {
-        self.change(|memory| {
-            memory.unwritten.header |= memory.header.dissenters != dissenters;
-            memory.header.dissenters = dissenters;
-        });
-    }
-
-    /// The record is durable no later than the next entry or snapshot.
-    pub(crate) fn add_dissenters(&self, more: impl IntoIterator<Item = AnchorId>) {
-        self.change(|memory| {
-            for voter in more {
-                memory.unwritten.header |= memory.header.dissenters.insert(voter);
-            }
+            memory.header.disputed_at = index;
+            memory.unwritten.header = true;
         });
     }
 
@@ -350,7 +300,6 @@ impl Log {
         &self,
         fresh: LogFile,
         snapshot: SnapshotFile,
-        provenance: Provenance,
     ) -> io::Result<LogFile> {
         let (moved, old) = oneshot::channel();
         self.change(|memory| {
@@ -358,13 +307,6 @@ impl Log {
                 memory.finish_truncation();
             }
             snapshot.meta.last_log_id.inspect(|last| memory.complete_forks_before(*last));
-            let (header, count) = (&mut memory.header, snapshot.meta.last_log_id.next_index());
-            match provenance {
-                Provenance::Replayed => {}
-                Provenance::Unchecked => header.unchecked_at = Some(count),
-                Provenance::Copied => (header.copied_at, header.unchecked_at) = (Some(count), None),
-                Provenance::Derived => (header.copied_at, header.unchecked_at) = (None, None),
-            }
             memory.header.snapshot = Some(snapshot);
             memory.unwritten.header = true;
             memory.unwritten.fresh = Some((fresh, moved));

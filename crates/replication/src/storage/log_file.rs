@@ -1,6 +1,6 @@
 //! The log on disk: a redb database of a header and the entries that follow the snapshot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -11,9 +11,10 @@ use redb::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Unread;
 use super::disk::Disk;
+use super::secure::secure;
 use super::snapshot_file::SnapshotFile;
+use super::unread::Unread;
 use crate::Error;
 use crate::clock::WallTime;
 use crate::lineage::Lineage;
@@ -23,7 +24,7 @@ pub(super) const NAME: &str = "log";
 pub(super) const NEXT_NAME: &str = "log.next";
 
 /// Raised whenever the meaning of any byte on the disk changes. A machine has its own version.
-const FORMAT: u32 = 9;
+pub(crate) const FORMAT: u32 = 10;
 /// The size of redb's cache. It can be small, since only the end of the log is ever written, and
 /// the whole log is in memory already.
 const CACHE_BYTES: usize = 4 << 20;
@@ -50,13 +51,8 @@ pub(super) struct Header {
     pub(super) joining_since: Option<u64>,
     pub(super) ballot: Option<Ballot>,
     pub(super) snapshot: Option<SnapshotFile>,
-    /// How many entries a leader's state had when it was copied, until it is found to be sound.
-    pub(super) copied_at: Option<u64>,
-    /// How many entries a state had that was stored although no replay could check it, until it is
-    /// found to be sound.
-    pub(super) unchecked_at: Option<u64>,
-    /// The voters whose states differ from this replica's, with no majority to say which is right.
-    pub(super) dissenters: BTreeSet<AnchorId>,
+    /// The checkpoint at which a voter contradicted this replica, until one as late is confirmed.
+    pub(super) disputed_at: Option<u64>,
     /// How long the latest runs have served while they waited for their first compaction.
     pub(super) compaction_awaited_for: Duration,
 }
@@ -110,9 +106,7 @@ impl LogFile {
     }
 
     pub(super) fn open(disk: &dyn Disk) -> Result<(Self, Contents), Unread> {
-        // When a sync fails, Linux keeps its pages in the cache and never writes them. A commit that
-        // built on those would leave the log corrupt after a reboot.
-        disk.write_back(NAME).map_err(|error| Unread::Failed(error.into()))?;
+        secure(disk, NAME)?;
         let file = Self { database: database(disk.open(NAME)?)?, named: true };
         let contents = file.read()?;
         Ok((file, contents))

@@ -32,7 +32,6 @@ struct Drive {
     changes_until_failure: Option<u64>,
     ignores_syncs: bool,
     fails_next_sync: bool,
-    size: Option<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -122,11 +121,6 @@ impl MemoryDisk {
         }
     }
 
-    /// Has the disk report this size. A write beyond it still succeeds, and shows in `bytes_used`.
-    pub fn set_size(&self, bytes: usize) {
-        lock(&self.0).size = Some(bytes);
-    }
-
     /// Ends a failure.
     pub fn repair(&self) {
         lock(&self.0).changes_until_failure = None;
@@ -205,9 +199,6 @@ impl Disk for MemoryDisk {
     fn write_back(&self, name: &str) -> io::Result<()> {
         let drive = lock(&self.0);
         let mut file = lock(drive.files.get(name).ok_or(io::ErrorKind::NotFound)?);
-        if file.is_unreadable {
-            return Err(io::Error::other("its pages cannot be read"));
-        }
         if !drive.ignores_syncs {
             file.sync();
         }
@@ -235,11 +226,6 @@ impl Disk for MemoryDisk {
         drive.allow_change()?;
         drive.files.remove(name).ok_or(io::ErrorKind::NotFound)?;
         Ok(())
-    }
-
-    fn free_bytes(&self) -> io::Result<u64> {
-        let size = lock(&self.0).size.unwrap_or(usize::MAX);
-        Ok(size.saturating_sub(self.bytes_used()) as u64)
     }
 
     fn io_mode(&self) -> IoMode {
@@ -273,6 +259,9 @@ impl StorageBackend for Handle {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let file = lock(&self.file);
+        if file.is_unreadable {
+            return Err(io::Error::other("its pages cannot be read").into());
+        }
         let bytes = file.bytes.get(offset as usize..).and_then(|rest| rest.get(..out.len()));
         out.copy_from_slice(bytes.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?);
         Ok(())

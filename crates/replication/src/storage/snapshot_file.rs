@@ -6,9 +6,10 @@ use openraft::LogIdOptionExt;
 use redb::StorageBackend;
 use serde::{Deserialize, Serialize};
 
-use super::Unread;
 use super::disk::Disk;
-use crate::machine::Encoder;
+use super::secure::secure;
+use super::unread::Unread;
+use crate::machine::Digest;
 use crate::raft::SnapshotMeta;
 
 pub(super) const PREFIX: &str = "snapshot-";
@@ -21,7 +22,7 @@ const SYNC_EVERY_BYTES: u64 = 2 << 20;
 pub(super) struct SnapshotFile {
     pub(super) meta: SnapshotMeta,
     length: u64,
-    pub(super) digest: [u8; 32],
+    pub(super) digest: Digest,
 }
 
 impl SnapshotFile {
@@ -29,9 +30,16 @@ impl SnapshotFile {
         name(&self.meta)
     }
 
-    pub(super) fn write(disk: &dyn Disk, meta: SnapshotMeta, data: Encoder) -> io::Result<Self> {
-        let (length, digest) = write_synced(disk, &name(&meta), data, u64::MAX)?;
-        Ok(Self { meta, length, digest })
+    pub(super) fn write(
+        disk: &dyn Disk,
+        meta: SnapshotMeta,
+        encode: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let file = disk.open(&name(&meta))?;
+        let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, error: None };
+        encode(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
+        sink.file.sync_data()?;
+        Ok(Self { meta, length: sink.hasher.count(), digest: sink.hasher.finalize().into() })
     }
 
     pub(super) fn copy_to(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -48,28 +56,12 @@ impl SnapshotFile {
 
     pub(super) fn read(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {
         let file = disk.open(&self.name())?;
+        secure(disk, &self.name())?;
         let mut data = vec![0; self.length as usize];
         file.read(0, &mut data).map_err(io::Error::from)?;
         if blake3::hash(&data) != self.digest {
             return Err(Unread::Corrupt(format!("{} has the wrong digest", self.name())));
         }
-        Ok(data)
-    }
-
-    /// Reads the file, and sees to it that the disk really has those bytes. An operator may have
-    /// copied it into place a moment ago, so that only the cache has them.
-    pub(super) fn read_and_secure(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {
-        let data = self.read(disk)?;
-        let secure = || {
-            if disk.write_back(&self.name()).is_err() || self.read(disk).is_err() {
-                let file = disk.open(&self.name())?;
-                file.set_len(self.length)?;
-                file.write(0, &data)?;
-                file.sync_data()?;
-            }
-            io::Result::Ok(())
-        };
-        secure().map_err(|error| Unread::Failed(error.into()))?;
         Ok(data)
     }
 }
@@ -78,25 +70,10 @@ fn name(meta: &SnapshotMeta) -> String {
     format!("{PREFIX}{}", meta.last_log_id.next_index())
 }
 
-/// Returns the file's length and digest. Fails before the file would be longer than `room`.
-pub(super) fn write_synced(
-    disk: &dyn Disk,
-    name: &str,
-    data: Encoder,
-    room: u64,
-) -> io::Result<(u64, [u8; 32])> {
-    let file = disk.open(name)?;
-    let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, room, error: None };
-    data(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
-    sink.file.sync_data()?;
-    Ok((sink.hasher.count(), sink.hasher.finalize().into()))
-}
-
 struct Sink {
     file: Box<dyn StorageBackend>,
     hasher: blake3::Hasher,
     synced: u64,
-    room: u64,
     /// The first I/O error. It is kept here because the encoder replaces it with an error that does
     /// not give the cause.
     error: Option<io::Error>,
@@ -106,9 +83,6 @@ impl Sink {
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let start = self.hasher.count();
         let end = start + bytes.len() as u64;
-        if end > self.room {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
         self.file.set_len(end)?;
         self.file.write(start, bytes)?;
         self.hasher.update(bytes);

@@ -3,3 +3,4 @@
 mod membership;
 mod rejoining;
 mod search;
+mod snapshots;

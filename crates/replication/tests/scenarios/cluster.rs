@@ -128,7 +128,8 @@ impl Cluster {
             let mut settings = Settings::new(id(anchor), anchors.clone(), Fingerprint([0; 16]));
             settings.seed = (seed << 32) + ((anchor as u64) << 16);
             settings.compact_every = COMPACT_EVERY;
-            let (disk, notes) = (MemoryDisk::new(), Notes::default());
+            let (disk, notes) =
+                (MemoryDisk::new(), Notes { misapplies: Some(anchor), ..Notes::default() });
             disk.set_delay(ms(2));
             let sockets = Sockets::default();
             let host = Host {
@@ -292,9 +293,15 @@ impl Cluster {
         notes.state.lock().unwrap().kept.push(LASTING_DAMAGE.into());
     }
 
+    /// Commits a command that one anchor applies wrongly, even after a restart.
+    pub(crate) fn misapply(&mut self, anchor: usize) {
+        self.tell(anchor, Action::Propose(Command::Misapply(anchor)));
+        self.until(|cluster| !cluster.state(anchor).kept.is_empty());
+    }
+
     /// Takes effect at the anchor's next start.
-    pub(crate) fn install_faulty_release(&self, anchor: usize) {
-        self.world.borrow_mut().hosts[anchor].notes.is_faulty = true;
+    pub(crate) fn mend_release(&self, anchor: usize) {
+        self.world.borrow_mut().hosts[anchor].notes.misapplies = None;
     }
 
     /// Changes the command that ends in `text`, in one replica's log in memory.
@@ -468,8 +475,8 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         host.settings.system_clock = Some(CLOCKS[anchor]);
         // The operator repeats the founding until the cluster has worked.
         host.settings.found = acknowledged.is_empty() && host.settings.join.is_empty();
-        let is_faulty = host.notes.is_faulty;
-        host.notes = Notes { agreed: agreed.clone(), is_faulty, ..Notes::default() };
+        let misapplies = host.notes.misapplies;
+        host.notes = Notes { agreed: agreed.clone(), misapplies, ..Notes::default() };
         host.sockets = Sockets::default();
         (host.settings.clone(), host.notes.clone(), host.disk.clone(), host.sockets.clone())
     };

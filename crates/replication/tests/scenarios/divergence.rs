@@ -4,7 +4,7 @@ use draftmesh_replication::{Error, MemoryDisk};
 use protocol::cluster::Awaited;
 
 use crate::branches::force_recovery;
-use crate::cluster::{Action, Cluster, ms};
+use crate::cluster::{Cluster, ms};
 use crate::random_faults::for_seeds;
 
 #[test]
@@ -52,9 +52,9 @@ fn of_two_voters_the_corrupt_one_is_cured_from_its_own_disk_whether_it_leads_or_
     }
 }
 
-/// Corrupts one of two voters, in its snapshot too, and runs until both have replayed their disks.
+/// Has one of two voters apply a command wrongly, and runs until both have replayed their disks.
 fn dispute(cluster: &mut Cluster, corrupt: usize) {
-    cluster.corrupt_for_good(corrupt);
+    cluster.misapply(corrupt);
     cluster.run(ms(8_000));
     let restarts = cluster.take_restarts();
     assert!(restarts.len() <= 2 && restarts.iter().all(|(_, why)| !is_emptied(why)));
@@ -69,7 +69,7 @@ pub(crate) fn none_serves(cluster: &Cluster) -> bool {
 }
 
 #[test]
-fn if_a_disk_is_corrupt_too_two_voters_keep_their_copies_and_serve_only_once_one_is_emptied() {
+fn two_voters_that_differ_for_good_keep_their_copies_and_serve_only_once_the_fault_is_mended() {
     for role in 0..2 {
         let (mut cluster, voters) = two_voters(2, 100);
         let (corrupt, sound) = (voters[role], voters[1 - role]);
@@ -77,25 +77,55 @@ fn if_a_disk_is_corrupt_too_two_voters_keep_their_copies_and_serve_only_once_one
         cluster.always(ms(20_000), none_serves);
         assert!(voters.iter().all(|&voter| cluster.awaited(voter) == Some(Awaited::Agreement)));
         assert!(!cluster.state(corrupt).kept.is_empty() && cluster.state(sound).kept.is_empty());
-        cluster.restart_after(corrupt, MemoryDisk::wipe);
+        cluster.mend_release(corrupt);
+        cluster.restart_after(corrupt, |_| {});
         cluster.recovers();
         assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
     }
 }
 
 #[test]
-fn a_third_anchor_that_copies_the_corrupt_voter_neither_serves_nor_outvotes_the_sound_one() {
-    for role in 0..2 {
+fn a_third_anchor_ends_a_dispute_in_favour_of_the_sound_voter_whichever_leads() {
+    for (role, is_emptied) in [(0, false), (1, false), (0, true), (1, true)] {
         let (mut cluster, voters) = two_voters(3, 100);
         let (corrupt, sound) = (voters[role], voters[1 - role]);
+        let third = 3 - corrupt - sound;
         dispute(&mut cluster, corrupt);
-        cluster.start(3 - corrupt - sound);
-        cluster.run(ms(20_000));
-        assert!(cluster.state(sound).kept.is_empty(), "the sound copy was lost");
-        assert!(none_serves(&cluster));
-        cluster.restart_after(corrupt, MemoryDisk::wipe);
-        cluster.run(ms(10_000));
+        cluster.restart_after(third, |disk| _ = is_emptied.then(|| disk.wipe()));
+        cluster.always(ms(20_000), |it| it.state(third).kept.is_empty());
         recovers_from(&mut cluster, sound);
+    }
+}
+
+#[test]
+fn neither_restarts_nor_an_emptied_disk_end_a_dispute_or_spread_the_damage() {
+    for role in 0..2 {
+        let (mut cluster, voters) = two_voters(2, 100);
+        let (corrupt, sound) = (voters[role], voters[1 - role]);
+        dispute(&mut cluster, corrupt);
+        for restarted in [vec![corrupt], vec![sound], vec![sound, corrupt]] {
+            restarted.into_iter().for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+            cluster.always(ms(6_000), none_serves);
+        }
+        cluster.restart_after(sound, MemoryDisk::wipe);
+        cluster.always(ms(6_000), |it| none_serves(it) && it.state(sound).kept.is_empty());
+        assert!(voters.iter().all(|&voter| cluster.stored(voter).kept.is_empty()));
+        assert_is_kept(&cluster, sound);
+    }
+}
+
+#[test]
+fn if_the_corrupt_voter_is_stopped_during_a_dispute_a_recovery_has_the_sound_one_serve() {
+    for role in 0..2 {
+        let (mut cluster, voters) = two_voters(2, 100);
+        let (corrupt, sound) = (voters[role], voters[1 - role]);
+        dispute(&mut cluster, corrupt);
+        cluster.cut_power(corrupt);
+        force_recovery(&mut cluster);
+        cluster.recovers_on(&[sound]);
+        assert!(cluster.state(sound).kept.is_empty());
+        let restarts = cluster.take_restarts();
+        assert!(restarts.iter().all(|(_, why)| matches!(why, Error::Recovering)));
     }
 }
 
@@ -111,26 +141,6 @@ pub(crate) fn recovers_from(cluster: &mut Cluster, sound: usize) {
     cluster.recovers();
     assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
     assert_is_kept(cluster, sound);
-}
-
-#[test]
-fn restarts_during_a_dispute_give_no_vote_to_a_third_anchor_that_copied_the_corrupt_voter() {
-    for first in 0..2 {
-        let (mut cluster, voters @ [corrupt, sound]) = two_voters(3, 100);
-        let third = 3 - corrupt - sound;
-        dispute(&mut cluster, corrupt);
-        cluster.start(third);
-        cluster.run(ms(5_000));
-        for interval in [0, 400, 400, 400] {
-            cluster.restart_after(third, |_| {});
-            cluster.restart_after(voters[first], |_| {});
-            cluster.run(ms(interval));
-            cluster.restart_after(voters[1 - first], |_| {});
-            cluster.run(ms(6_000));
-            assert_is_kept(&cluster, sound);
-            assert_eq!(cluster.members(sound)[1], [third], "the copy was given a vote");
-        }
-    }
 }
 
 #[test]
@@ -159,54 +169,8 @@ fn a_voter_that_was_away_and_copies_a_corrupt_leader_does_not_outvote_the_sound_
             cluster.heal();
             cluster.run(ms(10_000));
             assert_is_kept(&cluster, sound);
-            // An operator is needed only if a snapshot has taken the damage to a disk.
-            let is_damaged = |cluster: &Cluster, it| !cluster.stored(it).kept.is_empty();
-            for suspect in [corrupt, roles[away], corrupt] {
-                if is_damaged(&cluster, suspect) {
-                    assert!(none_serves(&cluster));
-                    cluster.restart_after(suspect, MemoryDisk::wipe);
-                    cluster.run(ms(10_000));
-                }
-            }
             recovers_from(&mut cluster, sound);
         }
-    }
-}
-
-/// Has every anchor keep no history from its next start, as if it had just restarted, so that a
-/// follower which needs a snapshot copies the leader's state.
-pub(crate) fn keep_no_history(cluster: &Cluster) {
-    cluster.anchors().for_each(|it| cluster.configure(it, |it| it.max_history_bytes = 0));
-}
-
-fn serving_with_no_history(seed: u64) -> Cluster {
-    let mut cluster = Cluster::new(3, seed);
-    keep_no_history(&cluster);
-    cluster.recovers();
-    cluster
-}
-
-/// A follower has just copied a corrupt leader. Returns the leader, the copy and the sound voter.
-fn with_a_copy_of_a_corrupt_leader(seed: u64) -> (Cluster, [usize; 3]) {
-    let mut cluster = serving_with_no_history(seed);
-    let roles @ [corrupt, copy, _] = cluster.roles();
-    cluster.corrupt_for_good(corrupt);
-    cluster.hold(copy);
-    cluster.run(ms(2_500));
-    cluster.heal();
-    cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
-    cluster.run(ms(100));
-    (cluster, roles)
-}
-
-#[test]
-fn a_voter_that_has_copied_a_corrupt_leader_does_not_outvote_the_sound_one_after_a_restart() {
-    for wait in [100, 800, 5_000] {
-        let (mut cluster, [_, copy, sound]) = with_a_copy_of_a_corrupt_leader(0);
-        cluster.run(ms(wait));
-        cluster.restart_after(copy, |_| {});
-        cluster.run(ms(10_000));
-        assert_is_kept(&cluster, sound);
     }
 }
 
@@ -215,72 +179,6 @@ fn stop_for(cluster: &mut Cluster, anchor: usize, absence: u64) {
     cluster.run(ms(absence));
     cluster.start(anchor);
     cluster.run(ms(10_000));
-}
-
-#[test]
-fn a_sound_voter_that_is_stopped_during_a_dispute_is_not_overwritten_when_it_returns() {
-    for absence in [3_000, 15_000] {
-        let (mut cluster, [corrupt, copy, sound]) = with_a_copy_of_a_corrupt_leader(0);
-        cluster.run(ms(8_000));
-        stop_for(&mut cluster, sound, absence);
-        assert_is_kept(&cluster, sound);
-        for suspect in [corrupt, copy, corrupt] {
-            if !cluster.stored(suspect).kept.is_empty() {
-                assert!(none_serves(&cluster));
-                cluster.restart_after(suspect, MemoryDisk::wipe);
-                cluster.run(ms(10_000));
-            }
-        }
-        recovers_from(&mut cluster, sound);
-    }
-}
-
-#[test]
-fn emptying_the_corrupt_voter_and_then_its_copy_ends_the_dispute_whoever_is_elected() {
-    for seed in 0..6 {
-        let (mut cluster, [corrupt, copy, sound]) = with_a_copy_of_a_corrupt_leader(seed);
-        cluster.run(ms(8_000));
-        for suspect in [corrupt, copy] {
-            cluster.restart_after(suspect, MemoryDisk::wipe);
-            cluster.run(ms(10_000));
-        }
-        recovers_from(&mut cluster, sound);
-    }
-}
-
-#[test]
-fn if_the_corrupt_voter_dies_during_a_dispute_a_recovery_has_the_sound_one_and_its_copy_serve() {
-    for seed in 0..4 {
-        let mut cluster = serving_with_no_history(seed);
-        let [sound, corrupt, copy] = cluster.roles();
-        cluster.corrupt_for_good(corrupt);
-        cluster.hold(copy);
-        cluster.run(ms(2_500));
-        cluster.heal();
-        cluster.run(ms(8_000));
-        cluster.cut_power(corrupt);
-        cluster.run(ms(15_000));
-        force_recovery(&mut cluster);
-        cluster.recovers_on(&[sound, copy]);
-        assert!(cluster.state(sound).kept.is_empty() && cluster.state(copy).kept.is_empty());
-        let restarts = cluster.take_restarts();
-        assert!(
-            restarts.iter().all(|(_, why)| !is_emptied(why) || matches!(why, Error::Recovering))
-        );
-    }
-}
-
-#[test]
-fn a_sound_voter_that_falls_behind_a_corrupt_leader_before_the_next_checkpoint_keeps_its_state() {
-    let mut cluster = serving_with_no_history(0);
-    let [corrupt, copy, sound] = cluster.roles();
-    cluster.hold(copy);
-    cluster.run(ms(2_500));
-    cluster.corrupt_for_good(corrupt);
-    cluster.heal();
-    cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
-    stop_for(&mut cluster, sound, 3_000);
-    assert_is_kept(&cluster, sound);
 }
 
 #[test]
@@ -326,50 +224,6 @@ fn a_sound_voter_that_is_already_away_when_a_corrupt_leader_is_copied_keeps_its_
 #[test]
 fn a_sound_voter_that_is_away_keeps_its_state_although_a_replay_repeats_the_leaders_damage() {
     copy_a_corrupt_leader_with_no_witness(0, Cluster::corrupt_for_good);
-}
-
-#[test]
-fn with_trusted_disks_a_stopped_sound_voter_keeps_its_state_although_the_others_restart() {
-    let mut cluster = Cluster::new(3, 0);
-    for anchor in cluster.anchors() {
-        cluster.configure(anchor, |it| (it.trust_disk, it.compact_every) = (true, ms(100)));
-    }
-    keep_no_history(&cluster);
-    cluster.recovers();
-    let [corrupt, copy, sound] = cluster.roles();
-    cluster.hold(copy);
-    cluster.corrupt_for_good(corrupt);
-    cluster.run(ms(2_500));
-    cluster.heal();
-    cluster.run(ms(8_000));
-    assert!(none_serves(&cluster) && cluster.state(sound).kept.is_empty());
-    cluster.kill(sound);
-    cluster.restart_after(corrupt, |_| {});
-    cluster.restart_after(copy, |_| {});
-    cluster.run(ms(8_000));
-    cluster.start(sound);
-    cluster.run(ms(10_000));
-    assert_is_kept(&cluster, sound);
-}
-
-#[test]
-fn a_copy_that_is_elected_goes_on_with_a_dispute_that_only_its_corrupt_leader_has_seen() {
-    for seed in 0..4 {
-        let mut cluster = serving_with_no_history(seed);
-        let [corrupt, copy, sound] = cluster.roles();
-        cluster.hold(copy);
-        cluster.run(ms(4_000));
-        cluster.corrupt_for_good(corrupt);
-        cluster.heal();
-        cluster.until(|cluster| !cluster.state(copy).kept.is_empty());
-        cluster.kill(sound);
-        cluster.run(ms(100));
-        cluster.tell(corrupt, Action::TransferLeadership);
-        cluster.run(ms(8_000));
-        cluster.start(sound);
-        cluster.run(ms(10_000));
-        assert_is_kept(&cluster, sound);
-    }
 }
 
 /// Bug 164.

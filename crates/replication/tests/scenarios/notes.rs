@@ -17,6 +17,8 @@ pub(crate) enum Command {
     KeepUnasked(String),
     EraseKept,
     Ignore(Vec<u8>),
+    /// Does nothing, except in the release that runs on this anchor, which keeps [`LASTING_DAMAGE`].
+    Misapply(usize),
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -75,7 +77,7 @@ impl Agreed {
     }
 }
 
-/// Damage to a state that the replay of its disk repeats, so that it reaches the snapshots too.
+/// Damage to a state that a replay in the same run repeats.
 pub(crate) const LASTING_DAMAGE: &str = "lasting damage";
 
 #[derive(Clone, Default)]
@@ -84,8 +86,8 @@ pub(crate) struct Notes {
     pub(crate) agreed: Agreed,
     /// Whether this is the twin of a machine that has [`LASTING_DAMAGE`].
     pub(crate) repeats_damage: bool,
-    /// Whether it runs a faulty release, which keeps each text in capitals.
-    pub(crate) is_faulty: bool,
+    /// The anchor whose [`Command::Misapply`] it applies wrongly, until its release is mended.
+    pub(crate) misapplies: Option<usize>,
     /// How many commands this machine has applied, not counting its twins.
     pub(crate) applied: Arc<AtomicU32>,
 }
@@ -105,10 +107,12 @@ impl Machine for Notes {
                 self.agreed.check(place, note);
                 state.notes.push(note);
             }
-            Command::Keep(text) if self.is_faulty => state.kept.push(text.to_uppercase()),
             Command::Keep(text) | Command::KeepUnasked(text) => state.kept.push(text),
             Command::EraseKept => state.kept.clear(),
-            Command::Ignore(_) => {}
+            Command::Misapply(anchor) if self.misapplies == Some(anchor) => {
+                state.kept.push(LASTING_DAMAGE.into());
+            }
+            Command::Ignore(_) | Command::Misapply(_) => {}
         }
         place
     }
@@ -133,6 +137,6 @@ impl Machine for Notes {
 
     fn twin(&self) -> impl Machine<Command = Command, Snapshot = State> {
         let repeats_damage = self.state.lock().unwrap().kept == [LASTING_DAMAGE];
-        Self { repeats_damage, is_faulty: self.is_faulty, ..Self::default() }
+        Self { repeats_damage, misapplies: self.misapplies, ..Self::default() }
     }
 }

@@ -2,7 +2,6 @@
 
 use draftmesh_replication::{Disk, Error};
 
-use crate::branches::force_recovery;
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::divergence::recovers_from;
 use crate::notes::Command;
@@ -152,13 +151,14 @@ fn a_snapshot_that_goes_bad_on_its_way_to_a_follower_never_becomes_its_state() {
 }
 
 #[test]
-fn a_damaged_leader_whose_disk_hangs_is_not_copied() {
+fn a_damaged_leader_whose_disk_hangs_sends_only_its_confirmed_state() {
     let (mut cluster, [leader, behind]) = needing_a_copy();
     cluster.disk(leader).set_delay(ms(30_000));
     cluster.corrupt_state(leader);
     cluster.heal();
+    let before = cluster.state(behind).notes.len();
     cluster.always(ms(25_000), |cluster| cluster.state(behind).kept.is_empty());
-    assert!(matches!(cluster.take_restarts()[..], [(it, Error::Damaged { .. })] if it == leader));
+    assert!(cluster.state(behind).notes.len() > before, "it was sent no snapshot");
 }
 
 #[test]
@@ -175,44 +175,15 @@ fn a_sound_leader_whose_disk_hangs_is_still_copied_so_that_the_others_can_go_on(
     }
 }
 
-/// The leader's memory and its stored snapshot have both gone bad, and it has stored a new snapshot
-/// since. Returns the leader, a follower that needs a copy, and a sound voter that is away.
-fn with_an_unchecked_snapshot(trust_disk: bool) -> (Cluster, [usize; 3]) {
-    let mut cluster = Cluster::new(3, 0);
-    cluster.anchors().for_each(|anchor| cluster.configure(anchor, |it| it.trust_disk = trust_disk));
-    cluster.recovers();
-    let roles @ [leader, behind, sound] = cluster.roles();
-    cluster.isolate(behind);
-    cluster.run(COMPACT_EVERY + ms(500));
-    cluster.kill(sound);
+#[test]
+fn a_leader_whose_memory_and_snapshot_have_both_gone_bad_passes_on_neither() {
+    let (mut cluster, [leader, behind]) = needing_a_copy();
     cluster.state(leader).old_record.damage();
     overwrite_snapshot(&cluster, leader, *b"rot");
-    cluster.run(COMPACT_EVERY);
-    assert!(cluster.stored(leader).old_record.is_damaged());
     cluster.heal();
-    (cluster, roles)
-}
-
-#[test]
-fn a_snapshot_that_was_stored_unchecked_vouches_for_no_copy_even_after_a_restart() {
-    let (mut cluster, [leader, behind, sound]) = with_an_unchecked_snapshot(true);
-    for _ in 0..2 {
-        cluster.always(ms(15_000), |cluster| !cluster.state(behind).old_record.is_damaged());
-        cluster.restart_after(leader, |_| {});
-    }
-    cluster.start(sound);
-    cluster.always(ms(15_000), |cluster| !cluster.state(sound).old_record.is_damaged());
-    let restarts = cluster.take_restarts();
-    assert!(restarts.iter().all(|(it, why)| *it != sound || matches!(why, Error::Disputed { .. })));
-}
-
-#[test]
-fn an_unchecked_state_is_copied_once_a_recovery_has_made_its_replica_the_only_voter() {
-    let (mut cluster, [leader, behind, _]) = with_an_unchecked_snapshot(false);
-    cluster.kill(behind);
-    force_recovery(&mut cluster);
-    cluster.recovers_on(&[leader]);
-    cluster.start(behind);
-    cluster.recovers_on(&[leader, behind]);
-    cluster.take_restarts();
+    cluster.always(ms(15_000), |cluster| !cluster.state(behind).old_record.is_damaged());
+    cluster.start(3 - leader - behind);
+    cluster.recovers();
+    assert!(cluster.anchors().all(|anchor| !cluster.state(anchor).old_record.is_damaged()));
+    assert!(matches!(cluster.take_restarts()[..], [(it, Error::Damaged { .. })] if it == leader));
 }

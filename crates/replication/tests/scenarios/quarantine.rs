@@ -1,0 +1,66 @@
+//! A corrupt or divergent disk is kept for as long as it may hold the only copy.
+
+use draftmesh_replication::{Disk, Error, MemoryDisk};
+
+use crate::branches::keep;
+use crate::cluster::{COMPACT_EVERY, Cluster, ms};
+
+const TEXT: &str = "saved just now";
+
+fn spoil_snapshot(disk: &MemoryDisk) {
+    let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("snapshot-"));
+    let file = disk.open(&name.unwrap()).unwrap();
+    file.write(0, b"rot").unwrap();
+    file.sync_data().unwrap();
+}
+
+fn has_quarantine(cluster: &Cluster, anchor: usize) -> bool {
+    cluster.disk(anchor).list().unwrap().iter().any(|name| name.starts_with("damaged-"))
+}
+
+fn keeps_its_files_until_the_others_return(cluster: &mut Cluster, anchor: usize) {
+    cluster.others(anchor).for_each(|other| cluster.cut_power(other));
+    for _ in 0..2 {
+        cluster.run(COMPACT_EVERY);
+        assert!(has_quarantine(cluster, anchor) && cluster.disk(anchor).contains(TEXT.as_bytes()));
+        cluster.restart_after(anchor, |_| {});
+    }
+    cluster.others(anchor).for_each(|other| cluster.start(other));
+    cluster.recovers();
+    cluster.until(|cluster| !has_quarantine(cluster, anchor));
+    assert_eq!(cluster.stored(anchor).kept, [TEXT]);
+}
+
+#[test]
+fn a_corrupt_disk_is_kept_until_its_replica_has_caught_up() {
+    let mut cluster = Cluster::serving(3, 0);
+    keep(&mut cluster, 1, TEXT);
+    cluster.run(COMPACT_EVERY);
+    cluster.restart_after(1, spoil_snapshot);
+    keeps_its_files_until_the_others_return(&mut cluster, 1);
+}
+
+#[test]
+fn so_is_one_whose_replica_was_outvoted() {
+    let mut cluster = Cluster::serving(3, 0);
+    keep(&mut cluster, 1, TEXT);
+    cluster.corrupt_state(1);
+    cluster.until(|cluster| has_quarantine(cluster, 1));
+    keeps_its_files_until_the_others_return(&mut cluster, 1);
+    assert!(matches!(cluster.take_restarts()[..], [(1, Error::Diverged { .. })]));
+}
+
+#[test]
+fn a_lone_replica_with_a_corrupt_disk_says_so_and_keeps_it() {
+    let mut cluster = Cluster::serving(1, 0);
+    keep(&mut cluster, 0, TEXT);
+    cluster.run(COMPACT_EVERY);
+    cluster.cut_power(0);
+    let (sound, names) = (cluster.disk(0).copy(), cluster.disk(0).list().unwrap());
+    cluster.restart_after(0, spoil_snapshot);
+    cluster.run(ms(1_000));
+    assert!(matches!(cluster.failure(0), Some(Error::Corrupt(_))));
+    assert_eq!(cluster.disk(0).list().unwrap(), names);
+    cluster.restart_after(0, |disk| disk.roll_back(&sound));
+    cluster.recovers();
+}
