@@ -11,13 +11,15 @@
 //! - `membership` says who votes, and when a restarted replica may vote again.
 //! - `founding` begins a ledger, and `ancestry` says when a log of one ledger gives way to another.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
-//! - `divergence` checks that the machines are in the same state, and `history` lets a follower
-//!   that needs a snapshot compute its own.
+//! - `divergence` compares the machines' states at `checkpoints`. Only a state that it has confirmed
+//!   becomes a snapshot.
+//! - `versions` lets two releases run one ledger while they are swapped.
 //! - [`operator`] founds a cluster, forces one to resume, and chooses between two ledgers.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
 mod ancestry;
 mod applier;
+mod checkpoints;
 mod command;
 mod compaction;
 mod divergence;
@@ -26,7 +28,6 @@ mod error;
 mod extensions;
 mod founding;
 mod health;
-mod history;
 mod lifecycle;
 mod machine;
 mod membership;
@@ -41,6 +42,8 @@ mod settings;
 mod status;
 mod storage;
 mod uptime;
+mod verdict;
+mod versions;
 
 pub use error::{Error, Unavailable};
 pub use extensions::Extensions;
@@ -59,6 +62,9 @@ pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
 pub use uptime::within_uptime;
+
+/// The format of the files that a replica writes.
+pub const DISK_FORMAT: u32 = storage::FORMAT;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a panic elsewhere has broken this replica")

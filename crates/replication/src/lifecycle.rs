@@ -17,11 +17,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::applier::{Applier, Raft};
 use crate::compaction::compact;
-use crate::divergence::PendingCopy;
 use crate::error::FatalError;
 use crate::founding::orders::{self, Orders};
 use crate::founding::rivals;
-use crate::history::History;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
 use crate::membership::{controller, rejoin, silence};
@@ -30,10 +28,12 @@ use crate::node::Node;
 use crate::preview::Stored;
 use crate::raft::{self, Runtime};
 use crate::rpc::connections::Connections;
-use crate::storage::history_file::HistoryFiles;
+use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
-use crate::storage::{self, Recovered, StoredSnapshot, Writer};
-use crate::{Disk, Error, Settings, Status, divergence, elections, health, lock, operator};
+use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine};
+use crate::{
+    Disk, Error, Settings, Status, divergence, elections, health, lock, operator, versions,
+};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 /// An order that finds the queue full is dropped, and its sender repeats it.
@@ -50,19 +50,20 @@ pub(crate) async fn start(
     let (settings, fatal, io_mode) =
         (Arc::new(settings), FatalError::default(), disk.io_mode().without_delay());
     let Recovered { log, writer, snapshots, data } =
-        storage::recover(disk.clone(), settings.old_formats.clone()).await?;
+        storage::recover(disk.clone(), settings.old_formats.clone(), settings.is_lone()).await?;
     if log.summary().ledger().zip(settings.cluster).is_some_and(|(its, ours)| its.cluster != ours) {
         return Err(Error::OtherCluster);
     }
     let pledges = Pledges::read(disk.clone()).await?;
     let (orders, ordered) = mpsc::channel(QUEUED_ORDERS);
-    let machine_version = machine.version();
-    let stored = Stored::new(&log, data.as_ref().map(|it| it.data.clone()), machine_version);
-    let history = History::new(settings.max_history_bytes, settings.compact_every);
-    let history_files = snapshots.history_files.clone();
-    let applier = Applier::new(machine, history, snapshots, io_mode, fatal.clone());
+    let machine_versions = machine.versions();
+    let first = data.as_ref().map(|it| it.meta.last_membership.clone());
+    for members in first.into_iter().chain([log.summary().members]) {
+        versions::check(&machine_versions, members.membership())?;
+    }
+    let stored = Some(Stored::new(&log, data.as_ref()));
+    let applier = Applier::new(machine, log.clone(), snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
-    let (copies, pending) = mpsc::unbounded_channel();
     let connections = Connections {
         settings: settings.clone(),
         links,
@@ -71,18 +72,16 @@ pub(crate) async fn start(
         io_mode,
         stop: stop.clone(),
         members: members.subscribe(),
-        copies,
-        needs_checkpoint: Arc::default(),
         known: Arc::default(),
         muted_until: Arc::default(),
     };
     let node = Arc::new(Node {
         settings,
-        disk: disk.clone(),
+        disk,
         log,
         stored: Mutex::new(stored),
         connections,
-        machine_version,
+        machine_versions,
         callers: Default::default(),
         hearing: Default::default(),
         orders,
@@ -92,7 +91,6 @@ pub(crate) async fn start(
         is_vetoed: Default::default(),
         confirmed: Default::default(),
         stalled: Default::default(),
-        has_agreed: Default::default(),
         is_stopping: Default::default(),
         was_member: Default::default(),
         former: Default::default(),
@@ -100,7 +98,6 @@ pub(crate) async fn start(
         rivals: Default::default(),
         other_models: Default::default(),
         crashed: Default::default(),
-        checkpoint: Default::default(),
         failure: FatalError::default(),
         raft: OnceLock::new(),
         floor: Floor::default(),
@@ -113,38 +110,30 @@ pub(crate) async fn start(
         stop,
         applier,
     });
-    tokio::spawn(Runtime::scope(
-        node.settings.seed,
-        run(node.clone(), disk, writer, data, history_files, pending, ordered),
-    ));
+    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, data, ordered)));
     Ok(node)
 }
 
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(
-    node: Arc<Node>,
-    disk: Arc<dyn Disk>,
-    writer: Writer,
-    data: Option<StoredSnapshot>,
-    history_files: HistoryFiles,
-    copies: mpsc::UnboundedReceiver<PendingCopy>,
-    ordered: Orders,
-) {
-    let agreed = || node.applier.agreed_index();
+async fn run(node: Arc<Node>, writer: Writer, data: Option<StoredSnapshot>, ordered: Orders) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
         error = writer.run(node.settings.trust_disk, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
-        Err(error) = take_part(&node, data, copies, ordered) => Some(error),
-        Err(error) = history_files.tend(&disk, node.settings.compact_every, agreed) => Some(error),
+        Err(error) = take_part(&node, data, ordered) => Some(error),
+        Err(error) = end_quarantine(&node) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
     };
     node.stop.cancel();
     node.change_status(|old| Status { term: old.term, ..Status::default() });
     if let Some(error) = error {
-        let discarded = if error.voids_disk() { storage::discard(&disk).await } else { Ok(()) };
+        let discarded = if error.voids_disk() {
+            on_disk(&node.disk, quarantine::replace).await
+        } else {
+            Ok(())
+        };
         node.failure.raise(discarded.map_or_else(Error::from, |()| error));
     }
     if let Some(raft) = node.raft.get() {
@@ -155,21 +144,15 @@ async fn run(
 async fn take_part(
     node: &Node,
     data: Option<StoredSnapshot>,
-    copies: mpsc::UnboundedReceiver<PendingCopy>,
     mut ordered: Orders,
 ) -> Result<Infallible, Error> {
-    let was_empty = node.log.last().is_none();
     rejoin::prepare(node, &mut ordered).await?;
-    node.has_agreed.store(was_empty || node.log.last().is_none(), Ordering::Relaxed);
     *lock(&node.stored) = None;
     node.was_member.store(true, Ordering::Relaxed);
     // Restore the snapshot only after rejoining, so that the machine never holds the state of a
     // disk from another cluster, nor that of a log which has been set aside.
-    match data {
-        Some(stored) if node.log.last().is_some() => node.applier.resume(stored).await?,
-        // A lone voter agrees with no one, so its history would only grow.
-        None if node.log.summary().members.voter_ids().count() > 1 => node.applier.begin_history(),
-        _ => {}
+    if let Some(stored) = data.filter(|_| node.log.last().is_some()) {
+        node.applier.restore(stored).await?;
     }
     let (connections, log, applier) =
         (node.connections.clone(), node.log.clone(), node.applier.clone());
@@ -193,8 +176,7 @@ async fn take_part(
         restart = orders::await_restart(node, &mut ordered) => restart,
         diverged = divergence::compare(node, raft) => Err(diverged),
         unreadable = divergence::digest(node) => Err(unreadable),
-        damaged = divergence::check_copies(node, raft, copies) => Err(damaged),
-        never = divergence::log_checkpoints(node, raft) => Ok(never),
+        never = versions::raise::run(node, raft) => Ok(never),
         never = health::ping(node) => Ok(never),
         never = follow_membership(node, raft) => Ok(never),
         never = silence::listen(node, raft) => Ok(never),
@@ -202,6 +184,14 @@ async fn take_part(
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }
+}
+
+/// Deletes the files in quarantine once this replica has caught up from the others.
+async fn end_quarantine(node: &Node) -> Result<Infallible, Error> {
+    let has_others = || node.members.borrow().voter_ids().count() > 1;
+    _ = node.status.subscribe().wait_for(|status| status.serving && has_others()).await;
+    on_disk(&node.disk, quarantine::delete).await?;
+    std::future::pending().await
 }
 
 /// Logs what the replica is waiting for, if the wait lasts longer than an election, and repeats

@@ -47,9 +47,6 @@ pub struct Settings {
     pub compact_every: Duration,
     /// The log is also compacted whenever it has grown by this much, since it is held in memory.
     pub compact_after_bytes: usize,
-    /// How much memory the commands since the last state on which two replicas agreed may take. Beyond
-    /// it, a follower that needs a snapshot copies the leader's state and does not compute its own.
-    pub max_history_bytes: usize,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
 }
@@ -71,7 +68,6 @@ impl Settings {
             model,
             compact_every: Duration::from_secs(300),
             compact_after_bytes: 128 << 20,
-            max_history_bytes: 128 << 20,
             seed: 0,
         }
     }

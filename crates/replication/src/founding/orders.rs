@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::raft::{Command, Entry, LogId};
 use crate::rpc::messages::{Founding, Order, Reply, Request};
 use crate::storage::pledges::Pledge;
-use crate::{Error, lock};
+use crate::{Error, lock, versions};
 
 /// The cluster id of every lone anchor that has been given none. It is fixed because a lone anchor founds
 /// a new ledger whenever its disk is empty, and its gateways must still accept it afterwards.
@@ -125,6 +125,11 @@ pub(crate) async fn found_alone(node: &Node) -> Result<(), Error> {
 async fn begin(node: &Node, founding: Founding) -> Result<(), Error> {
     let Founding { ancestry, members, command, .. } = founding;
     let (own, ballot) = (node.log.summary(), ancestry.start.leader_id);
+    let version = match own.last {
+        Some(_) => versions::in_force(own.members.membership()),
+        None => *node.machine_versions.end(),
+    };
+    let members = versions::stamped(&members, version);
     let payloads = [Some(EntryPayload::Membership(members)), command.map(EntryPayload::Normal)];
     let entries = (own.last.next_index()..).zip(payloads.into_iter().flatten());
     let entries =

@@ -36,6 +36,8 @@ pub struct Member {
     /// Replicas that have been removed, each with an index after the last membership that listed it.
     /// Raft stores nothing beside its members, so each leader keeps the removals that it made.
     pub removals: BTreeMap<AnchorId, u64>,
+    /// The version of the machine that is in force. It is the same for every member.
+    pub version: u32,
     /// What later releases record of it.
     pub extensions: Extensions,
 }

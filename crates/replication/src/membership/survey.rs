@@ -17,7 +17,7 @@ use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
-use crate::{Error, lock};
+use crate::{Error, lock, versions};
 
 /// The ballot and the floor with which a replica may take part.
 #[derive(Default)]
@@ -142,7 +142,7 @@ impl<'a> Survey<'a> {
         };
         self.unchanged = boots(&reports) == boots(&self.reports);
         (self.reports, self.learners) = (reports, learners);
-        self.check_version()?;
+        versions::check(&node.machine_versions, self.best.members.membership())?;
         self.stuck = self.awaited().is_some();
         let is_copying = node.log.summary().last.is_none() && lock(&node.former).is_some();
         if is_copying && self.best.last.is_some() && !is_held && self.missing().is_empty() {
@@ -240,10 +240,6 @@ impl<'a> Survey<'a> {
             && node.pledges.given().is_empty()
             && !self.best.is_inherited
             && !self.is_outdated()
-    }
-
-    fn check_version(&self) -> Result<(), Error> {
-        Ok(())
     }
 
     fn is_foreign(&self, report: &Report) -> bool {

@@ -30,7 +30,7 @@ pub trait OldFormats: Debug + Send + Sync {
 pub struct Inheritance {
     /// Its ledger.
     pub ledger: LedgerId,
-    /// Its last list of members.
+    /// Its last list of members. Each has the version of the machine under which `state` is encoded.
     pub members: BTreeMap<AnchorId, Member>,
     /// Those of them that vote.
     pub voters: BTreeSet<AnchorId>,

@@ -64,7 +64,7 @@ impl Log {
         };
         let fresh = on_disk(disk, move |disk| {
             former::set_aside(disk, &files)?;
-            SnapshotFile::write(disk, snapshot.meta, Box::new(move |sink| sink.write_all(&state)))?;
+            SnapshotFile::write(disk, snapshot.meta, |sink| sink.write_all(&state))?;
             LogFile::create(disk)
         });
         self.switch_file(fresh.await?, begin).await.map(drop)
