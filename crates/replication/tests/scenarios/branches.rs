@@ -1,10 +1,9 @@
 //! Recoveries that fail or are interrupted, and anchors that return with another ledger.
 
 use draftmesh_replication::operator::{Refusal, recover};
-use draftmesh_replication::{DiskCopy, Error};
+use draftmesh_replication::{Disk, DiskCopy, Error};
 use protocol::ClusterId;
 use protocol::cluster::Awaited;
-use tokio::time::timeout;
 
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::membership::founded;
@@ -24,12 +23,12 @@ pub(crate) fn force_recovery(cluster: &mut Cluster) {
     carry_out(cluster, plan);
 }
 
-/// Sends the order and does not wait for its outcome.
+/// Sends the order once, and returns as soon as the source has begun to carry it out.
 pub(crate) fn order_recovery(cluster: &mut Cluster) {
     let plan = plan(cluster).unwrap();
-    let order =
-        async move |links: &_, all: &_| timeout(ms(30), recover(links, all, &plan, ms(0))).await;
-    _ = cluster.operate(order);
+    let source = cluster.disk(plan.source.0 as usize);
+    cluster.begin_to_operate(async move |links, all| recover(links, all, &plan, ms(0)).await);
+    cluster.until(|_| source.list().unwrap().iter().any(|name| name.starts_with("pledge")));
 }
 
 /// Leaves anchor 0 dead, after it has been recovered alone and has committed a text.
@@ -44,15 +43,20 @@ fn recover_alone_and_die(cluster: &mut Cluster, times: usize) {
     cluster.kill(0);
 }
 
-/// Anchor 0 returns to find that the other two have committed without it.
-fn both_sides_keep_their_disks(mut cluster: Cluster) {
+/// Anchor 0 returns to find that the other two have committed without it. If its ledger has replaced
+/// theirs, they go on only for as long as they have a quorum.
+fn both_sides_keep_their_disks(mut cluster: Cluster, are_replaced: bool) {
     keep(&mut cluster, 1, "together");
     cluster.take_restarts();
     cluster.start(0);
     cluster.until(|cluster| cluster.awaited(0) == Some(Awaited::Choice(vec![id(1), id(2)])));
     cluster.always(ms(12_000), |it| !it.status(0).serving && it.status(1).serving);
     (1..3).for_each(|anchor| cluster.restart_after(anchor, |_| {}));
-    cluster.commits_through(&[1, 2]);
+    if are_replaced {
+        cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Choice(vec![id(0)])));
+    } else {
+        cluster.commits_through(&[1, 2]);
+    }
     assert_eq!(cluster.take_restarts(), []);
     assert_eq!([0, 1].map(|anchor| cluster.stored(anchor).kept), [["alone"], ["together"]]);
 
@@ -68,7 +72,7 @@ fn two_sides_that_were_recovered_apart_keep_their_disks_until_the_operator_choos
         recover_alone_and_die(&mut cluster, times);
         (1..3).for_each(|anchor| cluster.start(anchor));
         force_recovery(&mut cluster);
-        both_sides_keep_their_disks(cluster);
+        both_sides_keep_their_disks(cluster, false);
     }
 }
 
@@ -77,7 +81,7 @@ fn a_recovery_does_not_give_up_what_the_missing_anchors_commit_after_its_order()
     let mut cluster = trusting(4);
     recover_alone_and_die(&mut cluster, 1);
     (1..3).for_each(|anchor| cluster.start(anchor));
-    both_sides_keep_their_disks(cluster);
+    both_sides_keep_their_disks(cluster, true);
 }
 
 #[test]
@@ -124,14 +128,13 @@ fn the_source_of_a_failed_recovery_rejoins_and_disturbs_no_one() {
         }
         cluster.recovers();
         cluster.run(ms(3_000));
-        let restarts = cluster.take_restarts();
-        assert_eq!(restarts, Vec::from_iter(stays_up.then_some((source, Error::Recovering))));
+        assert_eq!(cluster.take_restarts(), []);
     }
 }
 
 #[test]
 fn a_recovery_whose_source_dies_at_any_moment_loses_nothing() {
-    for moment in (0..400).step_by(16) {
+    for moment in (0..16).chain((16..400).step_by(16)) {
         let mut cluster = Cluster::serving(3, moment);
         let [leader, source, stale] = cluster.roles();
         cluster.kill(stale);

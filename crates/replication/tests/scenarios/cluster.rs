@@ -354,6 +354,16 @@ impl Cluster {
         &mut self,
         command: impl AsyncFnOnce(&Links, &[Address]) -> T + 'static,
     ) -> T {
+        let outcome = self.begin_to_operate(command);
+        self.until(|_| outcome.borrow().is_some());
+        outcome.take().unwrap()
+    }
+
+    /// Starts such a command, and returns the place where it will leave its outcome.
+    pub(crate) fn begin_to_operate<T: 'static>(
+        &mut self,
+        command: impl AsyncFnOnce(&Links, &[Address]) -> T + 'static,
+    ) -> Rc<RefCell<Option<T>>> {
         let addresses = Vec::from_iter(self.anchors().map(|anchor| format!("{}:1", name(anchor))));
         let outcome = Rc::new(RefCell::new(None));
         let slot = outcome.clone();
@@ -366,8 +376,7 @@ impl Cluster {
         for &anchor in &self.hidden {
             self.sim.partition(operator.clone(), name(anchor));
         }
-        self.until(|_| outcome.borrow().is_some());
-        outcome.take().unwrap()
+        outcome
     }
 
     pub(crate) fn hide_from_operators(&mut self, anchors: &[usize]) {

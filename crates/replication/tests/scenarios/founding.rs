@@ -52,6 +52,9 @@ fn a_crash_at_any_moment_of_the_founding_leaves_one_cluster() {
             _ => cluster.anchors().for_each(|anchor| cluster.restart_after(anchor, |_| {})),
         }
         cluster.recovers();
+        // An anchor that has begun to follow a ledger which was then lost must restart to follow the next.
+        let restarts = cluster.take_restarts();
+        assert!(restarts.iter().all(|(anchor, why)| *anchor != 0 && *why == Error::Recovering));
     }
 }
 

@@ -1,9 +1,9 @@
 //! An operator's order to begin a ledger is not carried out by anchors that have been erased since.
 
 use draftmesh_replication::MemoryDisk;
-use draftmesh_replication::operator::{found, recover};
 use protocol::cluster::Awaited;
 
+use crate::branches::{force_recovery, order_recovery};
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
 use crate::recovery::{carry_out, plan};
@@ -11,8 +11,8 @@ use crate::removals::{
     assert_no_second_cluster, assert_the_retired_commit_nothing, retire_and_restore,
 };
 
-/// Anchors 1 and 2 have lost their disks. Anchor 0 has taken the order to recover, and has been cut
-/// off from them ever since.
+/// Anchors 1 and 2 have lost their disks. Anchor 0 has founded a ledger with them on an operator's order,
+/// and has been cut off from them ever since.
 fn ordered_while_cut_off() -> Cluster {
     let mut cluster = founded(3, 3, 16);
     cluster.set_idle(true);
@@ -21,9 +21,10 @@ fn ordered_while_cut_off() -> Cluster {
     (1..3).for_each(|anchor| cluster.disk(anchor).wipe());
     (0..3).for_each(|anchor| cluster.start(anchor));
     cluster.run(ms(500));
-    let plan = plan(&mut cluster).unwrap();
-    (1..3).for_each(|anchor| cluster.cut(anchor, 0));
-    _ = cluster.operate(async move |links, all| recover(links, all, &plan, ms(0)).await);
+    let old = cluster.ledger(0);
+    order_recovery(&mut cluster);
+    cluster.until(|cluster| cluster.ledger(0) != old);
+    cluster.isolate(0);
     cluster.run(ms(100));
     cluster
 }
@@ -51,9 +52,9 @@ fn erased_retired_anchors_do_not_carry_out_a_recovery_whose_source_has_been_cut_
     cluster.disk(2).wipe();
     (0..3).for_each(|anchor| cluster.start(anchor));
     cluster.run(ms(500));
-    let first = plan(&mut cluster).unwrap();
-    (1..5).for_each(|anchor| cluster.cut(anchor, 0));
-    _ = cluster.operate(async move |links, all| recover(links, all, &first, ms(0)).await);
+    let old = cluster.ledger(0);
+    order_recovery(&mut cluster);
+    cluster.until(|cluster| cluster.ledger(0) != old);
 
     // The operator gives anchor 0 up, and recovers from a copy of anchor 2's disk instead.
     cluster.restart_after(2, |disk| disk.roll_back(&intact));
@@ -80,9 +81,9 @@ fn erased_retired_anchors_do_not_carry_out_a_recovery_whose_source_has_been_cut_
 }
 
 #[test]
-fn empty_survivors_that_restart_during_a_recovery_carry_it_out_when_it_is_ordered_again() {
+fn survivors_that_are_erased_during_a_recovery_carry_it_out_when_it_is_ordered_again() {
     let mut cluster = ordered_while_cut_off();
-    (1..3).for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
     cluster.heal();
     cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Consent));
     let plan = plan(&mut cluster).unwrap();
@@ -119,12 +120,12 @@ fn back_at_the_founding(has_records: bool) -> Cluster {
 }
 
 #[test]
-fn founders_that_all_restart_with_one_log_ask_for_the_founding_again_and_then_serve() {
+fn founders_that_all_restart_with_one_log_ask_for_a_recovery_and_then_serve() {
     let mut cluster = back_at_the_founding(false);
     cluster.allow_splits();
     cluster.start(0);
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
-    cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Founding));
+    cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Consent));
     cluster.always(ms(3_000), |cluster| cluster.anchors().all(|it| !cluster.status(it).serving));
-    cluster.operate(async |links, all| found(links, all, ms(10_000)).await).unwrap();
+    force_recovery(&mut cluster);
 }

@@ -103,6 +103,7 @@ fn one_survivor_resumes_alone_and_the_others_give_up_what_only_they_had_on_one_m
         let held = cluster.stored(first).notes;
         cluster.run(ms(3_000));
         assert_eq!(cluster.stored(first).notes, held);
+        cluster.hide_from_operators(&[]);
         choose(&mut cluster, survivor);
         cluster.until(|cluster| cluster.members(survivor)[0].len() == 3);
         cluster.set_idle(false);

@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
 use crate::random_faults::for_seeds;
-use crate::recovery::{carry_out, plan};
+use crate::recovery::{carry_out, choose, plan};
 use crate::sockets::Firewall;
 
 /// Replaces anchors 0 to 2 by 3 to 5. Anchor 0 is dead by then, so its disk knows nothing of that.
@@ -174,7 +174,8 @@ fn two_voters_that_lose_their_disks_wait_for_a_learner_and_then_for_a_forced_rec
 }
 
 #[test]
-fn voters_that_died_together_follow_the_learner_that_was_recovered_when_they_return_together() {
+fn voters_that_died_together_do_not_serve_beside_the_learner_that_was_recovered_and_follow_it_on_order()
+ {
     for (size, trust_disk) in [(3, false), (4, false), (4, true)] {
         let mut cluster = Cluster::new(size, 11);
         cluster.anchors().for_each(|it| cluster.configure(it, |it| it.trust_disk = trust_disk));
@@ -198,6 +199,7 @@ fn voters_that_died_together_follow_the_learner_that_was_recovered_when_they_ret
                 .anchors()
                 .all(|it| cluster.status(it).leader.is_none() || cluster.ledger(it) == recovered)
         });
+        choose(&mut cluster, learner);
         cluster.recovers();
         cluster.take_restarts();
     }

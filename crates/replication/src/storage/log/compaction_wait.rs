@@ -12,8 +12,9 @@ impl Log {
     pub(crate) fn add_compaction_wait(&self, time: Duration) -> Duration {
         let mut memory = lock(&self.0.memory);
         memory.unwritten.header = true;
-        memory.header.compaction_awaited_for += time;
-        memory.header.compaction_awaited_for
+        let total = &mut memory.header.compaction_awaited_for;
+        *total = total.saturating_add(time);
+        *total
     }
 
     pub(crate) fn clear_compaction_wait(&self) {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use protocol::Address;
 use protocol::cluster::LedgerId;
@@ -81,11 +82,13 @@ impl Log {
         let empty = |memory: &mut Memory| {
             let Header { ancestry, lead, chosen, ballot, joining_since, .. } =
                 std::mem::take(&mut memory.header);
-            let mut header = Header { lead, chosen, ballot, ..Header::default() };
+            // The copy may bring back text that this replica had compacted away, so that is overdue.
+            let compaction_awaited_for = Duration::MAX;
+            let mut header =
+                Header { lead, chosen, ballot, compaction_awaited_for, ..Header::default() };
             if chosen.is_some() {
                 let held = ancestry.iter().flat_map(Ancestry::generations);
-                let is_kept = |generation| generation == next.id.generation;
-                header.given_up = held.filter(|generation| !is_kept(*generation)).collect();
+                header.given_up = held.filter(|it| *it != next.id.generation).collect();
             } else {
                 // No operator has emptied this log, so any removal of its anchor still holds.
                 header.joining_since = joining_since.or(Some(0));
