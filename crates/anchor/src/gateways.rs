@@ -342,7 +342,7 @@ impl Connection {
     /// that it is alone, must report every change.
     async fn correct_membership(&mut self) -> Result<(), CloseReason> {
         let is_outdated = |(said, now): (Membership, Membership)| said.is_lone && said != now;
-        if self.said_membership.zip(self.membership()).is_some_and(is_outdated) {
+        if self.said_membership.clone().zip(self.membership()).is_some_and(is_outdated) {
             self.send_status(true).await?;
         }
         Ok(())
@@ -354,7 +354,7 @@ impl Connection {
             (self.service.ledger.id(), self.service.ledger.awaited().borrow().clone());
         let full = *self.service.ledger.full().borrow();
         let membership = self.membership();
-        self.said_membership = membership;
+        self.said_membership = membership.clone();
         let (boot_id, context_tokens) =
             (self.service.ledger.boot_id(), self.service.context_tokens);
         let status = Status {

@@ -9,24 +9,26 @@
 //!   messages are held back until the disk has what they promise.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
 //! - `membership` says who votes, and when a restarted replica may vote again.
-//! - `lineage` says which of two logs gives way, when a forced recovery has parted them.
+//! - `founding` begins a ledger, and `ancestry` says when a log of one ledger gives way to another.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
-//! - `divergence` checks that the machines are in the same state, and `history` lets a follower
-//!   that needs a snapshot compute its own.
-//! - [`operator`] founds a cluster, and forces one to resume.
+//! - `divergence` compares the machines' states at `checkpoints`. Only a state that it has confirmed
+//!   becomes a snapshot.
+//! - `versions` lets two releases run one ledger while they are swapped.
+//! - [`operator`] founds a cluster, forces one to resume, and chooses between two ledgers.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
+mod ancestry;
 mod applier;
-mod clock;
+mod checkpoints;
 mod command;
 mod compaction;
 mod divergence;
 mod elections;
 mod error;
+mod extensions;
+mod founding;
 mod health;
-mod history;
 mod lifecycle;
-mod lineage;
 mod machine;
 mod membership;
 mod metrics;
@@ -40,10 +42,13 @@ mod settings;
 mod status;
 mod storage;
 mod uptime;
+mod verdict;
+mod versions;
 
 pub use error::{Error, Unavailable};
+pub use extensions::Extensions;
 pub use machine::{Machine, Portable};
-pub use membership::policy::Listing;
+pub use membership::policy::{Listing, Member};
 pub use preview::Preview;
 pub use replica::Replica;
 pub use rpc::messages::Removal;
@@ -51,11 +56,15 @@ pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
 pub use storage::has_no_ledger;
+pub use storage::inheritance::{EntryId, Inheritance, OldFormats};
 #[cfg(feature = "simulation")]
 pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
 pub use uptime::within_uptime;
+
+/// The format of the files that a replica writes.
+pub const DISK_FORMAT: u32 = storage::FORMAT;
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("a panic elsewhere has broken this replica")

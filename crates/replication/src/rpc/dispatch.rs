@@ -10,7 +10,6 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::bootstrap::{complete_founding, complete_recovery};
 use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
@@ -72,19 +71,13 @@ pub(crate) async fn ask_raft(
 ) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
-        Request::Report
-        | Request::Introduction
-        | Request::Bootstrap(_)
-        | Request::Enlist(_)
-        | Request::Chunk(_) => {
+        Request::Report | Request::Introduction | Request::Order(..) | Request::Chunk(_) => {
             return None;
         }
-        Request::Digest(index) => {
-            let digest = timeout(REQUEST_TIMEOUT, node.digest_at(index)).await.ok()??;
-            Reply::Digest { digest, is_copy: node.log.is_copy() }
-        }
+        Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
+        Request::NewestVersion => Reply::NewestVersion(*node.machine_versions.end()),
         Request::Ping | Request::ReadIndex
-            if node.stalled.load(Ordering::Relaxed) || node.is_disputed() =>
+            if node.stalled.load(Ordering::Relaxed) || node.applier.checkpoints.is_in_doubt() =>
         {
             return None;
         }
@@ -92,6 +85,7 @@ pub(crate) async fn ask_raft(
             let leads = node.status.borrow().leader == Some(node.settings.id);
             Reply::Applied(leads.then(|| node.applier.count())?)
         }
+        Request::Register(_) if node.is_vetoed.load(Ordering::Relaxed) => return None,
         Request::Register(asker) => {
             Reply::Registered(requests::register(node, raft, asker).boxed().await?)
         }
@@ -115,20 +109,14 @@ pub(crate) async fn ask_raft(
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }
-        Request::Install(vote, meta, manifest, dissenters) => {
-            node.log.add_dissenters(dissenters.into_iter().filter(|id| *id != node.settings.id));
+        Request::Install(vote, meta, digest) => {
             let snapshot =
-                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), manifest) };
+                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), digest) };
             let raft = raft.clone();
             let install = async move { raft.install_full_snapshot(vote, snapshot).await };
             Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
         }
         Request::Propose(command) => {
-            // After the first command, founders that are still empty count as having lost a disk.
-            timeout(WAIT_FOR_LEADER, complete_founding(node)).await.ok()?;
-            // A pending recovery may still be cancelled, so it must hold no command.
-            timeout(WAIT_FOR_LEADER, complete_recovery(node)).await.ok()?;
-            node.log.note_use(|| (node.is_from_client)(&command.bytes));
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }
         }

@@ -1,23 +1,22 @@
 //! Failures, as scenarios in a simulated cluster under load.
 
 mod branches;
-mod clocks;
 mod cluster;
-mod corrected_clocks;
+mod copying;
 mod dead_voters;
 mod disks;
 mod divergence;
 mod elections;
 mod erasure;
 mod founding;
-mod given_up;
-mod histories;
+mod inheritance;
 mod lone_anchors;
 mod long_logs;
 mod membership;
 mod notes;
 mod old_orders;
 mod partial_failures;
+mod quarantine;
 mod random_faults;
 mod random_recoveries;
 mod recovery;
@@ -25,5 +24,6 @@ mod removals;
 mod replays;
 mod restored_pilots;
 mod returning_voters;
+mod snapshots;
 mod sockets;
-mod stored_histories;
+mod splits;
