@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use link::Link;
+use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request};
 use secrets::{Folder, Keyring};
 use tokio::task::spawn_blocking;
@@ -87,7 +88,11 @@ async fn answer(
         _ if !ledger.has_joined() => Err(unavailable().into()),
         Request::ReadLedger { known } => {
             let changes = ledger.catch_up().await.map_err(|_| unavailable())?;
-            if known.is_some_and(|known| !ledger.continues(known)) {
+            let own = ledger.membership().ok_or_else(unavailable)?;
+            let is_current = |known: MembershipId| {
+                own.replaces(known.ledger) || own.ledger == known.ledger && !own.precedes(&known)
+            };
+            if !known.is_none_or(is_current) {
                 let reason = "its ledger is an old copy, or is not the one that this secrets folder \
                     was used with; run this on another server";
                 return Err(reason.into());

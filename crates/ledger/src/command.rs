@@ -56,6 +56,11 @@ pub(crate) enum Command {
     ChangePage(PageChange),
 }
 
+/// The command with which a founding has the new ledger import `export`.
+pub fn founding_command(export: Export) -> Vec<u8> {
+    protocol::encode(&Command::Import(export))
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Recorded,

@@ -22,7 +22,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-pub use self::keys::founding_command;
 use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;

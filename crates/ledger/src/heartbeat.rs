@@ -97,8 +97,11 @@ impl Heartbeater {
 
     async fn join(&mut self) -> Result<Outcome, Unavailable> {
         self.replica.catch_up().await?;
-        if self.local.export(None).revision() == 0 {
-            self.replica.propose(Command::Import(self.settings.export.clone())).await?;
+        let is_vetoed = self.local.session().is_none() && self.is_behind_its_folder();
+        self.replica.set_vetoed(is_vetoed);
+        if is_vetoed {
+            sleep(IDLE_INTERVAL).await;
+            return Err(Unavailable);
         }
         let outcome = self.replica.propose(Command::Join(self.introduction())).await?;
         if outcome != Outcome::TableWanted {
@@ -106,6 +109,14 @@ impl Heartbeater {
         }
         let table = Some(self.settings.token_table.clone());
         self.replica.propose(Command::Join(Join { table, ..self.introduction() })).await
+    }
+
+    /// Whether the secrets folder shows that the ledger, with which this replica has caught up, is an old
+    /// copy. It does if it has a change that the ledger lacks, and that no operator has given up.
+    fn is_behind_its_folder(&self) -> bool {
+        let export = &self.settings.export;
+        export.ledger.is_some_and(|its| !self.replica.replaced().contains(&its.generation))
+            && !self.local.export(None).covers(export)
     }
 
     /// Has the ledger check this anchor's model whenever its vote depends on that. Resolves only if

@@ -33,10 +33,10 @@ mod text;
 mod token_table;
 mod unreplicated;
 
-pub use command::{ModelRefusal, TerminalClaim, TerminalCounts};
+pub use command::{ModelRefusal, TerminalClaim, TerminalCounts, founding_command};
 pub use committed_tokens::{Committed, Follower, Updates};
 pub use decision::Placement;
-pub use handle::{Ledger, founding_command};
+pub use handle::Ledger;
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};

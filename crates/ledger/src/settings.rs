@@ -8,6 +8,7 @@ use protocol::cluster::MembershipId;
 use protocol::export::Export;
 use protocol::{Address, AnchorId, ClusterId};
 
+use crate::command::founding_command;
 use crate::{Policy, TokenTable};
 
 /// Erased text leaves the disks within this time, or within the retention if that is shorter.
@@ -69,8 +70,6 @@ pub struct Settings {
     /// The date at start-up, from which streams' creation times are computed. The ledger never
     /// reads the system's date itself, so that a simulation can set it.
     pub started: SystemTime,
-    /// The machine's clock. A simulation may do without it.
-    pub system_clock: Option<fn() -> SystemTime>,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
     /// The source of the keys that sign peers' tickets. Outside a simulation it must be random.
@@ -109,7 +108,6 @@ impl Settings {
             tombstone_bytes: Self::TOMBSTONE_BYTES,
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,
-            system_clock: None,
             seed: 0,
             secret: [0; 32],
         }
@@ -125,6 +123,7 @@ impl Settings {
             cluster: self.cluster,
             last_membership: self.last_membership.clone(),
             found: self.found,
+            founding_command: Some(founding_command(self.export.clone())),
             trust_disk: self.trust_disk,
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)

@@ -155,7 +155,8 @@ impl fmt::Display for Awaited {
             ),
             Self::Keys => "this server's secrets folder has changes of the keys or the page that \
                 the ledger lacks, so the ledger is an old copy; run `draftmesh anchors recover`, \
-                which brings them back"
+                which brings them back, or give them up by deleting keys.json there and \
+                restarting the anchor"
                 .into(),
         };
         formatter.write_str(&sentence)

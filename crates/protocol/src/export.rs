@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeCount;
-use crate::cluster::LedgerId;
+use crate::cluster::{LedgerId, MembershipId};
 use crate::keys::{Grant, Grants, KeyAction, KeyRefusal};
 use crate::page::Page;
 
@@ -29,8 +29,7 @@ impl Export {
 
     /// How many changes it holds. Of two exports of one ledger, the later has the higher revision.
     pub fn revision(&self) -> u64 {
-        let of_keys: u64 = self.keys.iter().map(|it| if it.is_in_force() { 1 } else { 2 }).sum();
-        self.page.revision.saturating_add(of_keys)
+        self.page.revision.saturating_add(self.keys.revision())
     }
 
     /// Whether this holds every change that `other` does.
@@ -67,9 +66,10 @@ pub enum Request {
     CloseFolder,
     /// Asks for an export with every change that has been committed.
     ReadLedger {
-        /// The ledger that the command's own folder was copied from. Only that one or a descendant
-        /// may answer, since an old copy of a pilot would confirm changes that the cluster never hears of.
-        known: Option<LedgerId>,
+        /// The membership that the command's own folder records, if its cluster has several anchors.
+        /// No anchor from before it may answer, since a restored pilot would confirm changes that the
+        /// cluster never hears of.
+        known: Option<MembershipId>,
     },
     /// Has the ledger add or revoke a key. Send it on a link that has answered `ReadLedger`.
     Change(ServerChange),

@@ -243,6 +243,11 @@ impl Grants {
         self.by_digest.get(&digest(secret)).is_some()
     }
 
+    /// How many additions and revocations it holds.
+    pub fn revision(&self) -> u64 {
+        self.iter().map(|grant| 1 + u64::from(grant.is_revoked)).sum()
+    }
+
     /// All of them.
     pub fn iter(&self) -> impl Iterator<Item = &Grant> {
         self.by_digest.values()

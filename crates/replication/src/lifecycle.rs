@@ -211,6 +211,7 @@ async fn found_if_asked(node: &Node) -> Infallible {
     if settings.found && !settings.is_lone() {
         let addresses = Vec::from_iter(settings.anchors.values().cloned());
         let (links, command) = (&node.connections.links, settings.founding_command.clone());
+        let command = |_| std::future::ready(Ok(command.clone()));
         _ = operator::found_again(links, &addresses, &[], command, Duration::MAX).await;
     }
     std::future::pending().await

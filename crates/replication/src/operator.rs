@@ -5,6 +5,7 @@ mod choice;
 mod inquiry;
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::time::Duration;
 
 use link::Links;
@@ -29,24 +30,25 @@ pub async fn found(
     addresses: &[Address],
     wait: Duration,
 ) -> Result<ClusterId, Refusal> {
-    found_again(links, addresses, &[], None, wait).await
+    found_again(links, addresses, &[], |_| ready(Ok(None)), wait).await
 }
 
 /// Like [`found`], for anchors whose last cluster ended with its members at `former`. Their settings
 /// may name servers that had been replaced by then, and lack the replacements. So every former
 /// member must answer, and an anchor that only the settings name is taken only if it is a new one.
 ///
-/// The encoded `command` is applied before anything is served.
-pub async fn found_again(
+/// Just before each order, `command` is given the addresses of the founders that answer. The encoded
+/// command that it returns is applied before anything is served.
+pub async fn found_again<F: Future<Output = Result<Option<Vec<u8>>, Refusal>>>(
     links: &Links,
     addresses: &[Address],
     former: &[Address],
-    command: Option<Vec<u8>>,
+    command: impl Fn(Vec<Address>) -> F,
     wait: Duration,
 ) -> Result<ClusterId, Refusal> {
-    let (started, command) = (Instant::now(), command.map(Command::new));
+    let started = Instant::now();
     loop {
-        match try_to_found(links, addresses, former, command.clone()).await {
+        match try_to_found(links, addresses, former, &command).await {
             Err(
                 Refusal::NoAnswer(..) | Refusal::Missing(_) | Refusal::TooFew | Refusal::NotServing,
             ) if started.elapsed() < wait => {}
@@ -56,11 +58,11 @@ pub async fn found_again(
     }
 }
 
-async fn try_to_found(
+async fn try_to_found<F: Future<Output = Result<Option<Vec<u8>>, Refusal>>>(
     links: &Links,
     addresses: &[Address],
     former: &[Address],
-    command: Option<Command>,
+    command: impl Fn(Vec<Address>) -> F,
 ) -> Result<ClusterId, Refusal> {
     let named = [former, addresses].concat();
     let mut answers = ask_everyone(links, &named).await?;
@@ -97,6 +99,8 @@ async fn try_to_found(
     let others =
         reports().filter(|it| it.id != founder.report.id && members.get_node(&it.id).is_some());
     let survivors = Vec::from_iter([&founder.report].into_iter().chain(others));
+    let present = answers.iter().filter(|it| members.get_node(&it.report.id).is_some());
+    let command = command(present.map(|it| it.address.clone()).collect()).await?.map(Command::new);
     let founding = plan::founding(ClusterId(founder.report.boot_id), &survivors, members, command);
     founder.order(links, Order::Found(founding)).await;
     Err(Refusal::NotServing)

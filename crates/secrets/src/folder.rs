@@ -4,7 +4,7 @@ mod export;
 mod pins;
 mod removals;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;

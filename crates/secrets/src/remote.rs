@@ -6,7 +6,7 @@ use futures::future::{select_ok, try_join_all};
 use link::{Links, Purpose, Receiver, Sender};
 use protocol::Address;
 use protocol::changes::ChangeCount;
-use protocol::cluster::LedgerId;
+use protocol::cluster::MembershipId;
 use protocol::export::{Reply, Request, ServerChange};
 use protocol::keys::{KeyAction, KeyRefusal};
 
@@ -19,8 +19,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 #[derive(Debug, thiserror::Error)]
 #[error("{address}: {reason}")]
 pub struct NoAnswer {
-    address: Address,
-    reason: String,
+    /// Where it was asked.
+    pub address: Address,
+    /// What went wrong.
+    pub reason: String,
 }
 
 struct Connection {
@@ -87,12 +89,12 @@ pub struct Reading {
 }
 
 impl Reading {
-    /// Asks all `anchors`, of which there must be one at least, and takes the first that has the
-    /// ledger `known` or a descendant of it.
+    /// Asks all `anchors`, of which there must be one at least, and takes the first that serves
+    /// under the membership `known` or a later one.
     pub async fn of_first(
         links: &Links,
         anchors: &[Address],
-        known: Option<LedgerId>,
+        known: Option<&MembershipId>,
     ) -> Result<Self, NoAnswer> {
         let read = |address| {
             Box::pin(async move {
@@ -101,7 +103,7 @@ impl Reading {
                     Reply::Ledger(export, changes) => Some((export, changes)),
                     _ => None,
                 };
-                let request = Request::ReadLedger { known };
+                let request = Request::ReadLedger { known: known.cloned() };
                 let (export, changes) = connection.ask(&request, ledger).await?;
                 Ok(Self { export, changes, connection })
             })

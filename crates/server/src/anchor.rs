@@ -435,7 +435,6 @@ impl Flags {
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))
                 .max(ledger::Settings::TOMBSTONE_BYTES),
             started: SystemTime::now(),
-            system_clock: Some(SystemTime::now),
             seed: rand::random(),
             secret: rand::random(),
             ..ledger::Settings::new(id, anchors, cache_tokens)

@@ -9,7 +9,6 @@ use anyhow::{Result, bail};
 use link::{Links, Purpose};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId};
-use secrets::Folder;
 use tokio::time::{Instant, sleep};
 
 use crate::maintenance::{self, LONGEST_SILENCE};
@@ -69,11 +68,13 @@ enum Verb {
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let anchors = &maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
-    let secrets = Folder::at(&flags.secrets);
+    let secrets = crate::secrets::keys::open(&flags.secrets)?;
     let (links, wait) = (maintenance::links(&flags.secrets)?, flags.wait);
     let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
-        Verb::Recover { yes } => return bootstrap::recover(&links, anchors, yes, wait).await,
+        Verb::Recover { yes } => {
+            return bootstrap::recover(&links, anchors, &secrets, yes, wait).await;
+        }
         Verb::Choose { id, yes } => {
             return bootstrap::choose(&links, anchors, AnchorId(id), yes, wait).await;
         }

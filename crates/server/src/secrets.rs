@@ -1,6 +1,7 @@
 //! `draftmesh secrets`: a cluster's certificates, keys and join tokens.
 
 mod fingerprints;
+pub(crate) mod imports;
 pub(crate) mod keys;
 mod recipients;
 pub(crate) mod rotate;

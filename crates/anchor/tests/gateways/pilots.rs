@@ -59,7 +59,7 @@ fn a_pilot_that_removes_a_newcomer_does_not_seem_to_its_gateways_to_be_an_old_co
             let served = timeout(Duration::from_secs(1), newcomer.first_membership()).await;
             let Ok(Some(latest)) = served else { return 0 };
             let is_current = |its: Membership| !its.is_lone || !its.id.precedes(&latest.id);
-            let told = gateway.until(|it| it.membership.is_some_and(is_current));
+            let told = gateway.until(|it| it.membership.clone().is_some_and(is_current));
             let told = timeout(Duration::from_secs(1), told).await;
             assert!(told.is_ok(), "the pilot seems to be an old copy, at {moment} ms");
             1

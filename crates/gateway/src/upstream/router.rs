@@ -233,7 +233,7 @@ impl AnchorRouter {
             }
             ToGateway::Grants(grants) => {
                 self.connections[connection.0].keys = Some(grants.into());
-                self.update_keys(connection);
+                self.update_keys();
             }
             ToGateway::Page(page) => {
                 self.connections[connection.0].page = Arc::new(KnownPage::new(page));

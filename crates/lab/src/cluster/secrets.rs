@@ -4,6 +4,7 @@
 //! callers and terminals, so it keeps the secrets themselves beside that folder, in `issued`.
 
 use std::fs;
+use std::future::ready;
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use link::{Links, Tcp};
+use replication::operator::found_again;
 use secrets::{Folder, KeyLimits, Kind, Role, create_folder, write_private};
 
 use crate::workload::CALLERS;
@@ -57,7 +59,10 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
 pub(super) async fn found(data: &Path, anchor: &str) -> Result<()> {
     let folder = Folder::at(data.join("secrets"));
     let links = Links::new(Arc::new(Tcp), folder.identity(Role::Anchor)?);
-    let cluster = replication::operator::found(&links, &[anchor.into()], Duration::MAX).await?;
+    // All the anchors share this folder.
+    let command = ledger::founding_command(folder.close()?);
+    let (anchors, command) = ([anchor.into()], |_| ready(Ok(Some(command.clone()))));
+    let cluster = found_again(&links, &anchors, &[], command, Duration::MAX).await?;
     Ok(folder.set_cluster(cluster)?)
 }
 

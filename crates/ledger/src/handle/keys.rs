@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::changes::ChangeCount;
-use protocol::cluster::LedgerId;
 use protocol::export::{Export, ServerChange};
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
 use protocol::serving::Refusal;
@@ -17,11 +16,6 @@ use crate::{TerminalClaim, TerminalCounts};
 
 /// How long the answer to a change waits for the secrets folder, whose disk may hang.
 const EXPORT_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The command with which a founding has the new ledger import `export`.
-pub fn founding_command(export: Export) -> Vec<u8> {
-    protocol::encode(&Command::Import(export))
-}
 
 impl Ledger {
     /// Watches every key and join token, revoked ones included.
@@ -39,11 +33,6 @@ impl Ledger {
     /// The keys and the page as this replica has them.
     pub fn export(&self) -> Export {
         self.local.export(self.id())
-    }
-
-    /// Whether this is the ledger `other`, or was founded from it.
-    pub fn continues(&self, other: LedgerId) -> bool {
-        self.id().is_some_and(|own| own == other || own.supersedes(other))
     }
 
     /// Notes the revision of the export that the secrets folder has. Changes wait for that before they

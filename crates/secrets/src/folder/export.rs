@@ -119,14 +119,6 @@ impl Folder {
         Ok(())
     }
 
-    /// Forgets the keys and the page of a ledger that an operator has given up. Otherwise they would
-    /// make the ledger that this server joins look like an old copy.
-    pub fn forget_export(&self) -> Result<(), Error> {
-        let _turn = self.lock()?;
-        fs::remove_file(self.0.join(GATEWAY_EXPORT)).ok();
-        self.store(EXPORT, &Stored { is_closed: true, ..Stored::default() })
-    }
-
     /// Takes the export of another folder, which is `text`. If no ledger has imported that yet, it may
     /// come from an old backup, so whatever this folder knows is kept for the founding too.
     pub(super) fn adopt_export(&self, text: &str) -> Result<(), Error> {

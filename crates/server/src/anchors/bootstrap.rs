@@ -1,6 +1,5 @@
 //! `draftmesh anchors found`, `recover` and `choose`: the orders that need no quorum.
 
-use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +12,9 @@ use secrets::Folder;
 use tokio::time::{Instant, sleep};
 
 use super::POLL_INTERVAL;
+use crate::confirmation::confirm;
 use crate::maintenance::{NoneServes, Session};
+use crate::secrets::imports;
 
 /// How long `found` waits before it prints what it is waiting for.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
@@ -116,7 +117,7 @@ async fn found_anew(
     if !anchors.iter().any(|address| former.contains(address)) {
         former.clear();
     }
-    let found = |wait| operator::found_again(links, anchors, &former, None, wait);
+    let found = |wait| imports::found(links, anchors, &former, secrets, wait);
     let cluster = match found(wait.min(QUIET_WAIT)).await {
         Err(obstacle) if wait > QUIET_WAIT && !matches!(obstacle, Refusal::Founded(..)) => {
             eprintln!("Still waiting: {obstacle}");
@@ -126,19 +127,32 @@ async fn found_anew(
     };
     println!("Cluster {cluster} is serving.");
     secrets.set_cluster(cluster).context("the cluster is founded, but its id is not recorded")?;
+    // `draftmesh secrets` needs the list, and no anchor may use this copy of the folder.
+    if former.is_empty() {
+        secrets.set_anchors(&listed(links, anchors).await)?;
+    }
     println!("{COPY_THE_ID}");
     Ok(())
+}
+
+/// All the anchors of the cluster that has some at `anchors`.
+async fn listed(links: &Links, anchors: &[Address]) -> Vec<Address> {
+    let sessions = join_all(anchors.iter().map(|address| Session::open(links, address))).await;
+    let lists = sessions.into_iter().flatten().map(|session| session.found.anchors);
+    lists.max_by_key(|list| list.len()).map_or(anchors.into(), |list| list.into_values().collect())
 }
 
 /// Says what could be lost, asks unless `yes`, and forces the survivors to resume.
 pub(super) async fn recover(
     links: &Links,
     anchors: &[Address],
+    secrets: &Folder,
     yes: bool,
     wait: Duration,
 ) -> Result<()> {
-    let plan = operator::plan_recovery(links, anchors).await?;
-    println!("{}", describe(&plan));
+    let mut plan = operator::plan_recovery(links, anchors).await?;
+    let keys = imports::add_to(&mut plan, links, secrets).await?;
+    println!("{}\n{keys}", describe(&plan));
     confirm("resume", yes)?;
     operator::recover(links, anchors, &plan, wait).await?;
     println!("The cluster is serving.\n{AFTER_RECOVERY}");
@@ -201,15 +215,4 @@ fn describe_choice(Choice { keeper, kept, given_up }: &Choice) -> String {
     };
     lines.push(consequence.into());
     lines.join("\n")
-}
-
-fn confirm(action: &str, is_confirmed: bool) -> Result<()> {
-    if !is_confirmed {
-        print!("Type yes to {action}: ");
-        io::stdout().flush()?;
-        let mut answer = String::new();
-        io::stdin().read_line(&mut answer)?;
-        ensure!(answer.trim() == "yes", "nothing was changed; answer yes, or pass --yes");
-    }
-    Ok(())
 }

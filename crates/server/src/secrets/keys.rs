@@ -103,7 +103,8 @@ impl Keys {
     /// This reads the folder afresh, since an anchor that is just starting has yet to list itself there.
     async fn try_to_read(&self, links: &Links) -> Result<Reading> {
         let anchors = known_anchors(&self.anchors, &self.path)?;
-        Ok(Reading::of_first(links, &anchors, self.folder.export()?.ledger).await?)
+        let known = self.folder.membership().filter(|_| self.folder.anchors().len() > 1);
+        Ok(Reading::of_first(links, &anchors, known.as_ref()).await?)
     }
 }
 

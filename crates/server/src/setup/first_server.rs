@@ -19,6 +19,7 @@ use super::installation::{self, Installation, LINK_PORT, addresses};
 use super::invitation::{self, Invitation};
 use crate::maintenance::{Session, links, retrying};
 use crate::models;
+use crate::secrets::imports;
 
 /// What an operator must know before running a pilot on one server.
 pub(crate) const NO_STANDBY: &str = "one server has no standby: while it is down nothing is served, \
@@ -135,7 +136,8 @@ impl FirstServer {
             await_anchor(&links, &anchors[0], |found| found.serving).await?;
             return announce();
         }
-        let cluster = replication::operator::found(&links, &anchors, models::START_TIMEOUT).await?;
+        let cluster =
+            imports::found(&links, &anchors, &[], &secrets, models::START_TIMEOUT).await?;
         let records = join_all(anchors.iter().map(|it| record_cluster(&links, it, cluster))).await;
         // The cluster exists, so this command cannot be run again to show the keys.
         announce()?;

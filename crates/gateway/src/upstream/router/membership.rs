@@ -45,7 +45,7 @@ impl AnchorRouter {
         }
         self.update_discovered();
         self.mark_removed();
-        self.update_keys(connection);
+        self.update_keys();
         self.update_page();
         self.reroute();
         self.reconsider_disowned();

@@ -1,0 +1,81 @@
+//! What a founding or a recovery takes from secrets folders. No other order brings keys into a ledger.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use link::Links;
+use protocol::{Address, ClusterId};
+use replication::operator::{self, Recovery, Refusal};
+use secrets::remote::{NoAnswer, close_folders, read_folders};
+use secrets::{Export, Folder};
+
+use super::keys::describe;
+
+/// Does [`operator::found_again`], with the keys and the page of every founder's folder and of `own`.
+pub(crate) async fn found(
+    links: &Links,
+    anchors: &[Address],
+    former: &[Address],
+    own: &Folder,
+    wait: Duration,
+) -> Result<ClusterId, Refusal> {
+    let command = |founders: Vec<Address>| async move {
+        let silence = |NoAnswer { address, reason }| Refusal::NoAnswer(address, reason);
+        let mut exports = close_folders(links, &founders).await.map_err(silence)?;
+        let unusable =
+            |error: secrets::Error| Refusal::NoAnswer("--secrets".into(), error.to_string());
+        exports.push(own.close().map_err(unusable)?);
+        Ok(Some(ledger::founding_command(Export::combine(exports))))
+    };
+    operator::found_again(links, anchors, former, command, wait).await
+}
+
+/// Has a recovery import the survivors' folders and `own`. Returns what to tell the operator first.
+pub(crate) async fn add_to(plan: &mut Recovery, links: &Links, own: &Folder) -> Result<String> {
+    let exports = read_folders(links, &plan.addresses).await;
+    let mut exports =
+        exports.context("cannot read an anchor's secrets folder, so nothing was changed")?;
+    exports.push(own.export_with_all_revocations().context("cannot use --secrets")?);
+    let import = for_recovery(exports, &plan.replaced);
+    let mut lines = vec![
+        "Every revocation in the secrets folders of those anchors and of this command will hold. They \
+         have these keys, which will work unless that log revokes them:"
+            .to_owned(),
+    ];
+    lines.extend(import.keys.in_force().iter().map(|grant| format!("  {}", describe(grant))));
+    plan.command = Some(ledger::founding_command(import));
+    Ok(lines.join("\n"))
+}
+
+/// A folder adds nothing if no ledger has confirmed its keys, or if its ledger is of a generation that an
+/// operator has `replaced`. Its revocations still count, since a key that is wrongly refused is noticed at
+/// once, and one that wrongly works is not.
+fn for_recovery(exports: Vec<Export>, replaced: &[u64]) -> Export {
+    Export::combine(exports.into_iter().map(|export| match export.ledger {
+        Some(ledger) if !replaced.contains(&ledger.generation) => export,
+        _ => export.revocations(),
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::cluster::LedgerId;
+    use secrets::{Grant, KeyLimits, Kind};
+
+    use super::*;
+
+    #[test]
+    fn a_recovery_takes_every_revocation_and_only_keys_that_were_confirmed_and_not_given_up() {
+        let key = |name| Grant::new(name, Kind::ApiKey, KeyLimits::default(), name);
+        let of = |generation, export| Export {
+            ledger: Some(LedgerId { cluster: ClusterId(1), generation }),
+            ..export
+        };
+        let exports = vec![
+            of(2, Export::of(["a", "b", "confirmed"].map(key))),
+            of(1, Export::of([key("a").revoked(), key("given up")])),
+            Export::of([key("b").revoked(), key("unconfirmed")]),
+        ];
+        assert_eq!(for_recovery(exports, &[1]).keys.in_force(), [key("confirmed")]);
+    }
+}
