@@ -196,7 +196,7 @@ impl Parts {
         self.anchors.end_session(anchor);
         self.streams.change_each(|stream| {
             if stream.placement.owner == anchor {
-                stream.orphan(self.clocks.now());
+                stream.orphan(&self.clocks);
             } else if stream.placement.standby == Some(anchor) {
                 stream.set_standby(None);
                 self.anchors.revise(stream.placement.owner);

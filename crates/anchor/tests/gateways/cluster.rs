@@ -281,10 +281,6 @@ impl Gateway {
         self.answer.take().unwrap()
     }
 
-    pub(crate) fn forget_answer(&mut self) {
-        self.answer = None;
-    }
-
     pub(crate) async fn change_keys(&mut self, change: KeyChange) -> Result<(), KeyRefusal> {
         self.send(FromGateway::ChangeKeys { request_id: 0, change }).await;
         loop {

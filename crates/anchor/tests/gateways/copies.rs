@@ -21,10 +21,14 @@ fn start_gateway(cluster: &mut Cluster, name: &'static str) {
 }
 
 fn add_gateway(cluster: &mut Cluster, name: &'static str) {
+    add_gateway_with(cluster, name, 1);
+}
+
+fn add_gateway_with(cluster: &mut Cluster, name: &'static str, seed: u64) {
     cluster.sim.host(name, move || async move {
         let keys = Keyring::default().with(Kind::ApiKey, "key");
         let (listen, anchors) = (format!("{name}:80"), (0..3).map(address).collect());
-        let settings = gateway::Settings::new(listen, anchors, keys, 1);
+        let settings = gateway::Settings::new(listen, anchors, keys, seed);
         let (network, mut registry) = (Arc::new(Simulated), Registry::default());
         let never = std::future::pending();
         Ok(gateway::run(settings, network, Identity::unchecked(), &mut registry, never).await?)
@@ -73,8 +77,11 @@ async fn assert_reply_is_whole(mut client: Box<dyn Io>) {
 #[test]
 fn a_gateway_and_its_copy_each_keep_their_replies_while_only_the_other_is_heard() {
     let mut cluster = Cluster::start();
-    start_gateway(&mut cluster, "original");
-    start_gateway(&mut cluster, "copy");
+    // Both draw an id after the copy is made, and real gateways get those from their kernels.
+    for (name, seed) in [("original", 1), ("copy", 2)] {
+        add_gateway_with(&mut cluster, name, seed);
+        cluster.run(async { sleep(SPELL / 2).await });
+    }
     cluster.run(assert_reply_outlasts_a_cut("original"));
     cluster.run(assert_reply_outlasts_a_cut("copy"));
 }

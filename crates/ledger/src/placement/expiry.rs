@@ -20,7 +20,7 @@ const REFUSAL_LIFE: Duration = Duration::from_secs(5);
 pub(crate) const SHORTEST_TIME_OUT: Duration = Duration::from_secs(15 * 60);
 
 /// Ends the streams that have had no token for a whole retention of service, so that none holds its room or
-/// holds up a change of model for ever. The wait begins again after each outage.
+/// holds up a change of model for ever. The wait begins again after each outage, and each lost owner.
 ///
 /// A stream whose owners keep crashing has had no service. Its [trials](super::crashing_streams) decide its
 /// end, unless no anchor is large enough to try it.

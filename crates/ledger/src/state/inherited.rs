@@ -61,7 +61,7 @@ impl State {
         let vocabulary = parts.settings.target().served_vocabulary();
         let mut stream = Running::new(request, vocabulary, to, revision, &parts.clocks);
         stream.extend(text);
-        stream.orphan(parts.clocks.now());
+        stream.orphan(&parts.clocks);
         parts.streams.start(stream);
     }
 

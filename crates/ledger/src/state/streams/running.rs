@@ -44,7 +44,8 @@ pub(crate) struct Running {
     pub checksums: Checksums,
     /// Set while the stream waits for its first token under the present owner.
     pub wait: Option<Wait>,
-    /// When it was admitted or last had a token, by the expiry clock.
+    /// When it last had a token, by the expiry clock. Its admission and the loss of an owner count too, since
+    /// its wait for service begins then.
     pub last_token: Duration,
     pub crashes: Crashes,
 }
@@ -149,10 +150,12 @@ impl Running {
         }
     }
 
-    pub(in crate::state) fn orphan(&mut self, now: Duration) {
+    pub(in crate::state) fn orphan(&mut self, clocks: &Clocks) {
         self.remember_copies();
-        self.orphaned = true;
-        self.wait.get_or_insert(Wait { since: now, ..Wait::default() });
+        if !std::mem::replace(&mut self.orphaned, true) {
+            self.last_token = clocks.expiry();
+        }
+        self.wait.get_or_insert(Wait { since: clocks.now(), ..Wait::default() });
     }
 
     pub(in crate::state) fn set_standby(&mut self, standby: Option<AnchorId>) {
