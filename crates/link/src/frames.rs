@@ -36,6 +36,7 @@ const READ_BYTES: usize = 16 << 10;
 
 /// A connection whose other end is of the same cluster.
 pub struct Link {
+    version: u8,
     reader: ReadHalf<Box<dyn Io>>,
     silence_timeout: Duration,
     queue: mpsc::Sender<Vec<u8>>,
@@ -44,7 +45,7 @@ pub struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(io: Box<dyn Io>, purpose: Purpose) -> Self {
+    pub(crate) fn new(io: Box<dyn Io>, purpose: Purpose, version: u8) -> Self {
         let silence_timeout = match purpose {
             // Short, because clients' replies stay paused for as long as their gateway waits for a
             // silent anchor.
@@ -61,6 +62,7 @@ impl Link {
         let unwanted = CancellationToken::new();
         tokio::spawn(write_while_wanted(writer, queued, unwanted.clone()));
         Self {
+            version,
             reader,
             silence_timeout,
             queue,
@@ -69,9 +71,14 @@ impl Link {
         }
     }
 
+    /// The newest version that both ends speak.
+    pub fn version(&self) -> u8 {
+        self.version
+    }
+
     /// Its two directions. Dropping the sender closes the link, after what was sent has left.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
-        let Self { reader, silence_timeout, queue, unwanted, wanted } = self;
+        let Self { reader, silence_timeout, queue, unwanted, wanted, .. } = self;
         let sender = Sender {
             queue,
             unwanted: unwanted.clone(),
@@ -219,7 +226,7 @@ mod tests {
     use super::*;
 
     fn ends<T: Serialize + DeserializeOwned>(io: impl Io) -> (Sender<T>, Receiver<T>) {
-        Link::new(Box::new(io), Purpose::Gateway).split()
+        Link::new(Box::new(io), Purpose::Gateway, 0).split()
     }
 
     #[tokio::test(start_paused = true)]

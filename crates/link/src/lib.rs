@@ -4,7 +4,6 @@
 //! ends of a [`Link`] have proved their [`Identity`] by mutual TLS, and each learns within about a
 //! second that the other has gone.
 
-mod by_name;
 mod frames;
 mod handshake;
 mod links;
@@ -23,6 +22,7 @@ mod sockets;
 mod tls;
 
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
+pub use handshake::VERSIONS;
 pub use links::{Incoming, Links};
 pub use locks::{GatewayLock, Lock, Locks};
 pub use network::{Io, Listener, Network, Tcp};
@@ -53,8 +53,13 @@ pub enum Error {
     /// The other end is some other program.
     #[error("the other end is not a draftmesh anchor or gateway; check the address")]
     Stranger,
-    /// The other end is of a release that this one cannot talk to.
-    #[error("the other end speaks link version {0}; run the same release on both")]
+    /// The other end is of a release that this one cannot talk to. This is its newest version.
+    #[error(
+        "the other end speaks link version {0}, and this release speaks only versions {oldest} to \
+         {newest}; upgrade the older one as docs/upgrading.md says",
+        oldest = VERSIONS.start(),
+        newest = VERSIONS.end()
+    )]
     Version(u8),
     /// One end has refused the other's certificate.
     #[error("the two ends are not of one cluster; copy the same --secrets folder to every node")]

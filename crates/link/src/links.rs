@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Error, GatewayLock, Identity, Io, Link, Listener, Network, PendingConnection,
-    PendingConnections, Purpose, handshake,
+    PendingConnections, Purpose, VERSIONS, handshake,
 };
 
 /// How long [`Links::is_rotating`] holds after a new certificate. It must cover the second or so
@@ -50,7 +50,8 @@ impl Links {
     pub async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Link, Error> {
         self.network.resolve(address).await?;
         let dialling = async {
-            handshake::as_dialler(self.connect(address).await?, &self.identity, purpose).await
+            handshake::as_dialler(self.connect(address).await?, &self.identity, purpose, VERSIONS)
+                .await
         };
         timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(|_| Error::Silent)?
     }
@@ -168,7 +169,7 @@ async fn greet(
     identity: Identity,
     connection: PendingConnection,
 ) -> Result<(Purpose, Link), Error> {
-    let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity));
+    let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity, VERSIONS));
     connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
 }
 

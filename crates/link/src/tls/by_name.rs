@@ -7,8 +7,7 @@ use rustls::pki_types::ServerName;
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 
-use crate::tls::{chain_and_key, ciphers};
-use crate::{Acceptor, BadCertificate};
+use super::config::{BadCertificate, chain_and_key, ciphers};
 
 /// One or more certificates. The first is shown if no other is good for the name.
 #[derive(Debug)]
@@ -27,31 +26,16 @@ impl ByName {
         let each = all.cert.iter().map(|it| CertifiedKey::new(vec![it.clone()], all.key.clone()));
         Ok(Self(each.map(Arc::new).collect()))
     }
+
+    pub(crate) fn is_first_for(&self, name: &str) -> bool {
+        is_for(&self.0[0], name)
+    }
 }
 
 impl ResolvesServerCert for ByName {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         let is_asked_for = |it: &&Arc<_>| hello.server_name().is_some_and(|name| is_for(it, name));
         self.0.iter().skip(1).find(is_asked_for).or(self.0.first()).cloned()
-    }
-}
-
-/// Shows an operator's certificate, unless the client asks for a name that it is not good for. That
-/// client gets the cluster's own, so `draftmesh status` can still reach a gateway as `localhost`.
-#[derive(Debug)]
-pub(crate) struct Preferred {
-    pub operators: ByName,
-    pub clusters: Acceptor,
-}
-
-impl ResolvesServerCert for Preferred {
-    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        match hello.server_name() {
-            Some(name) if !is_for(&self.operators.0[0], name) => {
-                self.clusters.certificates()?.resolve(hello)
-            }
-            _ => self.operators.resolve(hello),
-        }
     }
 }
 
