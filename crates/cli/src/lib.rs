@@ -31,9 +31,15 @@ pub const SERVER_SERVICES: &[Entry] =
 
 /// Parses the flags, the environment and the config file, calls `run`, and reports its error.
 /// `services` are those that the program runs in the sandbox.
-pub fn main<Flags: Parser>(services: &[Entry], run: impl FnOnce(Flags) -> Result<()>) -> ExitCode {
+/// `--version` prints the release, followed by `build`.
+pub fn main<Flags: Parser>(
+    build: &str,
+    services: &[Entry],
+    run: impl FnOnce(Flags) -> Result<()>,
+) -> ExitCode {
     sandbox::init(services);
-    let program = Flags::command().arg(config::flag());
+    let version: &str = format!("{} ({build})", env!("CARGO_PKG_VERSION")).leak();
+    let program = Flags::command().version(version).arg(config::flag());
     let config = match Config::gather(&program) {
         Ok(config) => config,
         Err(error) => {

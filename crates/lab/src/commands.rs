@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 
 /// Local clusters, benchmarks, fault tests and simulated fleets for draftmesh.
 #[derive(Parser)]
-#[command(name = "draftmesh-lab", version)]
+#[command(name = "draftmesh-lab")]
 enum Command {
     /// Start a whole cluster on this machine, until interrupted
     Up(up::Flags),
@@ -35,8 +35,8 @@ enum Command {
 }
 
 /// Runs the command that this process was given.
-pub fn main() -> ExitCode {
-    cli::main(cli::SERVER_SERVICES, |command| match command {
+pub fn main(commit: &str) -> ExitCode {
+    cli::main(commit, cli::SERVER_SERVICES, |command| match command {
         Command::Up(flags) => Runtime::new()?.block_on(up::run(flags)),
         Command::Bench(flags) => Runtime::new()?.block_on(bench::run(flags)),
         Command::Chaos(flags) => Runtime::new()?.block_on(chaos::run(flags)),

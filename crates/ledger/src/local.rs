@@ -160,6 +160,7 @@ pub(crate) struct Applier(pub Arc<Local>);
 
 impl replication::Machine for Applier {
     const VERSION: u32 = crate::VERSION;
+    const OLDEST_VERSION: u32 = crate::OLDEST_VERSION;
 
     type Command = Command;
     type Outcome = Outcome;

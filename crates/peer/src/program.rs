@@ -27,7 +27,7 @@ const RECHECK_AFTER_REFUSAL: Duration = Duration::from_secs(4);
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
-#[command(name = "draftmesh-peer", version, subcommand_negates_reqs = true)]
+#[command(name = "draftmesh-peer", subcommand_negates_reqs = true)]
 struct Flags {
     #[command(subcommand)]
     command: Option<Command>,
@@ -102,8 +102,8 @@ enum Command {
 }
 
 /// Drafts until the process is stopped, or every anchor has refused its token or its release.
-pub fn main() -> ExitCode {
-    cli::main(cli::PEER_SERVICES, |flags: Flags| match &flags.command {
+pub fn main(commit: &str) -> ExitCode {
+    cli::main(commit, cli::PEER_SERVICES, |flags: Flags| match &flags.command {
         #[cfg(unix)]
         Some(Command::WatchInput { activity, devices }) => {
             watch(activity, user_activity::devices(devices))

@@ -24,7 +24,7 @@ use tokio::runtime::Runtime;
 
 /// Exact speculative decoding, with drafts from untrusted desktops.
 #[derive(Parser)]
-#[command(name = "draftmesh", version)]
+#[command(name = "draftmesh")]
 enum Command {
     /// Set up this server, and found a cluster with the others
     Init(setup::Init),
@@ -75,8 +75,16 @@ struct External {
 }
 
 /// Runs the command that this process was given.
-pub fn main() -> ExitCode {
-    cli::main(cli::SERVER_SERVICES, |command| match command {
+pub fn main(commit: &str) -> ExitCode {
+    let build = format!(
+        "{commit}; link versions {} to {}, disk format {}, ledger versions {} to {}",
+        link::VERSIONS.start(),
+        link::VERSIONS.end(),
+        replication::DISK_FORMAT,
+        ledger::OLDEST_VERSION,
+        ledger::VERSION,
+    );
+    cli::main(&build, cli::SERVER_SERVICES, |command| match command {
         Command::Anchor(flags) => anchor::main(*flags),
         Command::Gateway(flags) => gateway::main(flags),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),

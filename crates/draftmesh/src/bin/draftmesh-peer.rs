@@ -1,5 +1,8 @@
 //! The program for terminals.
 
+#[path = "../commit.rs"]
+mod commit;
+
 fn main() -> std::process::ExitCode {
-    peer::main()
+    peer::main(commit::COMMIT)
 }

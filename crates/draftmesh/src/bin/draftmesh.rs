@@ -1,5 +1,8 @@
 //! The program for servers and operators.
 
+#[path = "../commit.rs"]
+mod commit;
+
 fn main() -> std::process::ExitCode {
-    server::main()
+    server::main(commit::COMMIT)
 }
