@@ -182,7 +182,7 @@
 - [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key could add a key through a restored pilot that had grown again, and still can if its clock is slow.
 - [236](bug-236-damage-that-a-replay-repeats.md): damage that a replay repeats could overwrite a sound voter that was away.
 - [237](bug-237-a-replay-doubles-the-memory.md): the replay of the disk doubled an anchor's memory.
-- [238](bug-238-damaged-voter-returns-to-a-copy.md) (open): a damaged voter that returns to a leader and its copy stops the service.
+- [238](bug-238-damaged-voter-returns-to-a-copy.md): a damaged voter that returns to a leader and its copy stops the service.
 - [239](bug-239-unchecked-state-becomes-the-baseline.md): a state that could not be checked was taken for sound by later replays.
 - [240](bug-240-timed-trials-end-a-harmless-stream.md): an attempt at bug 186 ended harmless streams, and was taken out.
 - [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
@@ -236,7 +236,7 @@
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
 - [365](bug-365-two-slow-voters-take-one-turn.md): voters with very slow disks could set their logs aside together, again and again.
-- [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has no history is still copied, and can overwrite a sound voter that is away.
+- [370](bug-370-leader-with-no-history-is-copied.md): a damaged leader that has no history is still copied, and can overwrite a sound voter that is away.
 - [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
 - [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
 - [374](bug-374-late-news-of-an-earlier-reader.md): late news of an earlier reader displaced the one that had an unstored response.
@@ -324,6 +324,6 @@
 - [587](bug-587-long-hang-uses-up-the-wait.md): after a gateway's long hang, a new vocabulary erased replies that were being resumed.
 - [588](bug-588-fetches-keep-other-gateways-awaited.md) (open): a change of vocabulary can wait for a gateway that is owed nothing.
 - [589](bug-589-two-commands-mix-their-draft-models.md) (open): two `draftmesh model` commands for one model can mix up their draft models.
-- [590](bug-590-copied-log-after-a-failed-sync.md) (open): a log that has just been copied can be lost if its first sync fails.
+- [590](bug-590-copied-log-after-a-failed-sync.md): a log that has just been copied can be lost if its first sync fails.
 
 [verdicts.md](verdicts.md) gives the verdict on each promise at 5c974819.

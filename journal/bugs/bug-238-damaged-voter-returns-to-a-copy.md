@@ -1,4 +1,6 @@
-# Bug 238: a damaged voter that returns to a leader and its copy stops the service (open)
+# Bug 238: a damaged voter that returns to a leader and its copy stops the service
+
+This is fixed, since [a snapshot now counts only if two replicas computed it](../confirmed-snapshots.md). Its test passes, with a fault that outlasts a restart in place of a damaged snapshot, which can no longer be made. The rest of this file is from before that.
 
 ## How it showed
 An independent check of the partial fix of [bug 236](bug-236-damage-that-a-replay-repeats.md) damaged a follower in simulated time, and kept it away until it had lost its vote. The leader was sound.

@@ -1,4 +1,6 @@
-# Bug 370: a damaged leader that has no history is still copied (open)
+# Bug 370: a damaged leader that has no history is still copied
+
+This is fixed, since [a snapshot now counts only if two replicas computed it](../confirmed-snapshots.md). Its test passes, with a fault that outlasts a restart in place of a damaged snapshot, which can no longer be made. The rest of this file is from before that.
 
 ## How it showed
 It is what the fix of [bug 236](bug-236-damage-that-a-replay-repeats.md) leaves. In simulated time, with `--trust-disk`, a leader was damaged in such a way that a replay of its disk gave the same wrong state. One voter went away before the next comparison.

@@ -82,3 +82,7 @@ The two indexes still have no checksums. By the code, damage to the first key of
 
 One command expires all that is due, so a change of vocabulary or a shorter retention holds up the ledger for longer than it did. Expiring 750,000 tombstones at once, while a clone was held, took 5.9 and 8.6 s of processor time
 in two runs with random ids, where it took 5.4 s. With ascending or descending ids it took 2.0 to 2.7 s, where it took 0.8 s. These are from the tests' build on a busy machine. No real anchors were run.
+
+## Since snapshots are confirmed
+A replica now holds [one confirmed state](../confirmed-snapshots.md) where it held a checked one and an agreed one, and frees it before it decodes a snapshot. That has not been measured.
+A snapshot is still received into memory. The live state is not dropped first, because its readers would act on an empty ledger.

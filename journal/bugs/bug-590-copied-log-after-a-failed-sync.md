@@ -1,4 +1,6 @@
-# Bug 590 (open): a log that has just been copied can be lost if its first sync fails
+# Bug 590: a log that has just been copied can be lost if its first sync fails
+
+This is fixed. `storage/secure.rs` holds a file's bytes while its cache is dropped, and writes again each piece that then differs, for the log and the snapshot alike. Its test passes unchanged. The fix has not been tried on a real failing disk. The rest of this file is from before that.
 
 It is what the fix of [bug 576](bug-576-copied-snapshot-after-a-failed-sync.md) leaves, and is older. An independent tester of that fix found it, with real processes.
 
