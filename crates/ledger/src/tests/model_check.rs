@@ -173,8 +173,7 @@ impl Completion {
                 Some(Command::Heartbeat(Heartbeat { appends: vec![append], ..heartbeat? }))
             }
             Step::CompleteChange => {
-                let is_idle = streams.running().is_empty() && streams.pending().next().is_none();
-                let change = state.settings().target().change.filter(|_| is_idle)?;
+                let change = state.settings().target().change?;
                 Some(round(vec![Decision::CompleteModelChange { to: change.to }]))
             }
             Step::Expire => (streams.ended().len() > 0).then(|| expire_all(Records::EndedStreams)),
@@ -255,7 +254,14 @@ impl Model for Completion {
         use Step::*;
         let once = [Ask, AskAgain, Cancel, Erase, Restart, OrderChange, Expire];
         for step in once.into_iter().chain([Plan, Append(0), Append(1), CompleteChange, Join]) {
-            actions.push(Action::Apply(step));
+            // A leader completes a change only when nothing runs. But its decision may arrive after
+            // a postponement has let more streams in, so a faulty copy can come at any time.
+            let streams = world.ledger.streams();
+            if step != CompleteChange
+                || streams.running().is_empty() && streams.pending().next().is_none()
+            {
+                actions.push(Action::Apply(step));
+            }
             if world.faults < MOST_FAULTS {
                 actions.extend([Action::Delay(step), Action::Duplicate(step)]);
             }
