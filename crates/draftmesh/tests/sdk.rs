@@ -315,7 +315,7 @@ async fn the_transports_end_only_at_a_last_event_and_give_up_only_after_failing_
 }
 
 #[tokio::test]
-async fn closing_a_stream_of_any_api_through_our_transports_frees_its_place() {
+async fn closing_a_stream_of_any_api_through_our_transports_ends_its_reply() {
     for (interpreter, script) in [(PYTHON, "sdk_closing.py"), ("node", "sdk_closing.mjs")] {
         let got = ask_cluster(interpreter, script, &[], Route::Direct).await;
         let expected = json!({

@@ -33,7 +33,8 @@ const starts = {
 async function fate() {
   await cancellation;
   const body = JSON.stringify({ ...JSON.parse(post.init.body), stream: false });
-  const repeat = await fetch(post.url, { method: "POST", headers: post.init.headers, body });
+  const headers = [...post.init.headers].filter(([name]) => name !== "last-event-id");
+  const repeat = await fetch(post.url, { method: "POST", headers, body });
   const answer = await repeat.json();
   return answer.status ?? answer.error.code;
 }
