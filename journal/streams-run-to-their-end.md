@@ -41,6 +41,18 @@ Now every anchor times the rounds that it applies, and whichever leads next repo
 
 ## The check
 `tests/model_check.rs` searches the real state and planner with stateright: two choices of two tokens, two requests, a cancel, an erasure, a restart, a change of vocabulary and an expiry, with any two commands late, repeated or lost.
-It has one anchor, so it says nothing of standbys. It visits 1,148,520 states, stored or sealed, in 35 to 40 s on four threads of a busy machine.
+It has one anchor, so it says nothing of standbys. It visits 1,267,838 states, stored or sealed, in about 35 s on four threads of a busy machine.
 
-PLANTED
+Four bugs were planted in the state, one at a time. A fifth, a ledger that keeps no tombstone, stays in the tests as a control.
+
+| planted | states searched until it was caught |
+|---|---|
+| a choice ages while the other still runs | 1,543 |
+| a late request is admitted although it was tokenized for the old model | 6,071 |
+| a table is dropped while a reply needs it | 54,315 |
+| a change of model is completed while a stream runs | 64,612 |
+
+The last was missed at first. The model proposed a change only when nothing ran, and never postponed one, so no copy could come late enough. Now a late copy may come at any time.
+
+## What it saved
+The `ledger` crate went from 10,421 lines to about 9,860, without its tests. That is far less than the 1,800 that had been hoped for. Sealing, the tables, the choices and the private fields of the state's three parts took back most of what was deleted.

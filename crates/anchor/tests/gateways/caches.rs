@@ -10,7 +10,7 @@ use protocol::serving::{FromGateway, StreamAction};
 use stand_in::{Target, Weights};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, RETENTION, opening};
+use crate::cluster::{Cluster, RETENTION, act, opening};
 
 /// In simulated time.
 pub(crate) const PROMPTLY: Duration = Duration::from_millis(500);
@@ -93,15 +93,7 @@ fn an_erased_stream_leaves_the_cache_promptly_whether_or_not_it_had_finished() {
             assert!(caches.held() > 0);
             let (stream, action) = (StreamId(stream), StreamAction::Erase);
             gateway.send(FromGateway::Unfollow(stream)).await;
-            gateway
-                .send(FromGateway::Act {
-                    request_id: 0,
-                    stream,
-                    action,
-                    caller: protocol::CallerId(1),
-                    seal: None,
-                })
-                .await;
+            gateway.send(act(stream, action)).await;
             gateway.answer().await.unwrap_err();
             sleep(PROMPTLY).await;
             assert_eq!(caches.held(), 0, "after {tokens} tokens");

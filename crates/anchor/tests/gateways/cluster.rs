@@ -14,7 +14,9 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
-use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, SealKey, ToGateway};
+use protocol::serving::{
+    End, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, ToGateway,
+};
 use protocol::{Address, AnchorId, CallerId, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
@@ -194,6 +196,11 @@ pub(crate) fn opening(stream: u128) -> OpenStream {
         ..Chat::new(vec![Message::new(Role::User, "How do I renew a book?")])
     };
     OpenStream::new(StreamId(stream), CallerId(1), chat)
+}
+
+/// An action by the caller of [`opening`].
+pub(crate) fn act(stream: StreamId, action: StreamAction) -> FromGateway {
+    FromGateway::Act { request_id: 0, stream, action, caller: CallerId(1), seal: None }
 }
 
 /// What the oracle replies to [`opening`].

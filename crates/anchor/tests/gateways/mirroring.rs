@@ -5,13 +5,13 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use model::Token;
-use protocol::serving::{FromGateway, OpenStream, StreamAction};
+use protocol::serving::{OpenStream, StreamAction};
 use protocol::{AnchorId, StreamId};
 use stand_in::Weights;
 use tokio::time::sleep;
 
 use crate::Replies;
-use crate::cluster::{Cluster, host, link_rate, opening, truth_of};
+use crate::cluster::{Cluster, act, host, link_rate, opening, truth_of};
 
 const STREAMS: u128 = 9;
 const PROMPT_TOKENS: usize = 1000;
@@ -162,15 +162,7 @@ fn erasing_streams_erases_their_copies_on_every_anchor() {
         let copies = || (0..3).map(|anchor| metrics.read(anchor, IN_HOST_MEMORY)).sum::<f64>();
         assert!(copies() > 1.8 * STREAMS as f64 * PROMPT_TOKENS as f64, "{}", copies());
         for stream in (0..STREAMS).map(StreamId) {
-            gateway
-                .send(FromGateway::Act {
-                    request_id: 0,
-                    stream,
-                    action: StreamAction::Erase,
-                    caller: protocol::CallerId(1),
-                    seal: None,
-                })
-                .await;
+            gateway.send(act(stream, StreamAction::Erase)).await;
             gateway.answer().await.unwrap_err();
         }
         sleep(crate::caches::PROMPTLY).await;

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use link::{Identity, Links, Simulated};
 use protocol::StreamId;
-use protocol::serving::{FromGateway, OpenStream, StreamAction};
+use protocol::serving::{OpenStream, StreamAction};
 use replication::operator;
 use stand_in::Weights;
 use tokio::time::{Instant, sleep};
 
 use crate::Replies;
 use crate::caches::PROMPTLY;
-use crate::cluster::{Cluster, Gateway, address, host, link_rate, opening, truth_of};
+use crate::cluster::{Cluster, Gateway, act, address, host, link_rate, opening, truth_of};
 
 /// What is left of the 8.5 s after a forced recovery, once the command has taken its second.
 const AFTER_RECOVERY: Duration = Duration::from_millis(7500);
@@ -188,15 +188,7 @@ fn what_a_standby_has_prefilled_is_erased_with_its_stream() {
     cluster.with_gateway(0, async move |gateway| {
         for stream in (0..3).map(StreamId) {
             let action = StreamAction::Erase;
-            gateway
-                .send(FromGateway::Act {
-                    request_id: 0,
-                    stream,
-                    action,
-                    caller: protocol::CallerId(1),
-                    seal: None,
-                })
-                .await;
+            gateway.send(act(stream, action)).await;
             gateway.answer().await.unwrap_err();
         }
         sleep(PROMPTLY).await;
@@ -212,15 +204,7 @@ fn what_an_anchor_has_prefilled_from_an_old_disk_is_erased_once_it_joins() {
     cluster.with_gateway(0, async move |gateway| {
         for stream in (0..3).map(StreamId) {
             let action = StreamAction::Erase;
-            gateway
-                .send(FromGateway::Act {
-                    request_id: 0,
-                    stream,
-                    action,
-                    caller: protocol::CallerId(1),
-                    seal: None,
-                })
-                .await;
+            gateway.send(act(stream, action)).await;
             gateway.answer().await.unwrap_err();
         }
     });

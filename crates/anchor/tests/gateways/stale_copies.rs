@@ -10,7 +10,7 @@ use protocol::serving::{FromGateway, OpenStream, Refusal, StreamAction};
 use tokio::time::sleep;
 use turmoil::SentRef;
 
-use crate::cluster::{Cluster, Gateway, host, opening};
+use crate::cluster::{Cluster, Gateway, act, host, opening};
 
 #[test]
 fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
@@ -57,15 +57,7 @@ fn a_replica_that_still_awaits_a_streams_admission_does_not_find_it_once_it_has_
             turmoil::hold(host(follower), host(leader));
             current.answer().await.unwrap();
             let (id, action) = (StreamId(stream), StreamAction::Erase);
-            current
-                .send(FromGateway::Act {
-                    request_id: 0,
-                    stream: id,
-                    action,
-                    caller: protocol::CallerId(1),
-                    seal: None,
-                })
-                .await;
+            current.send(act(id, action)).await;
             assert_eq!(current.answer().await, Err(Refusal::Erased));
 
             lagging.send(FromGateway::Open { request_id: 0, opening: opening(stream) }).await;

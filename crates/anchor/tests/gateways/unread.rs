@@ -1,10 +1,10 @@
 //! A stream runs to its end whatever becomes of the gateway that opened it.
 
-use protocol::serving::{End, FromGateway, OpenStream, Refusal, StreamAction};
+use protocol::serving::{End, OpenStream, Opened, Refusal, StreamAction};
 use protocol::{CallerId, StreamId};
 use tokio::time::sleep;
 
-use crate::cluster::{Cluster, Gateway, RETENTION, host, opening, truth};
+use crate::cluster::{Cluster, Gateway, RETENTION, act, host, opening, truth};
 
 /// A cluster whose stream 1 was begun by a gateway that has been lost since.
 fn without_its_gateway(lose: fn(&mut Cluster, &str)) -> Cluster {
@@ -26,9 +26,8 @@ fn without_its_gateway(lose: fn(&mut Cluster, &str)) -> Cluster {
     cluster
 }
 
-async fn find(gateway: &mut Gateway) -> Result<protocol::serving::Opened, Refusal> {
-    let (stream, action, caller) = (StreamId(1), StreamAction::Find, CallerId(1));
-    gateway.send(FromGateway::Act { request_id: 0, stream, action, caller, seal: None }).await;
+async fn find(gateway: &mut Gateway) -> Result<Opened, Refusal> {
+    gateway.send(act(StreamId(1), StreamAction::Find)).await;
     gateway.answer().await
 }
 
