@@ -16,8 +16,8 @@ use std::fmt;
 use std::ops::RangeInclusive;
 
 pub(crate) use self::real_model::longest_unstreamed_reply;
-#[cfg(feature = "simulation")]
 pub(crate) use self::responses::time_to_run_unread;
+#[cfg(feature = "simulation")]
 pub(crate) use self::service::SAMPLE;
 use crate::history::{Chat, Fault, Harm, History, Millis, Reply};
 pub use crate::history::{Rule, Violation};
