@@ -9,6 +9,7 @@ use axum::http::request::Parts;
 use axum::http::{Method, StatusCode};
 use protocol::{CallerId, Privacy};
 use secrets::{Grant, Kind, looks_like_key};
+use tokio::time::Instant;
 
 use crate::ApiError;
 use crate::limits::connections::ClientConnection;
@@ -22,6 +23,8 @@ use crate::upstream::KnownPage;
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub(crate) id: CallerId,
+    /// When its request arrived, which was before any wait for a link to an anchor.
+    pub(crate) arrived: Instant,
     /// The lowest privacy level that its streams get.
     pub(crate) privacy: Privacy,
     pub(crate) permit: Arc<Permit>,
@@ -37,11 +40,12 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         request: &mut Parts,
         gateway: &Arc<Gateway>,
     ) -> Result<Self, ApiError> {
+        let arrived = Instant::now();
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
             let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
-            return Ok(Self { id, privacy: Privacy::Open, permit, page });
+            return Ok(Self { id, arrived, privacy: Privacy::Open, permit, page });
         }
         let grant = await_grant(request, gateway, Kind::ApiKey).await?.ok_or_else(|| {
             let message = "send a valid API key, as `Authorization: Bearer KEY`";
@@ -53,7 +57,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
             true => page_for(request, gateway).await?,
             false => None,
         };
-        Ok(Self { id, privacy, permit, page })
+        Ok(Self { id, arrived, privacy, permit, page })
     }
 }
 

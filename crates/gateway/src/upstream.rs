@@ -193,15 +193,17 @@ impl Upstream {
         self: &Arc<Self>,
         opening: OpenStream,
         reading: Reading,
+        arrived: Instant,
         pay: impl FnOnce(Position) -> F + Send + 'static,
     ) -> Result<Result<Vec<Reply>, E>, Refusal> {
         let (upstream, asked) = (self.clone(), Instant::now());
         // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
         // are then dropped, as they would be if it had left later.
         let task = self.openings.spawn(async move {
-            let choices = upstream.start_or_find(&opening, reading, asked).await?;
+            let choices = upstream.start_or_find(&opening, reading, arrived).await?;
             let paid = pay(committed(&choices)).await;
-            let follow = |(index, opened)| upstream.follow(&opening, index, opened, reading, asked);
+            let follow =
+                |(index, opened)| upstream.follow(&opening, index, opened, reading, arrived, asked);
             Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))
         });
         task.await.unwrap_or(Err(Refusal::Unavailable))
@@ -211,14 +213,14 @@ impl Upstream {
         &self,
         opening: &OpenStream,
         Reading { repeatable, seen, .. }: Reading,
-        asked: Instant,
+        arrived: Instant,
     ) -> Result<Vec<Opened>, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
         let choices = retry::ask::<Vec<Opened>>(self, request, self.round_robin()).await;
         if !repeatable && choices == Err(Refusal::Unavailable) {
             // The ledger may have opened the streams although no answer came, so cancel them.
             for stream in opening.stream.choices().take(opening.choices.into()) {
-                self.router().cancel(stream, asked);
+                self.router().cancel(stream, arrived);
             }
         }
         let choices = choices?;
@@ -238,6 +240,7 @@ impl Upstream {
         choice: u8,
         opened: Opened,
         Reading { repeatable, background, seen }: Reading,
+        arrived: Instant,
         asked: Instant,
     ) -> Reply {
         let OpenStream { stream, caller, resuming, choices, .. } = *opening;
@@ -247,7 +250,7 @@ impl Upstream {
         let transcript = self.router().follow(stream, &opened);
         let mut reply =
             Reply::new(self.clone(), stream, &opening.chat.stop, opened, transcript, seen, began);
-        reply.cancelling_client = (!repeatable && !background).then_some(asked);
+        reply.cancelling_client = (!repeatable && !background).then_some(arrived);
         reply.charged_to = Some(caller.account());
         reply.caller = caller;
         reply

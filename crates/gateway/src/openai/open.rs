@@ -82,7 +82,7 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
 /// client's API spells it.
 pub(super) async fn open(
     gateway: &Gateway,
-    Caller { permit, .. }: &Caller,
+    Caller { permit, arrived, .. }: &Caller,
     opening: OpenStream,
     names: FieldNames,
     reading: Reading,
@@ -94,7 +94,7 @@ pub(super) async fn open(
         let bytes = if reading.repeatable { size.replay_traffic(committed) } else { 0 };
         payer.pay_for_read(bytes).await
     };
-    let replies = gateway.upstream.open(opening, reading, pay).await;
+    let replies = gateway.upstream.open(opening, reading, *arrived, pay).await;
     let replies = replies.map_err(|refusal| match refusal {
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
