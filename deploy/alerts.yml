@@ -29,13 +29,14 @@ groups:
           action: The anchors' logs name it. Stop it, check its model file and its memory, and report this.
           runbook: docs/runbooks.md#draftmeshledgeralarm
 
-      - alert: DraftmeshLedgerGivenUp
-        expr: draftmesh_ledger_given_up_copies > 0
+      - alert: DraftmeshLedgerSplit
+        expr: draftmesh_ledger_rivals > 0
+        for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} gave up its ledger for the others', and deletes its copy within minutes."
-          action: If clients may have used it meanwhile, copy the given-up-* files out of its data folder now.
-          runbook: docs/runbooks.md#draftmeshledgergivenup
+          summary: "{{ $labels.instance }} has met anchors that hold another ledger of this cluster."
+          action: Run `draftmesh anchors choose` with the number of an anchor whose ledger you want to keep.
+          runbook: docs/runbooks.md#draftmeshledgersplit
 
       - alert: DraftmeshNodeDown
         expr: up{job=~"draftmesh-(anchor|gateway)"} == 0

@@ -137,8 +137,7 @@ impl fmt::Display for Awaited {
                 names(rivals)
             ),
             Self::Agreement => "the voters' copies of the ledger differ and none has a majority; \
-                if this lasts, start a third anchor, or restart the one that you suspect on a sound \
-                machine, with the same release as the others"
+                if this lasts, start a third anchor, or mend or stop the one that you suspect"
                 .into(),
             Self::Model(others) => format!(
                 "waiting for the anchors to have one model, since some differ from {}; either \

@@ -16,3 +16,5 @@ pub(crate) mod meeting;
 pub(crate) mod orders;
 pub(crate) mod plan;
 pub(crate) mod rivals;
+#[cfg(test)]
+mod tests;

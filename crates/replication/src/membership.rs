@@ -13,4 +13,4 @@ pub(crate) mod rejoin;
 pub(crate) mod requests;
 pub(crate) mod silence;
 mod survey;
-mod witnesses;
+pub(crate) mod witnesses;

@@ -27,7 +27,8 @@ use bytes::Bytes;
 
 use self::disk::{Disk, on_disk};
 use self::inheritance::OldFormats;
-pub(crate) use self::log::{Log, Writer};
+pub(crate) use self::log::Log;
+pub(crate) use self::log::writer::Writer;
 pub(crate) use self::log_file::FORMAT;
 use self::log_file::{Contents, Header, LogFile};
 pub(crate) use self::snapshots::Snapshots;
@@ -72,7 +73,7 @@ pub(crate) async fn recover(
     .await?;
     let data = contents.header.snapshot.clone().zip(data);
     let data = data.map(|(it, data)| StoredSnapshot { meta: it.meta, data, digest: it.digest });
-    let (log, writer) = Log::new(contents, file, disk.clone(), inherited);
+    let (log, writer) = Writer::open(contents, file, disk.clone(), inherited);
     let snapshots = Snapshots::new(disk, log.clone());
     Ok(Recovered { log, writer, snapshots, data })
 }

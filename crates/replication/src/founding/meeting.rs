@@ -1,5 +1,9 @@
 //! What a replica concludes from the reports of replicas that may hold other ledgers. No I/O.
 
+use std::collections::BTreeSet;
+
+use protocol::AnchorId;
+
 use crate::ancestry::Ancestry;
 use crate::rpc::messages::Report;
 
@@ -29,14 +33,25 @@ pub(crate) fn may_pledge(own: &Report, next: &Ancestry) -> bool {
     own.held().gives_way_to(next) && own.pledges.iter().all(|it| next.includes(it.generation))
 }
 
-/// Whether a replica's pledges let it vote in `ledger`. A pledge is kept by voting in the ledger that it
-/// was given for, or in a later one. It has lapsed if its source has given up that founding.
-pub(crate) fn is_free_to_vote(own: &Report, ledger: &Ancestry, answers: &[&Report]) -> bool {
-    own.pledges.iter().filter(|pledge| !ledger.includes(pledge.generation)).all(|pledge| {
+/// The sources of the foundings that keep a replica from voting in `ledger`.
+///
+/// A pledge is kept by voting in the ledger that it was given for, or in a later one. It has lapsed if its
+/// source has given up that founding. The replica may have lost a pledge with its disk, so it is also
+/// bound by those that the others of its ledger have given.
+pub(crate) fn unsettled_sources(
+    own: &Report,
+    ledger: &Ancestry,
+    answers: &[&Report],
+) -> BTreeSet<AnchorId> {
+    let fellows = answers.iter().filter(|it| it.held().ledger().is_none_or(|its| its == ledger.id));
+    let pledges = fellows.flat_map(|report| &report.pledges).chain(&own.pledges);
+    let unsettled = pledges.filter(|pledge| {
         let has_founded = |source: &Report| {
             source.summary.ancestry.as_ref().is_some_and(|its| its.includes(pledge.generation))
         };
         let source = answers.iter().copied().chain([own]).find(|it| it.id == pledge.source);
-        source.is_some_and(|source| !source.is_founding && !has_founded(source))
-    })
+        !ledger.includes(pledge.generation)
+            && source.is_none_or(|it| it.is_founding || has_founded(it))
+    });
+    unsettled.map(|pledge| pledge.source).collect()
 }

@@ -15,12 +15,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
-use crate::membership::requests::unlist;
 use crate::membership::silence::absent_voters;
 use crate::node::Node;
 use crate::raft::{LEASE, Members, Types, is_following};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
+/// The most removals that one member keeps a record of. The oldest are forgotten first.
+const MAX_REMOVALS: usize = 512;
 
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
@@ -119,4 +120,19 @@ pub(super) async fn set_member(
 
 pub(crate) fn unchanged(members: &Members) -> [Precondition<Types>; 1] {
     [Precondition::LastMembershipLogId { last_membership_log_id: *members.log_id() }]
+}
+
+/// Takes `id` off the list, and has `leader` keep the record of that, and all the records that `id`
+/// kept.
+fn unlist(nodes: &mut BTreeMap<AnchorId, Member>, id: AnchorId, leader: AnchorId, index: u64) {
+    let inherited = nodes.remove(&id).map(|member| member.removals).unwrap_or_default();
+    let Some(Member { removals, .. }) = nodes.get_mut(&leader) else { return };
+    for (id, index) in inherited.into_iter().chain([(id, index)]) {
+        let latest = removals.entry(id).or_default();
+        *latest = index.max(*latest);
+    }
+    while removals.len() > MAX_REMOVALS {
+        let oldest = removals.values().min().copied();
+        removals.retain(|_, index| Some(*index) != oldest);
+    }
 }

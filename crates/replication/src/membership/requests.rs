@@ -5,8 +5,6 @@
 //! asks to be added, it writes on its disk how far the log had come, and the membership records when
 //! each anchor was removed. A request that is older than the removal of its anchor is refused.
 
-use std::collections::BTreeMap;
-
 use openraft::{LogIdOptionExt, ReadPolicy};
 use protocol::AnchorId;
 
@@ -21,8 +19,6 @@ use crate::versions;
 /// The most replicas in a cluster, which bounds every list of anchors. It is far more than one
 /// leader could keep up to date.
 const MAX_REPLICAS: usize = 512;
-/// The most removals that one member keeps a record of. The oldest are forgotten first.
-const MAX_REMOVALS: usize = 512;
 
 /// The membership, if this replica leads and that membership is committed. Also returns an entry
 /// that covers all that is committed.
@@ -104,24 +100,4 @@ pub(crate) async fn keep(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool>
 
 fn removed_at(members: &Members, id: AnchorId) -> Option<u64> {
     members.nodes().filter_map(|(_, member)| member.removals.get(&id).copied()).max()
-}
-
-/// Takes `id` off the list, and has `leader` keep the record of that, and all the records that `id`
-/// kept.
-pub(super) fn unlist(
-    nodes: &mut BTreeMap<AnchorId, Member>,
-    id: AnchorId,
-    leader: AnchorId,
-    index: u64,
-) {
-    let inherited = nodes.remove(&id).map(|member| member.removals).unwrap_or_default();
-    let Some(Member { removals, .. }) = nodes.get_mut(&leader) else { return };
-    for (id, index) in inherited.into_iter().chain([(id, index)]) {
-        let latest = removals.entry(id).or_default();
-        *latest = index.max(*latest);
-    }
-    while removals.len() > MAX_REMOVALS {
-        let oldest = removals.values().min().copied();
-        removals.retain(|_, index| Some(*index) != oldest);
-    }
 }

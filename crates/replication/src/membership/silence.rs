@@ -25,7 +25,6 @@ use crate::membership::hearing::Heard;
 use crate::membership::policy::{Health, Member};
 use crate::node::Node;
 use crate::raft::{HEARTBEAT, LEASE, is_following};
-use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request, Silence};
 use crate::{Settings, lock};
 
@@ -140,11 +139,17 @@ pub(super) async fn absent_voters(node: &Node, raft: &Raft) -> BTreeMap<AnchorId
 /// A voter is absent if all the others say that its process has ended, or if most voters say that it
 /// has long been silent and none says that it is not.
 async fn judge(node: &Node, id: AnchorId) -> Option<Health> {
-    let voters = Vec::from_iter(node.members.borrow().voter_ids());
+    let (voters, others) = (Vec::from_iter(node.members.borrow().voter_ids()), other_voters(node));
     let questions = voters.iter().filter(|voter| **voter != id).map(async |&voter| {
-        let question = ask_member(node, voter, Request::Silence(id));
+        let question = async {
+            let Some(member) = others.get(&voter) else { return Some(testify(node, id).await) };
+            match node.connections.get(voter, member).control.call(Request::Silence(id)).await {
+                Ok(Reply::Silence(silence)) => Some(silence),
+                _ => None,
+            }
+        };
         match timeout(attempt_time(&node.settings) + LEASE, question).await {
-            Ok(Some(Reply::Silence(silence))) => silence.map(Some).ok_or("it is heard"),
+            Ok(Some(silence)) => silence.map(Some).ok_or("it is heard"),
             _ => Ok(None),
         }
     });

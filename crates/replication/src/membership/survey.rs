@@ -9,7 +9,7 @@ use protocol::cluster::{Awaited, LedgerId};
 use tokio::time::timeout;
 
 use crate::ancestry::{Ancestry, LogSummary};
-use crate::founding::meeting::{is_free_to_vote, successor};
+use crate::founding::meeting::{successor, unsettled_sources};
 use crate::founding::plan::founders;
 use crate::membership::policy::Member;
 use crate::membership::witnesses::Witnesses;
@@ -38,8 +38,8 @@ pub(super) struct Survey<'a> {
     rivals: BTreeMap<AnchorId, bool>,
     /// Whether a replica that answered the latest round serves the ledger of `best`.
     is_served: bool,
-    /// Whether the answers to that round left this replica's pledges no hold on its vote.
-    is_free_to_vote: bool,
+    /// The sources of foundings that keep this replica from voting, as of that round.
+    unsettled: BTreeSet<AnchorId>,
     /// The other voters' reports in the latest round.
     reports: BTreeMap<AnchorId, Report>,
     /// The reports in that round of the learners, if they were asked as voters are.
@@ -59,7 +59,7 @@ impl<'a> Survey<'a> {
             best,
             rivals: BTreeMap::new(),
             is_served: false,
-            is_free_to_vote: false,
+            unsettled: BTreeSet::new(),
             reports,
             learners: BTreeMap::new(),
             unchanged: false,
@@ -110,6 +110,7 @@ impl<'a> Survey<'a> {
             asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
         }
         let sources = node.pledges.given().into_iter().map(|pledge| pledge.source);
+        let sources = sources.chain(self.unsettled.iter().copied());
         asked.extend(sources.filter_map(|id| Some((id, self.best.members.get_node(&id)?.clone()))));
         asked.remove(&node.settings.id);
         let calls = asked.iter().map(async |(id, member)| {
@@ -134,7 +135,8 @@ impl<'a> Survey<'a> {
         let answers = reports.values().chain(introductions.iter().flatten()).chain(&apart);
         let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
         self.choose_best(&answers);
-        let is_held = answers.iter().any(|it| it.summary.ledger() == self.best.ledger());
+        let is_gone = !answers.is_empty()
+            && answers.iter().all(|it| it.summary.ledger() != node.log.ledger());
         let voters = self.voters();
         let (reports, learners) = reports.into_iter().partition(|(id, _)| voters.contains_key(id));
         let boots = |reports: &BTreeMap<_, Report>| {
@@ -145,11 +147,15 @@ impl<'a> Survey<'a> {
         versions::check(&node.machine_versions, self.best.members.membership())?;
         self.stuck = self.awaited().is_some();
         let is_copying = node.log.summary().last.is_none() && lock(&node.former).is_some();
-        if is_copying && self.best.last.is_some() && !is_held && self.missing().is_empty() {
+        if is_copying && is_gone && self.next().is_none() && self.missing().is_empty() {
             // No voter has the ledger any more, so the next start takes back the log that was set aside.
             return Err(Error::Recovering);
         }
-        Ok(self.best.ancestry.clone().filter(|next| Some(next.id) != node.log.ledger()))
+        Ok(self.next())
+    }
+
+    fn next(&self) -> Option<Ancestry> {
+        self.best.ancestry.clone().filter(|next| Some(next.id) != self.node.log.ledger())
     }
 
     /// The reports of learners that hold another ledger, of which no voter may know.
@@ -199,10 +205,11 @@ impl<'a> Survey<'a> {
         if let Some(grown) = grown.filter(|_| node.log.lead().is_none()) {
             node.log.set_lead(grown.address().clone());
         }
+        node.metrics.rivals.set(self.rivals.len() as i64);
         self.is_served =
             answers.iter().any(|it| it.serving && it.summary.ledger() == self.best.ledger());
-        self.is_free_to_vote =
-            self.best.ancestry.as_ref().is_none_or(|it| is_free_to_vote(&own, it, answers));
+        let unsettled = self.best.ancestry.as_ref().map(|it| unsettled_sources(&own, it, answers));
+        self.unsettled = unsettled.unwrap_or_default();
     }
 
     /// Whether this replica is the whole cluster, as far as it has found.
@@ -351,9 +358,8 @@ impl<'a> Survey<'a> {
             () if self.is_outdated() => Some(Awaited::LaterLedger),
             () if !some_voter_has_it => Some(Awaited::Recovery),
             () if !self.may_go_on() => Some(Awaited::CatchUp),
-            () if !self.is_free_to_vote => {
-                let sources = self.node.pledges.given().into_iter().map(|pledge| pledge.source);
-                Some(Awaited::Voters(Vec::from_iter(BTreeSet::from_iter(sources))))
+            () if !self.unsettled.is_empty() => {
+                Some(Awaited::Voters(self.unsettled.iter().copied().collect()))
             }
             () => self.witnesses().awaited(),
         }

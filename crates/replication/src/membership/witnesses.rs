@@ -12,9 +12,9 @@ use crate::ancestry::LogSummary;
 use crate::rpc::messages::Report;
 
 /// What the members that a log lists have said in one round of a survey.
-pub(super) struct Witnesses<'a> {
-    pub(super) log: &'a LogSummary,
-    pub(super) reports: Vec<Report>,
+pub(crate) struct Witnesses<'a> {
+    pub(crate) log: &'a LogSummary,
+    pub(crate) reports: Vec<Report>,
 }
 
 impl Witnesses<'_> {
@@ -47,7 +47,7 @@ impl Witnesses<'_> {
 
     /// What keeps the voters from taking up the log, although none knows of a later membership. A
     /// member that is silent is named first, since it may have a later log.
-    pub(super) fn awaited(&self) -> Option<Awaited> {
+    pub(crate) fn awaited(&self) -> Option<Awaited> {
         if !self.is_quorum_empty() {
             return None;
         }

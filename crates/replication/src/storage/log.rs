@@ -8,7 +8,7 @@ mod compaction_wait;
 mod damage;
 mod ledger;
 mod promotion;
-mod writer;
+pub(super) mod writer;
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,8 +21,6 @@ use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::cluster::LedgerId;
 use tokio::sync::{Notify, oneshot, watch};
 
-pub(crate) use self::writer::Writer;
-use super::disk::Disk;
 use super::inheritance::Inherited;
 use super::log_file::{Contents, Header, LogFile};
 use super::snapshot_file::SnapshotFile;
@@ -118,12 +116,11 @@ impl Memory {
 }
 
 impl Log {
-    pub(super) fn new(
+    /// Also returns the means by which the writer says which ballot is durable.
+    fn new(
         contents: Contents,
-        file: LogFile,
-        disk: Arc<dyn Disk>,
         inherited: Option<Inherited>,
-    ) -> (Self, Writer) {
+    ) -> (Self, watch::Sender<Option<Ballot>>) {
         let Contents { header, entries } = contents;
         let (written, durable_ballot) = watch::channel(header.ballot);
         let (purged, entries) = (header.snapshot_end(), entries.into());
@@ -136,8 +133,7 @@ impl Log {
             installs: 0,
             truncate_from: None,
         });
-        let log = Self(Arc::new(Shared { memory, changed: Notify::new(), durable_ballot }));
-        (log.clone(), Writer { log, file, disk, durable_ballot: written })
+        (Self(Arc::new(Shared { memory, changed: Notify::new(), durable_ballot })), written)
     }
 
     fn change(&self, change: impl FnOnce(&mut Memory)) {

@@ -12,7 +12,8 @@ use tokio::time::Instant;
 use super::{Log, Memory, Unwritten};
 use crate::raft::Ballot;
 use crate::storage::disk::{Disk, on_disk};
-use crate::storage::log_file::{Header, LogFile, Tail};
+use crate::storage::inheritance::Inherited;
+use crate::storage::log_file::{Contents, Header, LogFile, Tail};
 use crate::uptime::within_uptime;
 use crate::{Error, lock};
 
@@ -21,13 +22,24 @@ use crate::{Error, lock};
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Writer {
-    pub(super) log: Log,
-    pub(super) file: LogFile,
-    pub(super) disk: Arc<dyn Disk>,
-    pub(super) durable_ballot: watch::Sender<Option<Ballot>>,
+    log: Log,
+    file: LogFile,
+    disk: Arc<dyn Disk>,
+    durable_ballot: watch::Sender<Option<Ballot>>,
 }
 
 impl Writer {
+    /// The log that `file` holds, and its writer.
+    pub(in crate::storage) fn open(
+        contents: Contents,
+        file: LogFile,
+        disk: Arc<dyn Disk>,
+        inherited: Option<Inherited>,
+    ) -> (Log, Self) {
+        let (log, durable_ballot) = Log::new(contents, inherited);
+        (log.clone(), Self { log, file, disk, durable_ballot })
+    }
+
     /// Writes until the disk fails. A disk that `is_trusted` must never lose a commit unnoticed, so
     /// each is repeated.
     pub(crate) async fn run(mut self, is_trusted: bool, commit_seconds: Histogram) -> Error {
