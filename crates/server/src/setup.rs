@@ -87,6 +87,12 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
     flags.host.iter().try_for_each(|name| check_host(name))?;
     cluster.check()?;
     cluster.prepare()?;
+    // A key that was never written down must be made again, which only a founding can import.
+    if is_unfinished_pilot && !installation::may_hold_ledger(&here.data())? {
+        secrets.reopen(
+            crate::secrets::keys::open(&here.secrets_path())?.export_with_all_revocations()?,
+        )?;
+    }
     flags.make_secrets()?;
     let settings = installation::first_settings(&cluster.servers, &flags.host, !flags.no_patrons);
     cluster.found(&settings, || flags.announce()).await

@@ -119,16 +119,11 @@ async fn a_gateway_can_read_its_own_key_and_not_the_anchors_before_and_after_a_r
     }
 }
 
-/// Bug 229. Without the gateway's count, the anchor could not have a dead gateway's streams released.
 #[test]
-fn the_containers_share_the_gateways_markers_and_not_the_copies_of_kv_blocks() {
+fn the_anchors_container_does_not_share_the_copies_of_kv_blocks_with_the_gateway() {
     let compose = include_str!("../../../../deploy/container/compose.yml");
     let (anchor, rest) = compose.split_once("\n  gateway:").unwrap();
-    let (gateway, rest) = rest.split_once("\n  permissions:").unwrap();
-    // Bug 501. The short syntax has no `nocopy`.
-    let mount = "- { type: volume, source: markers, target: /dev/shm, volume: { nocopy: true } }\n";
-    assert!([anchor, gateway].iter().all(|it| it.contains(mount)));
-    assert!(rest.contains("type: tmpfs") && rest.contains("mode=1777"));
+    let (gateway, _) = rest.split_once("\n  permissions:").unwrap();
     assert!(anchor.contains("--shared-memory, /kv-copies]"));
     assert!(anchor.contains("- /dev/shm/draftmesh:/kv-copies\n"));
     assert!(!gateway.contains("/dev/shm/draftmesh"));

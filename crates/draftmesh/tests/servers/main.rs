@@ -89,8 +89,10 @@ async fn a_key_is_added_and_revoked_everywhere_from_any_server_and_stays_revoked
     // valid.
     servers[2].stop().await;
     until(async || servers[1].http("GET /health", "", "").await.1["anchors_serving"] == 2).await;
-    let alone = servers[2].try_run("secrets revoke DIR terminals").await;
-    assert!(!alone.status.success(), "it claimed a revocation that no other server knows of");
+    // A command on that server goes to the other anchors.
+    servers[2].run("secrets revoke DIR terminals").await;
+    let listed = servers[1].run("secrets list DIR").await;
+    assert!(!listed.contains("terminals"), "it claimed a revocation that no other server knows of");
     servers[0].run("secrets revoke DIR clicked").await;
     assert_eq!(servers[1].http("DELETE /operator/keys/typed", &operator, "").await.0, 204);
     servers[2].start();

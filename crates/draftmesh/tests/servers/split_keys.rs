@@ -45,8 +45,12 @@ async fn bob_gains_nothing_on_a_copy_with(newcomers: &mut [Server]) {
     assert_eq!(pilot.http("DELETE /operator/keys/operator", &bob, "").await.0, 204);
 
     others.iter_mut().for_each(Server::start);
-    until(async || others[0].try_run("anchors choose 1 --yes --wait 10s").await.status.success())
-        .await;
+    // The order reaches only the anchors that answer, and the pilot restarts when it meets the others.
+    until(async || {
+        others[0].try_run("anchors choose 1 --yes --wait 10s").await;
+        serving(&others[0]).await == Some(3)
+    })
+    .await;
     for server in others.iter().chain([&pilot]) {
         until(async || status(server, &honest).await == 200).await;
         assert_eq!(status(server, &ann).await, 200, "an honest key is lost");

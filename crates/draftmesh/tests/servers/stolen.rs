@@ -126,7 +126,13 @@ async fn a_thief_who_undoes_the_removal_by_a_forced_recovery_gets_no_certificate
     // One at a time, since together they could serve before the thief had called them.
     for server in [&mut first, &mut second] {
         server.start();
-        until(async || server.secrets().anchors().contains(&stolen.address())).await;
+        // The recovery left out a quorum, which gives way only to an order. The thief can give that too.
+        let choose = format!("anchors choose 2 --yes --wait 10s --anchors {}", stolen.address());
+        until(async || {
+            stolen.try_run(&choose).await;
+            server.secrets().anchors().contains(&stolen.address())
+        })
+        .await;
     }
 
     // This copy holds no record of the removal, so only the anchors can tell.

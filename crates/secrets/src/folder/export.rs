@@ -96,8 +96,18 @@ impl Folder {
         Ok(())
     }
 
+    /// Forgets the cluster that has used this folder, and keeps `export` for a new founding to import.
+    pub fn reopen(&self, export: Export) -> Result<(), Error> {
+        let (_turn, export) = (self.lock()?, Export { ledger: None, ..export });
+        self.store(EXPORT, &Stored { is_closed: false, export })?;
+        for name in [GATEWAY_EXPORT, MEMBERSHIP, PINS, CLUSTER, ANCHORS] {
+            fs::remove_file(self.0.join(name)).ok();
+        }
+        Ok(())
+    }
+
     /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
-    /// `export`. A folder that exists keeps its own certificates, and forgets the cluster that used it.
+    /// `export`. A folder that exists keeps its own certificates.
     pub fn restore(
         &self,
         authority: &str,
@@ -106,11 +116,7 @@ impl Folder {
         export: Export,
     ) -> Result<(), Error> {
         create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
-        let (_turn, export) = (self.lock()?, Export { ledger: None, ..export });
-        self.store(EXPORT, &Stored { is_closed: false, export })?;
-        for name in [GATEWAY_EXPORT, MEMBERSHIP, PINS, ANCHORS, CLUSTER] {
-            fs::remove_file(self.0.join(name)).ok();
-        }
+        self.reopen(export)?;
         if !self.exists() {
             self.write(certificate_file(Role::Anchor), anchor)?;
             self.write(certificate_file(Role::Gateway), gateway)?;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anchor::ModelFolder;
@@ -151,6 +151,16 @@ impl Installation {
         }
         run(Command::new("systemctl").arg("restart").args(SERVICES))
     }
+}
+
+/// Even a ledger that cannot be read may be the only copy, so any file but the server's key counts.
+pub(super) fn may_hold_ledger(data: &Path) -> Result<bool> {
+    if !data.exists() {
+        return Ok(false);
+    }
+    let mut entries = data.read_dir().with_context(|| format!("cannot read {}", data.display()))?;
+    let harmless = ["server.pem", "lost+found"].map(Into::into);
+    Ok(entries.any(|entry| !entry.is_ok_and(|it| harmless.contains(&it.file_name()))))
 }
 
 fn run(command: &mut Command) -> Result<()> {

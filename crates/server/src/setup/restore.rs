@@ -190,22 +190,16 @@ fn saved_settings(backup: &Backup, here: &Installation) -> Result<Table> {
     Ok(backup.files.get(SETTINGS).context(advice)?.text.parse()?)
 }
 
-/// Even a ledger that cannot be read may be the only copy, so any file but the server's key counts.
 fn check_no_ledger(here: &Installation, settings: &Table) -> Result<()> {
     let named = settings.get("anchor").and_then(|anchor| anchor.get("data")?.as_str());
     let data = named.map_or(here.data(), |path| here.path(path));
-    if !data.exists() {
-        return Ok(());
-    }
-    for entry in data.read_dir().with_context(|| format!("cannot read {}", data.display()))? {
-        ensure!(
-            ["server.pem", "lost+found"].map(Into::into).contains(&entry?.file_name()),
-            "{} may hold a ledger that is newer than the backup, so nothing was changed. If the \
-             cluster does not serve, `draftmesh anchors recover` resumes it from that ledger. To \
-             restore all the same, stop the services and move that folder away",
-            data.display()
-        );
-    }
+    ensure!(
+        !installation::may_hold_ledger(&data)?,
+        "{} may hold a ledger that is newer than the backup, so nothing was changed. If the cluster \
+         does not serve, `draftmesh anchors recover` resumes it from that ledger. To restore all the \
+         same, stop the services and move that folder away",
+        data.display()
+    );
     Ok(())
 }
 
