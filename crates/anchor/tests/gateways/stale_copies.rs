@@ -25,7 +25,6 @@ fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
             .change_keys(KeyChange { id, action: KeyAction::Revoke("key".into()) })
             .await
             .unwrap();
-        gateway.until(|gateway| gateway.grants.is_revoked(caller.into())).await;
     });
     for anchor in 0..3 {
         cluster.with_gateway(anchor, async move |gateway| {

@@ -1,7 +1,7 @@
 //! Operators' changes of the keys and the page, when copies of them arrive late.
 
 use protocol::changes::ChangeId;
-use protocol::export::Export;
+use protocol::export::{Export, ServerChange};
 use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, KeyRefusal, Kind};
 use protocol::page::{Page, PageChange};
 
@@ -88,4 +88,18 @@ fn a_copy_that_is_too_old_to_be_recognised_changes_nothing() {
     (0..1024).for_each(|_| drop(cluster.save_prompt("Closed.")));
     assert_eq!(cluster.apply(copy), Outcome::TooLate);
     assert_eq!(cluster.state.settings().page().system_prompt, "Closed.");
+}
+
+#[test]
+fn a_late_copy_of_a_servers_revocation_spares_the_key_that_has_the_name_by_now() {
+    let mut cluster = Cluster::with_operators();
+    cluster.change_keys(catalogue("first"));
+    let (after, action) =
+        (cluster.state.settings().change_count(), KeyAction::Revoke("catalogue".into()));
+    let copy = Command::ChangeKeysAsServer(ServerChange { after, nonce: u128::MAX, action });
+    assert_eq!(cluster.apply(copy.clone()), Outcome::KeysChanged(Ok(())));
+    cluster.change_keys(catalogue("second"));
+    assert_eq!(cluster.apply(copy), Outcome::KeysChanged(Ok(())));
+    let keys = cluster.state.settings().grants();
+    assert!(keys.find("first").is_none() && keys.find("second").is_some());
 }
