@@ -17,8 +17,8 @@ const MAX_STOP_STRINGS: usize = 16;
 const MAX_STOP_BYTES: usize = 256;
 const MAX_BIASED_TOKENS: usize = 1024;
 
-/// The names under which servers take the reply's greatest length. If a request has several, the
-/// API's own counts, or else the first of these.
+/// The names under which servers take the reply's greatest length. A request that has several gets
+/// the least, except that the first replaces the second, as at OpenAI.
 const LENGTH_FIELDS: [&str; 6] = [
     "max_completion_tokens",
     "max_tokens",
@@ -55,7 +55,7 @@ pub(crate) struct CommonParams {
     /// Penalises tokens that have appeared before. As in vLLM, that includes the prompt's.
     #[schema(minimum = 0.01, maximum = 100, default = 1)]
     repetition_penalty: Option<f32>,
-    /// llama.cpp's name for `repetition_penalty`, which overrides it.
+    /// llama.cpp's name for `repetition_penalty`.
     #[serde(alias = "rep_pen")]
     #[schema(minimum = 0.01, maximum = 100, default = 1)]
     repeat_penalty: Option<f32>,
@@ -133,9 +133,8 @@ impl ChatRequest {
         if (repetition_penalty, frequency_penalty, presence_penalty) != (1.0, 0.0, 0.0) {
             refuse(body, WITH_A_PENALTY)?;
         }
-        let length_field =
-            [names.max_tokens].into_iter().chain(LENGTH_FIELDS).find(|it| body.get(it).is_some());
-        names.max_tokens = length_field.unwrap_or(names.max_tokens);
+        let length = greatest_length(body)?;
+        names.max_tokens = length.map_or(names.max_tokens, |(_, field)| field);
         let level = params.privacy.map_or(Ok(Privacy::Open), |level| level.parse());
         let level = level.map_err(|_| must_be("privacy", "open, trusted or private"))?;
         let top_k = within("top_k", params.top_k.map(|it| it.0), -1..=u32::MAX.into())?;
@@ -145,7 +144,7 @@ impl ChatRequest {
             top_k: top_k.unwrap_or(0).max(0) as u32,
             top_p: within("top_p", params.top_p, 0.0..=1.0)?.unwrap_or(1.0) as f32,
             seed: params.seed.map(|it| it.0).filter(|&seed| seed != -1),
-            max_tokens: length_field.map(|field| max_tokens(body, field)).transpose()?,
+            max_tokens: length.map(|(tokens, _)| tokens),
             stop: params.stop.map_or(Ok(Vec::new()), stop_strings)?,
             ignore_eos: params.ignore_eos,
             processors,
@@ -180,12 +179,18 @@ impl CommonParams {
                 )
             })?;
         let repetition = |field, penalty| within(field, penalty, 0.01..=100.0);
+        let repetition_penalty = match (
+            repetition("repetition_penalty", self.repetition_penalty)?.unwrap_or(1.0),
+            repetition("repeat_penalty", self.repeat_penalty)?.unwrap_or(1.0),
+        ) {
+            (penalty, 1.0) | (1.0, penalty) => penalty,
+            (penalty, other) if penalty == other => penalty,
+            _ => return Err(must_be("repeat_penalty", "the same as `repetition_penalty`")),
+        };
         Ok(LogitProcessors {
             grammar: None,
             logit_bias,
-            repetition_penalty: repetition("repetition_penalty", self.repetition_penalty)?
-                .or(repetition("repeat_penalty", self.repeat_penalty)?)
-                .unwrap_or(1.0),
+            repetition_penalty,
             frequency_penalty: within("frequency_penalty", self.frequency_penalty, -2.0..=2.0)?
                 .unwrap_or(0.0),
             presence_penalty: within("presence_penalty", self.presence_penalty, -2.0..=2.0)?
@@ -236,13 +241,18 @@ pub(crate) fn top_logprobs(field: &str, count: Option<Whole<u8>>) -> Result<Opti
     within(field, count.map(|it| it.0), 0..=MAX_TOP_LOGPROBS)
 }
 
-/// The greatest length that `field` gives. As in llama.cpp, -1 and -2 leave only the context's limit.
-fn max_tokens(body: &Value, field: &str) -> Result<u32, ApiError> {
-    match Whole::<i128>::deserialize(&body[field]) {
-        Ok(Whole(-1 | -2)) => Ok(u32::MAX),
-        Ok(Whole(tokens @ 1..)) => Ok(tokens.try_into().unwrap_or(u32::MAX)),
+/// The most tokens that `body` wants, and the field that says so. As in llama.cpp, -1 and -2 leave
+/// only the context's limit.
+fn greatest_length(body: &Value) -> Result<Option<(u32, &'static str)>, ApiError> {
+    let [newer, older, ..] = LENGTH_FIELDS;
+    let has = |field| body.get(field).is_some();
+    let given = LENGTH_FIELDS.into_iter().filter(|&it| has(it) && !(it == older && has(newer)));
+    let lengths = given.map(|field| match Whole::<i128>::deserialize(&body[field]) {
+        Ok(Whole(-1 | -2)) => Ok((u32::MAX, field)),
+        Ok(Whole(tokens @ 1..)) => Ok((tokens.try_into().unwrap_or(u32::MAX), field)),
         _ => Err(must_be(field, "a whole number, 1 or more")),
-    }
+    });
+    Ok(lengths.collect::<Result<Vec<_>, _>>()?.into_iter().min())
 }
 
 fn stop_strings(stop: TextOr<String>) -> Result<Vec<String>, ApiError> {

@@ -190,7 +190,7 @@ fn a_request_means_the_same_however_a_client_spells_it() {
         ),
         (json!({"seed": -1, "stop": ""}), json!({})),
         (json!({"stop": ["", "a"]}), json!({"stop": "a"})),
-        (json!({"n_predict": 5}), json!({"max_tokens": 5})),
+        (json!({"n_predict": 5, "max_tokens": 9}), json!({"max_tokens": 5})),
         (json!({"max_new_tokens": 9, "max_tokens": 5}), json!({"max_tokens": 5})),
         (json!({"max_tokens": -1}), json!({"max_tokens": 1e30})),
         (json!({"repeat_penalty": 1.5}), json!({"repetition_penalty": 1.5})),
@@ -226,6 +226,7 @@ fn a_field_of_another_api_or_a_penaltys_window_is_refused() {
         (json!({"input": "Hi", "reasoning_effort": "none"}), "reasoning_effort"),
         (json!({"prompt": "Hi", "add_special_tokens": false}), "add_special_tokens"),
         (json!({"repeat_penalty": 1.1, "repeat_last_n": 64}), "repeat_last_n"),
+        (json!({"repeat_penalty": 1.1, "repetition_penalty": 1.2}), "repeat_penalty"),
     ] {
         assert_eq!(read(body), Err(json!(field).to_string()));
     }
