@@ -1,3 +1,4 @@
+// @ts-check
 // Empties the clipboard at the end of a chat from which anything was copied.
 //
 // A browser lets a page write to the clipboard only while it has the focus, and usually only just
@@ -6,19 +7,29 @@
 
 import { inEveryTab } from "./storage.js";
 
+/** @type {import("./storage.js").Stored<number>} */
 const due = inEveryTab("draftmesh.clipboard");
 const isDue = () => Date.now() >= (due.read() ?? Infinity);
 
-/** Records that the clipboard holds a patron's text, which may stay until `time`. */
+/**
+ * Records that the clipboard holds a patron's text, which may stay until `time`.
+ * @param {number} time
+ */
 export const emptyClipboardAt = (time) => due.write(time);
 
-/** Changes the time at which the clipboard is emptied, if that is still to come. */
+/**
+ * Changes the time at which the clipboard is emptied, if that is still to come.
+ * @param {number} time
+ */
 export function rescheduleClipboard(time) {
   if (due.read() !== null && !isDue()) due.write(time);
   emptyIfDue();
 }
 
-/** Returns whether the browser allowed it. */
+/**
+ * Returns whether the browser allowed it.
+ * @param {string} text
+ */
 export async function copy(text) {
   try {
     await navigator.clipboard.writeText(text);
@@ -30,10 +41,11 @@ export async function copy(text) {
 
 /** The older way to write to the clipboard, which also works on a page that came over plain HTTP. */
 function emptyByCopyEvent() {
+  /** @param {ClipboardEvent} event */
   const replace = (event) => {
     event.stopImmediatePropagation();
     event.preventDefault();
-    event.clipboardData.setData("text/plain", "");
+    event.clipboardData?.setData("text/plain", "");
   };
   window.addEventListener("copy", replace, { capture: true });
   const isDone = document.execCommand("copy");
@@ -44,6 +56,7 @@ function emptyByCopyEvent() {
 /** Writing at any other time would make the browser ask the next patron for a permission. */
 async function mayWrite() {
   if (navigator.userActivation?.isActive ?? true) return true;
+  /** @type {any} Only Chromium knows this permission. */
   const wanted = { name: "clipboard-write", allowWithoutGesture: true };
   return (await navigator.permissions.query(wanted).catch(() => null))?.state === "granted";
 }
@@ -55,11 +68,16 @@ async function emptyIfDue() {
   if (isEmpty && isDue()) due.write(null);
 }
 
-/** Calls `onCopy` whenever the browser may have copied from the page. */
+/**
+ * Calls `onCopy` whenever the browser may have copied from the page.
+ * @param {() => void} onCopy
+ */
 export function watchClipboard(onCopy) {
   for (const type of ["copy", "cut"]) document.addEventListener(type, onCopy);
   // A link's menu can copy its address, and the page is not told if it does.
-  document.addEventListener("contextmenu", ({ target }) => target.closest?.("a") && onCopy());
+  document.addEventListener("contextmenu", ({ target }) => {
+    if (target instanceof Element && target.closest("a")) onCopy();
+  });
   document.addEventListener("paste", (event) => isDue() && event.preventDefault());
   for (const type of ["keydown", "pointerdown", "click"])
     document.addEventListener(type, emptyIfDue);

@@ -1,13 +1,20 @@
+// @ts-check
 // What the chat page remembers. Where storage is forbidden or full, it works until it is reloaded.
 
-/** One value in `area`, which is "sessionStorage" or "localStorage". It is null if there is none. */
-function stored(area, name) {
-  /** The value that could not be stored, if the last could not. */
+/**
+ * One stored value. It is null if there is none.
+ * @template T
+ * @typedef {{ read(): T | null, write(value: T | null): void }} Stored
+ */
+
+/** @type {<T>(area: "sessionStorage" | "localStorage", name: string) => Stored<T>} */
+const stored = (area, name) => {
+  /** @type {any} The value that could not be stored, if the last could not. */
   let unstored;
   return {
     read() {
       try {
-        return unstored === undefined ? JSON.parse(window[area].getItem(name)) : unstored;
+        return unstored === undefined ? JSON.parse(window[area].getItem(name) ?? "null") : unstored;
       } catch {
         return null;
       }
@@ -22,10 +29,16 @@ function stored(area, name) {
       }
     },
   };
-}
+};
 
-/** A value of this tab's. A browser copies it to a duplicate, and restores it with a closed tab. */
+/**
+ * A value of this tab's. A browser copies it to a duplicate, and restores it with a closed tab.
+ * @type {<T>(name: string) => Stored<T>}
+ */
 export const inThisTab = (name) => stored("sessionStorage", name);
 
-/** A value that all tabs share. It outlives the browser, so it must hold no text and no secret. */
+/**
+ * A value that all tabs share. It outlives the browser, so it must hold no text and no secret.
+ * @type {<T>(name: string) => Stored<T>}
+ */
 export const inEveryTab = (name) => stored("localStorage", name);
