@@ -190,8 +190,8 @@ test("a reply says Reconnecting while the anchors have no quorum, and then goes 
 
 test("a wait for the first token is Reconnecting only if no anchor serves", async (t) => {
   const patron = await arrive(t, 10);
-  const say = (code) => (route) => route.fulfill({ status: 503, json: { error: { code } } });
-  await patron.page.route("**/health?for=new", say("service_unavailable"));
+  const outage = { status: 503, json: { error: { code: "service_unavailable" } } };
+  await patron.page.route("**/health", (route) => route.fulfill(outage));
   await patron.page.evaluate(() => {
     const ping = (stream) => stream.enqueue(new TextEncoder().encode(": ping\n"));
     const start = (stream) => void setInterval(ping, 100, stream);
@@ -201,6 +201,6 @@ test("a wait for the first token is Reconnecting only if no anchor serves", asyn
   });
   await patron.ask("Hello");
   await patron.sees("Reconnecting");
-  await patron.page.route("**/health?for=new", say("service_full"));
+  await patron.page.route("**/health", (route) => route.fulfill({ json: { status: "ok" } }));
   await patron.page.getByText("Reconnecting").waitFor({ state: "hidden" });
 });

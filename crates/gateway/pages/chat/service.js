@@ -26,13 +26,13 @@ export async function accepts(credential) {
   return answer?.status !== 401;
 }
 
-/** A full service still serves the streams that it has accepted. */
+/** False only if the gateway says that no anchor is serving. */
 async function isServing() {
   const request = { cache: "no-store", signal: AbortSignal.timeout(HEALTH_MS) };
-  const answer = await fetch("health?for=new", request).catch(() => null);
+  const answer = await fetch("health", request).catch(() => null);
   // A proxy may keep this path from patrons, so only the gateway's own 503 counts.
   const explained = answer?.status === 503 && (await answer.json().catch(() => null));
-  return !explained?.error || explained.error.code === "service_full";
+  return !explained?.error;
 }
 
 /** Ends a stream and erases it. Returns the HTTP status, or 0 if there was no answer. */
