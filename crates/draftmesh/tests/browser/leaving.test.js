@@ -220,3 +220,13 @@ test("the idle time erases a duplicate and a saved draft, but not a tab that is 
   await used.getByRole("main").waitFor();
   assert.equal(await used.getByLabel("Your question").inputValue(), "Still here");
 });
+
+test("the idle time erases a question that was typed and deleted, which Undo would bring back", async (t) => {
+  const patron = await Patron.arrive(t, { cluster, browser, clock: true });
+  await patron.box.pressSequentially("An unsent secret");
+  await patron.box.press("Control+a");
+  await patron.box.press("Delete");
+  await patron.page.clock.fastForward(IDLE_MS);
+  await patron.sees("Your chat has been erased.");
+  await holdsNothing(patron.page);
+});

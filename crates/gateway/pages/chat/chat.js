@@ -277,7 +277,8 @@ async function signIn() {
 
 await loadSettings(chat.credential);
 ignoreSecondClicks();
-byId("composer").addEventListener("input", () => {
+document.addEventListener("input", () => {
+  chat.wasTypedIn = true;
   chat.typed = question.value;
   putOffErasure();
 });

@@ -33,6 +33,8 @@ export class Conversation {
   edit = null;
   /** A turn that has since been dropped was not private. */
   wasShared = false;
+  /** Text that was typed and then deleted is still in the undo history. */
+  wasTypedIn = false;
   /** Some of it may be on the clipboard. */
   wasCopied = false;
   /** The visit in which it was first saved. */
@@ -53,7 +55,7 @@ export class Conversation {
   }
 
   get isEmpty() {
-    return !(this.turns.length || this.draft || this.hasKey || this.wasCopied);
+    return !(this.turns.length || this.wasTypedIn || this.hasKey || this.wasCopied);
   }
 
   /** The time from which it must not be shown, or null while there is nothing to erase. */
