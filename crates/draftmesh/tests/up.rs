@@ -193,12 +193,14 @@ fn an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat() {
 
     let up = Up::start(folder.path(), &["--fleet", "none", "--cost", &cost(8_192)]);
     let Manifest { url, api_key, .. } = &up.manifest;
-    let too_long = r#"{"model": "default", "input": "Hello.", "max_output_tokens": 8192}"#;
+    let longest =
+        r#"{"model": "default", "input": "Hello.", "max_output_tokens": 9000, "ignore_eos": true}"#;
     let mut curl = Command::new("curl");
-    curl.args(["-s", "--data", too_long, "-H", &format!("Authorization: Bearer {api_key}")]);
+    curl.args(["-s", "--data", longest, "-H", &format!("Authorization: Bearer {api_key}")]);
     let answer = curl.arg(format!("{url}/v1/responses")).output().unwrap().stdout;
-    let answer = String::from_utf8(answer).unwrap();
-    assert!(answer.contains("maximum context length is 8192"), "{answer}");
+    let answer: serde_json::Value = serde_json::from_slice(&answer).unwrap();
+    assert_eq!(answer["incomplete_details"]["reason"], "max_output_tokens", "{answer}");
+    assert_eq!(answer["usage"]["total_tokens"], 8192);
 }
 
 #[test]

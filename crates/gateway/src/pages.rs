@@ -29,6 +29,17 @@ pub struct PageOptions {
     pub languages: BTreeMap<String, BTreeMap<String, String>>,
 }
 
+impl PageOptions {
+    /// Whether the page has a text of this name, for a language to replace.
+    pub fn has_text(name: &str) -> bool {
+        built_in_languages()["en"].contains_key(name)
+    }
+}
+
+fn built_in_languages() -> BTreeMap<String, BTreeMap<String, String>> {
+    serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages")
+}
+
 impl Default for PageOptions {
     fn default() -> Self {
         Self { erase_after: Duration::from_secs(300), languages: BTreeMap::new() }
@@ -142,8 +153,7 @@ async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
 async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl IntoResponse {
     let (status, known) = latest_page(&gateway).await;
     let page = &known.settings;
-    let mut languages: BTreeMap<String, BTreeMap<String, String>> =
-        serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages");
+    let mut languages = built_in_languages();
     for (tag, texts) in gateway.page.languages.clone() {
         languages.entry(tag).or_default().extend(texts);
     }
@@ -169,8 +179,7 @@ mod tests {
 
     #[test]
     fn every_built_in_language_has_every_text() {
-        let languages: BTreeMap<String, BTreeMap<String, String>> =
-            serde_json::from_str(LANGUAGES).unwrap();
+        let languages = built_in_languages();
         for (tag, texts) in &languages {
             assert!(texts.keys().eq(languages["en"].keys()), "{tag}");
         }

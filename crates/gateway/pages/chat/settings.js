@@ -45,7 +45,7 @@ function translate({ languages, name, greeting }) {
   texts.greeting = choose(greeting, preferred) ?? texts.greeting;
 
   document.documentElement.lang = language;
-  document.dir = texts.direction ?? "ltr";
+  document.dir = texts.direction;
   document.title = texts.name;
   for (const [key, property] of [
     ["text", "textContent"],
