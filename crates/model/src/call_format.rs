@@ -74,7 +74,7 @@ pub(crate) struct ReadCall<'a> {
 
 /// Follows a call's arguments as their text grows, to tell when they are whole. Parsing them again at
 /// every token would take time in proportion to the square of their length.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize)]
 pub(crate) struct ArgumentScan {
     scanned_bytes: usize,
     depth: usize,
@@ -84,7 +84,7 @@ pub(crate) struct ArgumentScan {
     tagged: TaggedPart,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize)]
 enum TaggedPart {
     #[default]
     Start,

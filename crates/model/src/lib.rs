@@ -9,6 +9,7 @@ mod call_format;
 mod chat;
 mod clock;
 mod draft;
+mod ending;
 mod grammar;
 mod logit_processors;
 mod logprobs;
@@ -17,8 +18,8 @@ pub mod noise;
 mod oracle;
 mod pass;
 mod reply_format;
+mod reply_reader;
 mod sampler;
-mod stop_strings;
 mod tokenizer;
 mod tool_parameters;
 mod tools;
@@ -31,6 +32,7 @@ pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
 pub use draft::{DraftModel, DraftToken};
+pub use ending::Ending;
 pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
@@ -40,8 +42,8 @@ pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_tabl
 pub use reply_format::{
     REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,
 };
+pub use reply_reader::ReplyReader;
 pub use sampler::{Sampling, best_first, keep_best};
-pub use stop_strings::{Ending, ReplyText};
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
 pub use tools::{Tool, ToolChoice, Tools, tools_as_text};
 

@@ -3,7 +3,7 @@
 
 use crate::{
     Chat, Ending, Fingerprint, Finish, LogitProcessors, Logits, Logprobs, Message, Model,
-    ReplyParser, ReplyParts, ReplyText, Request, Role, Segment, Token, ToolCall, block_table,
+    ReplyParts, ReplyReader, Request, Role, Segment, Token, ToolCall, block_table,
 };
 
 /// A complete reply.
@@ -129,11 +129,9 @@ fn generate_watching(
     table.into_iter().for_each(|block| model.free(block));
 
     let bytes: Vec<u8> = tokens.iter().flat_map(|&token| tokenizer.bytes(token)).copied().collect();
-    let mut text = ReplyText::new(&request.stop);
-    let mut parser =
-        ReplyParser::new(request.format.clone(), request.seed, request.prompt.len() as u32);
-    let mut parts = parser.push(text.push(&bytes) + &text.finish());
-    parts.extend(&parser.finish());
+    let mut reader = ReplyReader::of(request);
+    let mut parts = reader.push(&bytes);
+    parts.extend(&reader.finish());
     let ReplyParts { reasoning, content: text, calls: tool_calls } = parts;
     Reply { tokens, text, reasoning, tool_calls, logprobs, finish }
 }

@@ -53,6 +53,7 @@ pub struct ReplyParts {
 }
 
 /// Reads one reply. What it finds does not depend on how the text was cut up.
+#[derive(Clone, Serialize)]
 pub struct ReplyParser {
     format: ReplyFormat,
     section: Section,
@@ -62,10 +63,11 @@ pub struct ReplyParser {
     scan: ArgumentScan,
     /// Makes calls' ids, from a digest of the reply's seed, its prompt's length and the calls so
     /// far.
+    #[serde(skip)]
     ids: Option<Box<blake3::Hasher>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 enum Section {
     MaybeReasoning,
     Reasoning,
@@ -111,6 +113,10 @@ impl ReplyParser {
     /// Whether the next token is part of the reasoning.
     pub fn is_reasoning(&self) -> bool {
         self.section == Section::Reasoning
+    }
+
+    pub(crate) fn has_reached_calls(&self) -> bool {
+        matches!(self.section, Section::FirstCall | Section::LaterCall)
     }
 
     /// Takes more text.

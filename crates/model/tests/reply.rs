@@ -1,6 +1,9 @@
 //! From a chat to a request, and from a reply's tokens to its end and its text.
 
-use draftmesh_model::{Chat, Ending, Finish, Message, ReplyText, Request, Role, Token, Unservable};
+use draftmesh_model::{
+    CallFormat, Chat, Ending, Finish, Message, Reasoning, ReplyFormat, ReplyParts, ReplyReader,
+    Request, Role, Token, Unservable,
+};
 use proptest::prelude::*;
 use stand_in::Weights;
 
@@ -71,24 +74,89 @@ fn a_reply_ends_with_the_last_byte_of_a_stop_string() {
     assert_eq!(end(chat, spelt("a café here")), Some((6, Finish::Stop)));
 }
 
+fn plain_reader(stop: &[String]) -> ReplyReader {
+    ReplyReader::new(ReplyFormat::default(), stop, 0, 0)
+}
+
 #[test]
 fn a_split_character_waits_for_its_last_byte() {
-    let mut text = ReplyText::new(&[]);
-    assert_eq!(text.push(b"a\xf0\x9f"), "a");
-    assert_eq!(text.push(b"\x93"), "");
-    assert_eq!(text.push(b"\x9a\xc3"), "📚");
-    assert_eq!(text.finish(), "\u{fffd}");
+    let mut text = plain_reader(&[]);
+    assert_eq!(text.push(b"a\xf0\x9f").content, "a");
+    assert_eq!(text.push(b"\x93").content, "");
+    assert_eq!(text.push(b"\x9a\xc3").content, "📚");
+    assert_eq!(text.finish().content, "\u{fffd}");
 }
 
 #[test]
 fn text_is_held_back_only_while_it_could_begin_a_stop_string() {
-    let mut text = ReplyText::new(&["aab".to_owned()]);
-    assert_eq!(text.push(b"xa"), "x");
-    assert_eq!(text.push(b"aa"), "a");
-    assert_eq!(text.push(b"c a"), "aac ");
-    assert_eq!(text.clone().finish(), "a");
-    assert_eq!(text.push(b"ab and more"), "");
-    assert_eq!(text.finish(), "");
+    let mut text = plain_reader(&["aab".to_owned()]);
+    assert_eq!(text.push(b"xa").content, "x");
+    assert_eq!(text.push(b"aa").content, "a");
+    assert_eq!(text.push(b"c a").content, "aac ");
+    assert_eq!(text.clone().finish().content, "a");
+    assert_eq!(text.push(b"ab and more").content, "");
+    assert_eq!(text.finish().content, "");
+}
+
+const CALL: &str =
+    "<tool_call>\n{\"name\": \"f\", \"arguments\": {\n\"a\": \"END\"}}\n</tool_call>";
+
+/// Reads `text` as the reply of a thinking model that has tools. Returns how many bytes the anchor
+/// lets it have, why it ends, and the parts that a gateway finds in those bytes.
+fn read_with_stop(text: &str, stop: &str) -> (usize, Finish, ReplyParts) {
+    let calls = Some(CallFormat::fallback().into());
+    let format = ReplyFormat { reasoning: Reasoning::Possible, calls, json: false };
+    let (stop, max_tokens) = (vec![stop.to_owned()], text.len() as u32);
+    let request = Request { format, stop, max_tokens, ..prepare(chat(), 100).unwrap() };
+    let mut ending = Ending::new(&request, Weights::built_in().tokenizer());
+    let ends = |(length, token)| Some((length, ending.push(token)?));
+    let (length, finish) = (1..).zip(spelt(text)).find_map(ends).unwrap();
+    let read = |bytes: &[u8], size| {
+        let mut reader = ReplyReader::new(request.format.clone(), &request.stop, 0, 0);
+        let mut parts = ReplyParts::default();
+        bytes.chunks(size).for_each(|piece| parts.extend(&reader.push(piece)));
+        parts.extend(&reader.finish());
+        parts
+    };
+    let parts = read(&text.as_bytes()[..length], 1);
+    // The token that completes a stop string may hold any amount of further text.
+    for size in 1..=text.len() {
+        assert_eq!(read(text.as_bytes(), size), parts, "in pieces of {size}");
+    }
+    (length, finish, parts)
+}
+
+#[test]
+fn a_stop_string_means_nothing_in_reasoning_or_in_a_call() {
+    let text = format!("<think>\nEND \"a\"</think>\n\nYes{CALL}\n{CALL}");
+    for stop in ["\n", "\n\n", "END", "\"", "}", "<", ">", "</think>", "<tool_call>", "s<", "\nY"] {
+        let (length, _, parts) = read_with_stop(&text, stop);
+        assert_eq!((&*parts.reasoning, &*parts.content), ("\nEND \"a\"", "Yes"), "{stop}");
+        assert_eq!((length, parts.calls.len()), (text.len(), 2), "{stop}");
+        assert_eq!(parts.calls[1].arguments, "{\n\"a\": \"END\"}");
+    }
+}
+
+#[test]
+fn a_stop_string_in_the_answer_ends_the_reply_before_any_call() {
+    let (length, finish, parts) = read_with_stop(&format!("<think>END</think>a END{CALL}"), "END");
+    assert_eq!((length, finish, &*parts.content, parts.calls), (23, Finish::Stop, "a ", vec![]));
+}
+
+#[test]
+fn a_stop_string_that_looks_like_a_marker_counts_once_it_proves_to_be_none() {
+    for (text, expected_length) in [("a<top>", 5), ("a<to", 4)] {
+        let (length, finish, parts) = read_with_stop(text, "<");
+        assert_eq!((length, finish, &*parts.content), (expected_length, Finish::Stop, "a"));
+    }
+}
+
+#[test]
+fn the_end_of_an_answer_is_not_held_back_once_a_call_begins() {
+    let format = ReplyFormat { calls: Some(CallFormat::fallback().into()), ..Default::default() };
+    let mut reader = ReplyReader::new(format, &["sir".to_owned()], 0, 0);
+    assert_eq!(reader.push(b"Yes").content, "Ye");
+    assert_eq!(reader.push(b"<tool_call>").content, "s");
 }
 
 proptest! {
@@ -105,8 +173,8 @@ proptest! {
             stop.iter().filter_map(|stop| whole.find(stop).map(|at| (at + stop.len(), at))).min();
         let expected = &whole[..first_completed.map_or(whole.len(), |(_, at)| at)];
 
-        let mut text = ReplyText::new(&stop);
-        let streamed: String = pieces.iter().map(|piece| text.push(piece)).collect();
-        prop_assert_eq!(streamed + &text.finish(), expected);
+        let mut text = plain_reader(&stop);
+        let streamed: String = pieces.iter().map(|piece| text.push(piece).content).collect();
+        prop_assert_eq!(streamed + &text.finish().content, expected);
     }
 }

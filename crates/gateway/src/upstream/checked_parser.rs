@@ -1,30 +1,39 @@
 //! A parser of replies that notices when it has gone bad in memory.
 
-use model::{ReplyParser, ReplyParts};
+use model::{ReplyParts, ReplyReader};
 use protocol::integrity::verify;
 use protocol::serving::Opened;
 
-/// Two parsers that read the same text and must agree. A parser holds a tool call until it is whole,
+/// Two readers that read the same bytes and must agree. A reader holds a tool call until it is whole,
 /// so verifying a checksum at every token would take time in proportion to the square of its length.
-pub(super) struct CheckedParser([ReplyParser; 2]);
+pub(super) struct CheckedParser([ReplyReader; 2]);
 
 impl CheckedParser {
-    pub(super) fn new(opened: &Opened) -> Self {
-        let parser = |_| ReplyParser::new(opened.format.clone(), opened.seed, opened.prompt_tokens);
-        Self(std::array::from_fn(parser))
+    pub(super) fn new(opened: &Opened, stop: &[String]) -> Self {
+        let Opened { format, seed, prompt_tokens, .. } = opened;
+        Self(std::array::from_fn(|_| ReplyReader::new(format.clone(), stop, *seed, *prompt_tokens)))
     }
 
     pub(super) fn is_reasoning(&self) -> bool {
-        agreed(self.0.each_ref().map(ReplyParser::is_reasoning))
+        agreed(self.0.each_ref().map(ReplyReader::is_reasoning))
     }
 
-    pub(super) fn push(&mut self, text: String) -> ReplyParts {
-        let [first, second] = &mut self.0;
-        agreed([first.push(text.clone()), second.push(text)])
+    pub(super) fn held_before(&self, next: &[u8]) -> usize {
+        agreed(self.0.each_ref().map(|reader| reader.held_before(next)))
+    }
+
+    pub(super) fn push(&mut self, bytes: &[u8]) -> ReplyParts {
+        agreed(self.0.each_mut().map(|reader| reader.push(bytes)))
     }
 
     pub(super) fn finish(&mut self) -> ReplyParts {
-        agreed(self.0.each_mut().map(ReplyParser::finish))
+        agreed(self.0.each_mut().map(ReplyReader::finish))
+    }
+
+    /// One of the two readers, for a test to change as faulty memory would.
+    #[cfg(test)]
+    pub(super) fn damage(&mut self) -> &mut ReplyReader {
+        &mut self.0[0]
     }
 }
 
@@ -41,9 +50,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_call_that_has_gone_bad_while_it_was_held_back_is_never_sent() {
-        let mut parser = CheckedParser::new(&reply_with_tools(&["."]).opened);
-        parser.push(CALL_BEGINS.into());
-        parser.0[0].push("1".into());
-        assert!(stops(|| parser.push(CALL_ENDS.into())));
+        let mut parser = CheckedParser::new(&reply_with_tools(&["."]).opened, &[]);
+        parser.push(CALL_BEGINS.as_bytes());
+        parser.damage().push(b"1");
+        assert!(stops(|| parser.push(CALL_ENDS.as_bytes())));
     }
 }

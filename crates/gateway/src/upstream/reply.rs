@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::{Finish, ReplyParts, ReplyText, Token};
+use model::{Finish, ReplyParts, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
@@ -33,13 +33,12 @@ pub(crate) struct Reply {
     pub(super) caller: CallerId,
     upstream: Arc<Upstream>,
     transcript: watch::Receiver<Transcript>,
-    text: ReplyText,
     parser: CheckedParser,
     /// What has been read so far: characters of content, calls, and tokens of reasoning.
     characters: usize,
     calls: usize,
     reasoning_tokens: u32,
-    /// How much of the transcript has gone through `text`.
+    /// How much of the transcript has gone through `parser`.
     read: Position,
     /// The client already has the tokens up to here. They are still decoded, because some of their
     /// text may have been held back for a later token, but they are not sent.
@@ -49,7 +48,7 @@ pub(crate) struct Reply {
     asked: Option<Instant>,
     /// When the first token and the latest were read.
     times: Option<(Instant, Instant)>,
-    /// Covers the counts and `text`, as the last reading left them.
+    /// Covers the counts, as the last reading left them.
     checksum: u64,
 }
 
@@ -118,7 +117,7 @@ impl Reply {
     ) -> Self {
         let mut reply = Self {
             stream,
-            parser: CheckedParser::new(&opened),
+            parser: CheckedParser::new(&opened, stop),
             characters: 0,
             calls: 0,
             reasoning_tokens: 0,
@@ -128,7 +127,6 @@ impl Reply {
             caller: CallerId::default(),
             upstream,
             transcript,
-            text: ReplyText::new(stop),
             read: Position(0),
             seen,
             asked,
@@ -188,8 +186,7 @@ impl Reply {
     }
 
     fn compute_checksum(&self) -> u64 {
-        let counts = (self.characters, self.calls, self.reasoning_tokens, self.read, self.seen);
-        checksum(&(&self.text, counts))
+        checksum(&(self.characters, self.calls, self.reasoning_tokens, self.read, self.seen))
     }
 
     fn decode_new(&mut self) -> Progress {
@@ -201,10 +198,9 @@ impl Reply {
             self.read = self.read + 1;
             let is_reasoning = self.parser.is_reasoning();
             self.reasoning_tokens += u32::from(is_reasoning);
-            let text_offset = self.characters + self.text.held_before(&piece.bytes);
-            let mut parts = self.parser.push(self.text.push(&piece.bytes));
+            let text_offset = self.characters + self.parser.held_before(&piece.bytes);
+            let mut parts = self.parser.push(&piece.bytes);
             if self.read == transcript.length() && matches!(transcript.end(), Some(Ok(_))) {
-                parts.extend(&self.parser.push(self.text.finish()));
                 parts.extend(&self.parser.finish());
             }
             let earlier_calls = self.calls;
@@ -319,7 +315,7 @@ mod tests {
         let mut reply = reply(&["a"; MAX_STEPS + 1]);
         assert_eq!(reply.next().await.steps.len(), MAX_STEPS);
         // This is the first byte of a character, so it is held back.
-        assert_eq!(reply.text.push(&[0xc3]), "");
+        assert_eq!(reply.parser.damage().push(&[0xc3]).content, "");
         assert!(stops(|| reply.decode_new()));
     }
 }

@@ -1,0 +1,125 @@
+//! From a reply's bytes to its reasoning, its answer and its tool calls.
+//!
+//! The bytes are decoded, the text is split into those parts, and then the answer is cut at its first
+//! stop string. So a stop string means nothing in the reasoning or in a call.
+
+use std::mem;
+
+use serde::Serialize;
+
+use crate::{ReplyFormat, ReplyParser, ReplyParts, Request};
+
+/// Reads one reply, holding back anything that might later have to be withdrawn, such as half a
+/// character or the start of a stop string.
+///
+/// What it finds does not depend on how the bytes were cut up. Bytes that are not UTF-8 become U+FFFD.
+#[derive(Clone, Serialize)]
+pub struct ReplyReader {
+    /// The start of a character whose other bytes are still to come.
+    partial: Vec<u8>,
+    parser: ReplyParser,
+    stop: Vec<String>,
+    /// The end of the answer so far, if it may yet turn out to begin a stop string.
+    held: String,
+    has_stopped: bool,
+}
+
+impl ReplyReader {
+    /// The answer will end before the first of `stop` to be completed. Empty ones are ignored.
+    pub fn new(format: ReplyFormat, stop: &[String], seed: i64, prompt_tokens: u32) -> Self {
+        Self {
+            partial: Vec::new(),
+            parser: ReplyParser::new(format, seed, prompt_tokens),
+            stop: stop.iter().filter(|string| !string.is_empty()).cloned().collect(),
+            held: String::new(),
+            has_stopped: false,
+        }
+    }
+
+    pub(crate) fn of(request: &Request) -> Self {
+        Self::new(request.format.clone(), &request.stop, request.seed, request.prompt.len() as u32)
+    }
+
+    /// Takes more bytes, and returns the parts that are now certain.
+    pub fn push(&mut self, bytes: &[u8]) -> ReplyParts {
+        self.partial.extend_from_slice(bytes);
+        let parts = self.parse(self.partial.len() - unfinished_bytes(&self.partial));
+        self.cut(parts, self.has_reached_calls())
+    }
+
+    /// The reply is over: returns what was held back. An unfinished call is dropped.
+    pub fn finish(&mut self) -> ReplyParts {
+        let mut parts = self.parse(self.partial.len());
+        parts.extend(&self.parser.finish());
+        self.cut(parts, true)
+    }
+
+    /// Whether the next token is part of the reasoning.
+    pub fn is_reasoning(&self) -> bool {
+        self.parser.is_reasoning()
+    }
+
+    /// How many characters of a plain reply are held back before the one in which `next` begins.
+    pub fn held_before(&self, next: &[u8]) -> usize {
+        let joined = [&self.partial, &next[..next.len().min(1)]].concat();
+        let characters = String::from_utf8_lossy(&joined).chars().count();
+        // An unfinished character that `next` does not continue becomes one of its own.
+        self.held.chars().count() + characters.saturating_sub(next.len().min(1))
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.has_stopped
+    }
+
+    /// Whether a call has begun. No more of the answer follows one.
+    pub(crate) fn has_reached_calls(&self) -> bool {
+        self.parser.has_reached_calls()
+    }
+
+    fn parse(&mut self, length: usize) -> ReplyParts {
+        let text = String::from_utf8_lossy(&self.partial[..length]).into_owned();
+        self.partial.drain(..length);
+        self.parser.push(text)
+    }
+
+    /// Removes from `parts` a stop string and all that follows it, and holds back what may begin one.
+    fn cut(&mut self, mut parts: ReplyParts, is_answer_over: bool) -> ReplyParts {
+        if self.stop.is_empty() {
+            return parts;
+        }
+        for character in mem::take(&mut parts.content).chars() {
+            if !self.has_stopped {
+                self.held.push(character);
+                self.release(&mut parts.content);
+            }
+        }
+        if self.has_stopped {
+            parts.calls.clear();
+        } else if is_answer_over {
+            parts.content += &mem::take(&mut self.held);
+        }
+        parts
+    }
+
+    /// Moves to `certain` all the held text that is no part of a stop string.
+    fn release(&mut self, certain: &mut String) {
+        let completed = self.stop.iter().filter(|stop| self.held.ends_with(*stop));
+        if let Some(length) = completed.map(String::len).max() {
+            certain.push_str(&self.held[..self.held.len() - length]);
+            self.held.clear();
+            self.has_stopped = true;
+        }
+        while !self.held.is_empty() && !self.stop.iter().any(|stop| stop.starts_with(&self.held)) {
+            certain.push(self.held.remove(0));
+        }
+    }
+}
+
+/// How many of the last bytes begin a character without completing it.
+fn unfinished_bytes(bytes: &[u8]) -> usize {
+    let tail = bytes.utf8_chunks().last().map_or(&[][..], |chunk| chunk.invalid());
+    match str::from_utf8(tail) {
+        Err(error) if error.error_len().is_none() => tail.len(),
+        _ => 0,
+    }
+}
