@@ -84,7 +84,7 @@ impl Chat {
         context_tokens: usize,
         fallback_seed: i64,
     ) -> Result<Request, Unservable> {
-        let request = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
+        let mut request = self.prepare_untried(tokenizer, context_tokens, fallback_seed)?;
         request.try_grammar(self, 0, 0, tokenizer)?;
         Ok(request)
     }

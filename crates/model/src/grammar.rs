@@ -6,7 +6,7 @@
 //! - [`source`] writes a request's schemas and tools as one grammar, with [`json_schema`] for each
 //!   schema, and [`tagged_arguments`] for a model that does not write a call's arguments as JSON.
 //! - [`trial`] compiles a new grammar and follows it for a while, so that most costly ones are
-//!   refused before a stream begins.
+//!   refused before a stream begins. It also finds what must be left out for a tool that is not strict.
 //! - A reply then holds a [`Grammar`], and asks it what may follow its text, or its text and a draft.
 //! - Each reply has a process of its own among the [`workers`], which runs the [`service`]. So a
 //!   costly grammar can be stopped without disturbing any other reply.
@@ -32,6 +32,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use self::account_queue::AccountQueue;
+pub(crate) use self::json_schema::is_enforced_format;
 pub use self::service::GrammarService;
 pub(crate) use self::service::Next;
 pub use self::trial::TrialError;

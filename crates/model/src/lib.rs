@@ -45,7 +45,7 @@ pub use reply_format::{
 pub use reply_reader::ReplyReader;
 pub use sampler::{Sampling, best_first, keep_best};
 pub use tokenizer::{Fingerprint, PromptDate, PromptOptions, Token, Tokenizer, Vocabulary};
-pub use tools::{Tool, ToolChoice, Tools, tools_as_text};
+pub use tools::{Tool, ToolChoice, Tools, tools_as_text, with_strict_tools};
 
 /// The name by which clients ask for the model in this file, or for the stand-in if there is no
 /// file. For example, a model whose first file is `big-00001-of-00003.gguf` is called `big`.

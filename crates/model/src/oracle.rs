@@ -3,8 +3,18 @@
 
 use crate::{
     Chat, Ending, Fingerprint, Finish, LogitProcessors, Logits, Logprobs, Message, Model,
-    ReplyParts, ReplyReader, Request, Role, Segment, Token, ToolCall, block_table,
+    ReplyParts, ReplyReader, Request, Role, Segment, Token, Tokenizer, ToolCall, block_table,
+    grammar,
 };
+
+/// The rule for the answer in a fingerprint's constrained reply. It is spelt out so that a change in how
+/// schemas become grammars does not change the fingerprint, to which a ledger is tied. Such a change cannot
+/// make anchors disagree, since the ledger stores each reply's grammar.
+const FIXED_ANSWER: &str = concat!(
+    r#"%json {"type": "object", "required": ["a"], "properties": {"a": {"type": "string"}}, "#,
+    r#""additionalProperties": false, "x-guidance": "#,
+    r#"{"whitespace_flexible": false, "item_separator": ", ", "key_separator": ": "}}"#,
+);
 
 /// A complete reply.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,7 +53,7 @@ pub fn fingerprint(model: &mut dyn Model) -> Fingerprint {
     let plain = chats.iter().map(|chat| prepare(chat).expect("any model has room for them"));
     // This also starts the first grammar workers, before any stream has to wait for them.
     // A busy machine can fail a grammar's trial, which must not change the fingerprint.
-    let constrained = (0..5).find_map(|_| prepare(&constrained(&chats[1])).ok());
+    let constrained = (0..5).find_map(|_| constrained(&chats[1], &*tokenizer, context_tokens));
     for request in plain.chain(constrained) {
         let reply = generate_watching(model, &request, |logits| digest_logits(&mut digest, logits));
         for token in request.prompt.iter().chain(&reply.tokens) {
@@ -82,11 +92,9 @@ fn fixed_chats() -> [Chat; 3] {
     })
 }
 
-/// The same chat with a schema and other logit processors. A model whose vocabulary cannot spell
-/// JSON refuses it.
-fn constrained(chat: &Chat) -> Chat {
-    let schema =
-        r#"{"type": "object", "required": ["a"], "properties": {"a": {"type": "string"}}}"#;
+/// The request for the same chat with a grammar and other logit processors. A model whose vocabulary
+/// cannot spell JSON has none.
+fn constrained(chat: &Chat, tokenizer: &dyn Tokenizer, context_tokens: usize) -> Option<Request> {
     let processors = LogitProcessors {
         logit_bias: vec![(Token(0), 1.0)],
         repetition_penalty: 1.5,
@@ -95,7 +103,12 @@ fn constrained(chat: &Chat) -> Chat {
         min_p: 0.1,
         grammar: None,
     };
-    Chat { json_schema: Some(schema.into()), processors, max_tokens: Some(16), ..chat.clone() }
+    let chat =
+        Chat { json_schema: Some("{}".into()), processors, max_tokens: Some(16), ..chat.clone() };
+    let mut request = chat.prepare_untried(tokenizer, context_tokens, 1).ok()?;
+    request.processors.grammar = Some(grammar::source::for_answer(FIXED_ANSWER, &request.format));
+    request.try_grammar(&chat, 0, 0, tokenizer).ok()?;
+    Some(request)
 }
 
 fn generate_watching(

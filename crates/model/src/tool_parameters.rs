@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use serde_json::{Map, Value};
 
+use crate::grammar::is_enforced_format;
 use crate::{ParameterTags, Tool};
 
 /// Keywords that describe a value, or name other schemas, and do not constrain it.
@@ -78,15 +79,21 @@ fn classify(schema: &Value, root: &Value, tags: &ParameterTags) -> Option<(Kind,
     let kind = match plain["type"].as_str() {
         _ if *schema == true || has_only(schema, &[]) => Kind::Anything,
         Some("boolean") if has_only(plain, &["type"]) => Kind::Boolean,
-        Some("string") if has_only(plain, &["type", "minLength", "maxLength"]) => {
-            // JSON may write a whole number as `2.0`.
-            let length = |keyword: &str| plain[keyword].as_f64().map(|it| it as u64);
-            Kind::Text { least: length("minLength").unwrap_or(0), most: length("maxLength") }
-        }
+        Some("string") if let Some(text) = plain_text(plain) => text,
         Some("string") | None if let Some(texts) = listed_texts(plain, tags) => Kind::OneOf(texts),
         _ => Kind::Json(with_definitions(schema, root)?),
     };
     Some((kind, is_nullable))
+}
+
+/// The kind of a string that only its length constrains, if a pattern can count to that length.
+fn plain_text(schema: &Value) -> Option<Kind> {
+    // JSON may write a whole number as `2.0`.
+    let length = |keyword: &str| schema[keyword].as_f64().map(|it| it as u64);
+    let (least, most) = (length("minLength").unwrap_or(0), length("maxLength"));
+    let is_countable = (least..=u32::MAX.into()).contains(&most.unwrap_or(least));
+    let is_plain = has_only(schema, &["type", "minLength", "maxLength"]);
+    (is_plain && is_countable).then_some(Kind::Text { least, most })
 }
 
 /// The schema that a lone `$ref` names, or else `schema` itself.
@@ -145,6 +152,9 @@ fn refers_only_to_definitions(schema: &Value) -> bool {
 
 /// Whether `schema` is an object that constrains a value by no other keywords than these.
 fn has_only(schema: &Value, keywords: &[&str]) -> bool {
-    let is_expected = |key: &String| keywords.contains(&&**key) || ANNOTATIONS.contains(&&**key);
-    schema.as_object().is_some_and(|schema| schema.keys().all(is_expected))
+    let is_expected = |(key, value): (&String, &Value)| match &**key {
+        "format" => !is_enforced_format(value),
+        key => keywords.contains(&key) || ANNOTATIONS.contains(&key),
+    };
+    schema.as_object().is_some_and(|schema| schema.iter().all(is_expected))
 }

@@ -30,6 +30,30 @@ pub struct Tools {
     pub choice: ToolChoice,
     /// Whether a reply may hold several calls.
     pub parallel: bool,
+    /// The names of the tools whose schemas must be enforced in full, or else refused. This changes no
+    /// reply that is served, so it is no part of a chat's own encoding, by whose digest a stored reply is
+    /// found again. It reaches an anchor through [`with_strict_tools`].
+    #[serde(skip)]
+    pub strict: Vec<String>,
+}
+
+/// For serde's `with`: encodes a chat together with its [`Tools::strict`].
+pub mod with_strict_tools {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Chat;
+
+    /// Writes the chat, and then the names.
+    pub fn serialize<S: Serializer>(chat: &Chat, serializer: S) -> Result<S::Ok, S::Error> {
+        (chat, &chat.tools.strict).serialize(serializer)
+    }
+
+    /// Reads what [`serialize`] wrote.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Chat, D::Error> {
+        let (mut chat, strict): (Chat, _) = Deserialize::deserialize(deserializer)?;
+        chat.tools.strict = strict;
+        Ok(chat)
+    }
 }
 
 /// Whether a reply must call a tool.
@@ -42,6 +66,12 @@ pub enum ToolChoice {
     Required,
     /// It must call this one, once.
     Named(String),
+}
+
+impl Tools {
+    pub(crate) fn is_strict(&self, tool: &Tool) -> bool {
+        self.strict.contains(&tool.name)
+    }
 }
 
 impl Tool {

@@ -227,6 +227,7 @@ pub struct OpenStream {
     /// The name of the model that they ask for, unless any model will do.
     pub model: Option<String>,
     /// What they ask.
+    #[serde(with = "model::with_strict_tools")]
     pub chat: Chat,
     /// It shares KV blocks only with the caller's other requests that have the same salt.
     pub cache_salt: Option<String>,

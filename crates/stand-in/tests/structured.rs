@@ -55,7 +55,7 @@ fn with_tools(question: &str, choice: ToolChoice, parallel: bool) -> Chat {
         parameters: schema.to_string(),
     };
     let offered = [("renew", loan()), ("renew_all", json!({}))].map(tool).into();
-    Chat { tools: Tools { offered, choice, parallel }, ..ask(question) }
+    Chat { tools: Tools { offered, choice, parallel, strict: Vec::new() }, ..ask(question) }
 }
 
 fn prepare(chat: &Chat, seed: i64) -> Result<Request, Unservable> {
@@ -70,7 +70,7 @@ fn assert_calls_fit(calls: &[model::ToolCall]) {
     for call in calls {
         match &*call.name {
             "renew" => assert_fits(&loan(), &call.arguments),
-            name => assert_eq!((name, &*call.arguments), ("renew_all", "{}")),
+            name => assert_eq!((name, call.arguments.parse().unwrap()), ("renew_all", json!({}))),
         }
     }
 }
@@ -139,6 +139,7 @@ fn an_unsupported_schema_is_refused_with_its_reason() {
     for (schema, reason) in [
         (json!({"type": "array", "uniqueItems": true}), "uniqueItems"),
         (json!({"type": "integer", "minimum": 5, "maximum": 1}), "Unsatisfiable"),
+        (json!({"type": "string", "pattern": "^(?!x)[a-z]+$"}), "look-around"),
         (json!({"$ref": "https://example.org/schema"}), "$ref"),
         (json!({"const": 9_007_199_254_740_993_u64}), "2^53"),
         (
@@ -155,9 +156,11 @@ fn an_unsupported_schema_is_refused_with_its_reason() {
     }
     let mut chat = with_tools("Hello", ToolChoice::Auto, true);
     chat.tools.offered[1].parameters = json!({"not": {}}).to_string();
+    chat.tools.strict.push("renew_all".into());
     let error = prepare(&chat, 1).unwrap_err();
     assert!(error.field == "tools" && error.message.contains("`renew_all`"), "{error}");
     chat.tools.offered[1].parameters = json!({"type": "array"}).to_string();
+    chat.tools.strict.clear();
     assert!(prepare(&chat, 1).unwrap_err().message.contains("must be an object"));
 }
 
@@ -179,7 +182,7 @@ fn a_number_below_zero_is_never_negative_zero() {
     let schema = json!({"type": "number", "exclusiveMinimum": -0.5, "exclusiveMaximum": 0});
     for seed in 0..40 {
         let text = answer(&with_schema(&schema), seed).text;
-        assert!(text.parse::<f64>().unwrap() < 0.0, "{text}");
+        assert!(text.trim_start().parse::<f64>().unwrap() < 0.0, "{text}");
     }
 }
 

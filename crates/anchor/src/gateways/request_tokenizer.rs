@@ -101,7 +101,7 @@ impl RequestTokenizer {
         let deadline = Instant::now() + VERDICT_WAIT;
         opening.chat.date = PromptDate::today();
         let opening = Arc::new(opening);
-        let (request, common_tokens) = self.tokenize(opening.clone()).await?;
+        let (mut request, common_tokens) = self.tokenize(opening.clone()).await?;
         let scope = StreamRequest::scope_of(&opening);
         let is_untried = match self.tokenizing {
             Tokenizing::OnThreads => request.needs_trial(scope, &*self.tokenizer),
@@ -116,7 +116,7 @@ impl RequestTokenizer {
             let trial =
                 tokio::spawn(async move { this.try_grammar(opening, tried, deadline).await });
             match timeout_at(deadline, trial).await {
-                Ok(verdict) => verdict.map_err(|_| Refusal::Unavailable)??,
+                Ok(verdict) => request = verdict.map_err(|_| Refusal::Unavailable)??,
                 // Another request's trial may have passed the same grammar meanwhile.
                 Err(_)
                     if self.tokenizing == Tokenizing::OnThreads
@@ -171,12 +171,14 @@ impl RequestTokenizer {
     async fn try_grammar(
         &self,
         opening: Arc<OpenStream>,
-        request: Request,
+        mut request: Request,
         deadline: Instant,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Request, Refusal> {
         let (account, tokenizer) = (opening.account, self.tokenizer.clone());
         let scope = StreamRequest::scope_of(&opening);
-        let trial = move || Ok(request.try_grammar(&opening.chat, account.0, scope, &*tokenizer));
+        let trial = move || {
+            Ok(request.try_grammar(&opening.chat, account.0, scope, &*tokenizer).map(|()| request))
+        };
         // A trial that no one waits for any longer is not begun, so a flood builds no backlog.
         let in_time = async {
             if Instant::now() < deadline { self.perform(trial).await } else { Err(UNTRIED) }

@@ -61,8 +61,12 @@ impl Bytes {
         choice: ToolChoice,
         score: impl Fn(&[u8], Token) -> f32,
     ) -> (String, ReplyParts) {
-        let tools =
-            Tools { offered: find("", &schema().to_string()).into(), choice, parallel: true };
+        let tools = Tools {
+            offered: find("", &schema().to_string()).into(),
+            choice,
+            parallel: true,
+            strict: Vec::new(),
+        };
         let chat = Chat { temperature: 0.0, tools, ..Chat::new(question("Hi").into()) };
         let request = chat.prepare(self, 8192, 0).unwrap();
         let (mut sampler, mut text) = (request.sampler(self, &[]), Vec::new());

@@ -1,11 +1,15 @@
 //! The numbers in a request's schemas that have more digits than a double holds.
 //!
 //! Parsing a body rounds them, and a reply that fits the rounded schema may not fit the one that was sent.
-//! So they are found in the body's text. A bound is rounded into its range, and any other is refused.
+//! So they are found in the body's text. A bound is rounded into its range. Any other is refused, or
+//! its keyword is made an annotation if it belongs to a tool that is not strict.
 
+use std::cell::LazyCell;
 use std::cmp::Ordering;
+use std::ops::Range;
 
 use axum::http::StatusCode;
+use serde_json::Value;
 
 use crate::ApiError;
 
@@ -26,12 +30,22 @@ enum Place {
     Names(Field),
     /// A bound, whose range lies in this direction from it.
     Bound(Ordering),
-    /// A value of this keyword, which must be kept to its last digit.
-    Exact(Field, &'static str),
+    /// A value that must be kept to its last digit.
+    Exact(Keyword),
+}
+
+/// A keyword whose numbers must be exact.
+#[derive(Clone, Copy)]
+struct Keyword {
+    field: Field,
+    name: &'static str,
+    /// Where its name begins in the body, after the quote.
+    at: usize,
 }
 
 impl Place {
-    fn member(self, key: &str) -> Self {
+    fn member(self, key: &str, at: usize) -> Self {
+        let exact = |field, name| Self::Exact(Keyword { field, name, at });
         match (self, key) {
             (Self::Body, "tools") => Self::Schema(("tools", "invalid_function_parameters")),
             (Self::Body, "response_format") => {
@@ -40,9 +54,9 @@ impl Place {
             (Self::Body, "text") => Self::Schema(("text.format", "invalid_json_schema")),
             (Self::Schema(_), "minimum" | "exclusiveMinimum") => Self::Bound(Ordering::Greater),
             (Self::Schema(_), "maximum" | "exclusiveMaximum") => Self::Bound(Ordering::Less),
-            (Self::Schema(field), "const") => Self::Exact(field, "const"),
-            (Self::Schema(field), "enum") => Self::Exact(field, "enum"),
-            (Self::Schema(field), "multipleOf") => Self::Exact(field, "multipleOf"),
+            (Self::Schema(field), "const") => exact(field, "const"),
+            (Self::Schema(field), "enum") => exact(field, "enum"),
+            (Self::Schema(field), "multipleOf") => exact(field, "multipleOf"),
             (Self::Schema(field), "properties" | "patternProperties" | "$defs" | "definitions") => {
                 Self::Names(field)
             }
@@ -54,29 +68,36 @@ impl Place {
     }
 }
 
-/// `body` with its bounds changed so that parsing widens no range. `None` if it needs no change.
+/// `body`, changed so that parsing it changes nothing that is enforced. `None` if it needs no change.
 pub(super) fn round_inward(body: &[u8]) -> Result<Option<Vec<u8>>, ApiError> {
-    let (mut changed, mut copied) = (Vec::new(), 0);
-    let (mut containers, mut place, mut string) = (Vec::new(), Place::Body, &body[..0]);
-    let mut at = 0;
+    let (mut edits, mut inexact): (Vec<(Range<usize>, String)>, Vec<(Keyword, usize)>) =
+        Default::default();
+    let (mut containers, mut place, mut string) = (Vec::new(), Place::Body, 0..0);
+    // The index of the item that is being read, in a member of the body such as `tools`.
+    let (mut at, mut item) = (0, 0);
     while at < body.len() {
-        let token = &body[at..at + token_length(&body[at..])];
+        let span = at..at + token_length(&body[at..]);
+        let token = &body[span.clone()];
         match (token[0], containers.last().copied().unwrap_or(Place::Elsewhere)) {
             (b'{' | b'[', _) => containers.push(place),
             (b'}' | b']', _) => _ = containers.pop(),
-            (b'"', _) => string = token,
-            (b',', container) => place = container,
+            (b'"', _) => string = span,
+            (b',', Place::Body) => (place, item) = (Place::Body, 0),
+            (b',', container) => {
+                (place, item) = (container, item + usize::from(containers.len() == 2))
+            }
             (b':', Place::Elsewhere) => {}
             (b':', object) => {
-                place = object.member(&serde_json::from_slice::<String>(string).unwrap_or_default())
+                let key: String = serde_json::from_slice(&body[string.clone()]).unwrap_or_default();
+                place = object.member(&key, string.start + 1);
             }
-            (b'-' | b'0'..=b'9', _) => {
-                if let Some(bound) = replacement(token, place)? {
-                    changed.extend_from_slice(&body[copied..at]);
-                    changed.extend_from_slice(format!("{bound:e}").as_bytes());
-                    copied = at + token.len();
+            (b'-' | b'0'..=b'9', _) => match place {
+                Place::Bound(inward) => {
+                    edits.extend(round(token, inward).map(|bound| (span, format!("{bound:e}"))));
                 }
-            }
+                Place::Exact(keyword) if rounding(token).is_some() => inexact.push((keyword, item)),
+                _ => {}
+            },
             _ => {}
         }
         at += token.len();
@@ -84,7 +105,38 @@ pub(super) fn round_inward(body: &[u8]) -> Result<Option<Vec<u8>>, ApiError> {
             break;
         }
     }
-    Ok((copied > 0).then(|| [&changed, &body[copied..]].concat()))
+    check_may_be_dropped(body, &inexact)?;
+    edits.extend(inexact.iter().map(|(keyword, _)| (keyword.at..keyword.at, "x-".into())));
+    Ok((!edits.is_empty()).then(|| apply(body, edits)))
+}
+
+/// Refuses an `inexact` keyword unless the index beside it is that of a tool which is not strict.
+fn check_may_be_dropped(body: &[u8], inexact: &[(Keyword, usize)]) -> Result<(), ApiError> {
+    let parsed = LazyCell::new(|| serde_json::from_slice::<Value>(body).unwrap_or_default());
+    let is_strict = |tool: &Value| tool.get("function").unwrap_or(tool)["strict"] == true;
+    let is_needed = |(keyword, index): &&(Keyword, usize)| {
+        keyword.field.0 != "tools" || is_strict(&parsed["tools"][index])
+    };
+    let Some((Keyword { field: (field, code), name, .. }, _)) = inexact.iter().find(is_needed)
+    else {
+        return Ok(());
+    };
+    let message = format!(
+        "a number in `{name}` has more digits than a double holds; shorten it, or write it as a string"
+    );
+    Err(ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field))
+}
+
+/// `body` with each range replaced by its text.
+fn apply(body: &[u8], mut edits: Vec<(Range<usize>, String)>) -> Vec<u8> {
+    edits.sort_by_key(|(range, _)| range.start);
+    edits.dedup();
+    let (mut changed, mut copied) = (Vec::new(), 0);
+    for (range, text) in edits {
+        changed.extend(body[copied..range.start].iter().chain(text.as_bytes()));
+        copied = range.end;
+    }
+    [&changed, &body[copied..]].concat()
 }
 
 /// The length of the string or number that `text` begins with, or else one.
@@ -104,22 +156,10 @@ fn token_length(text: &[u8]) -> usize {
     }
 }
 
-/// The double that must stand for this number, if that is not the nearest one.
-fn replacement(number: &[u8], place: Place) -> Result<Option<f64>, ApiError> {
-    match place {
-        Place::Bound(inward) => {
-            Ok(rounding(number).filter(|it| it.1 == inward).map(|(double, _)| {
-                if inward.is_gt() { double.next_up() } else { double.next_down() }
-            }))
-        }
-        Place::Exact((field, code), keyword) if rounding(number).is_some() => {
-            let message = format!(
-                "a number in `{keyword}` has more digits than a double holds; shorten it, or write it as a string"
-            );
-            Err(ApiError::new(StatusCode::BAD_REQUEST, code, message).about(field))
-        }
-        _ => Ok(None),
-    }
+/// The double that must stand for this bound, if that is not the nearest one.
+fn round(bound: &[u8], inward: Ordering) -> Option<f64> {
+    let (double, _) = rounding(bound).filter(|(_, side)| *side == inward)?;
+    Some(if inward.is_gt() { double.next_up() } else { double.next_down() })
 }
 
 /// If a number differs from the shortest spelling of its double, which is what a grammar goes by: that
@@ -174,6 +214,23 @@ mod tests {
         }
         let escaped = read(r#"{"m\u0061ximum": 1.99999999999999999, "minimum": 1}"#).unwrap();
         assert_eq!(escaped, json!({"maximum": 2_f64.next_down(), "minimum": 1}));
+    }
+
+    #[test]
+    fn a_listed_number_with_too_many_digits_is_refused_only_in_a_strict_tool() {
+        let long = r#""parameters": {"enum": [0.10000000000000001, 0.20000000000000001], "maximum": 0.99999999999999999}"#;
+        for (open, close, path) in [("{", "}", ""), (r#"{"function": {"#, "}}", "/function")] {
+            let read = |strict: bool| {
+                let tools = format!(
+                    r#"{open}"strict": true{close}, {open}{long}, "strict": {strict}{close}"#
+                );
+                parse(format!(r#"{{"stop": ["a", "b"], "tools": [{tools}]}}"#).as_bytes())
+            };
+            let schema = json!({"x-enum": [0.1, 0.2], "maximum": 1_f64.next_down()});
+            let pointer = format!("/tools/1{path}/parameters");
+            assert_eq!(read(false).unwrap().pointer(&pointer), Some(&schema));
+            assert!(format!("{:?}", read(true).unwrap_err()).contains("`enum`"));
+        }
     }
 
     #[test]

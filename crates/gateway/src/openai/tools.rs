@@ -35,9 +35,13 @@ pub(crate) struct Function {
     _kind: Option<FunctionKind>,
     name: String,
     description: Option<String>,
-    /// A JSON schema. Arguments always fit it, so `strict` is ignored.
+    /// A JSON schema. Arguments always fit every keyword of it that can be enforced.
     #[schema(value_type = Option<Object>)]
     parameters: Option<Map<String, Value>>,
+    /// If true, the request is refused unless the whole schema can be enforced.
+    #[schema(value_type = Option<bool>, default = false)]
+    #[serde(default)]
+    strict: Value,
 }
 
 /// How the tools may be used.
@@ -79,6 +83,8 @@ impl ToolParams {
     /// Combines the functions with `tool_choice`. With `none`, the model is not told of the tools
     /// at all.
     pub(crate) fn apply(self, functions: Vec<Function>) -> Result<Tools, ApiError> {
+        let strict = functions.iter().filter(|function| function.strict == true);
+        let strict = strict.map(|function| function.name.clone()).collect();
         let mut offered: Vec<Tool> = functions.into_iter().map(Tool::from).collect();
         check_names(&offered)?;
         let asked = self.tool_choice.unwrap_or_else(|| "auto".into());
@@ -105,7 +111,7 @@ impl ToolParams {
                 ));
             }
         };
-        Ok(Tools { offered, choice, parallel: self.parallel_tool_calls.unwrap_or(true) })
+        Ok(Tools { offered, choice, parallel: self.parallel_tool_calls.unwrap_or(true), strict })
     }
 }
 

@@ -1,62 +1,139 @@
 //! The grammar rules for a JSON schema and for a literal text. A schema is adjusted first, where
 //! llguidance would otherwise fail on it or allow replies that applications do not expect.
 
+mod equivalents;
 mod escapes;
 mod numbers;
+mod relaxing;
 mod strings;
 mod subschemas;
 
 use std::collections::HashSet;
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
+
+pub(crate) use self::equivalents::is_enforced_format;
+pub(super) use self::relaxing::Keywords;
+
+/// The white space that may come between two tokens of JSON. A model that is denied the white space
+/// that it wants writes junk, and one that is allowed any amount may never stop. This allows a few
+/// spaces, a blank line, and sixteen levels of indentation by four.
+pub(super) const WHITE_SPACE: &str = r"[ \t]{1,8}|[ \t]{0,8}(\r?\n[ \t]{0,64}){1,2}";
+
+/// Keywords that llguidance does not support, and that may call for properties which are not listed.
+const CONDITIONS: [&str; 7] =
+    ["not", "if", "then", "else", "dependencies", "dependentRequired", "dependentSchemas"];
 
 pub(super) fn literal(text: &str) -> String {
     if text.is_empty() { String::new() } else { Value::from(text).to_string() }
 }
 
-/// The rule for a JSON schema. White space is fixed, so that a model cannot loop on it, and more of
-/// the text is forced.
-pub(super) fn schema_rule(schema: Map<String, Value>) -> String {
-    let mut schema = Value::Object(schema);
-    subschemas::rebase_references(&mut schema);
-    close_objects(&mut schema);
-    let mut style =
-        json!({"whitespace_flexible": false, "item_separator": ", ", "key_separator": ": "});
-    // With `\u`, a further property could spell a listed one's key anew, and so escape its schema.
-    if subschemas::all(&schema).into_iter().any(may_hide_a_key) {
-        style["json_allowed_escapes"] = r#"nrbtf\""#.into();
-    }
-    subschemas::change_all(&mut schema, |schema| {
-        numbers::narrow(schema);
-        strings::narrow(schema);
-        pair_additional_items(schema);
-    });
-    schema["x-guidance"] = style;
-    format!("%json {schema}")
+/// The schema of one JSON value in a reply.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JsonSchema {
+    /// It is kept as text, since that is how a worker can be sent it.
+    text: String,
+    /// Every keyword must be enforced. Otherwise those that cannot be are left out.
+    pub(super) is_strict: bool,
 }
 
-/// Why llguidance would accept this schema and yet not enforce it, if it would.
-pub(super) fn fault(mut schema: Value) -> Option<String> {
-    subschemas::rebase_references(&mut schema);
-    close_objects(&mut schema);
-    let schemas = subschemas::all(&schema);
-    let lacks_unicode_escapes = schemas.iter().copied().any(may_hide_a_key);
-    let root = &schema;
-    schemas.into_iter().find_map(|schema| {
+/// A keyword that llguidance would accept and yet not enforce.
+struct Fault {
+    keyword: &'static str,
+    reason: String,
+}
+
+/// Finds the faults in the schemas within one root.
+struct Faults<'a> {
+    root: &'a Value,
+    lacks_unicode_escapes: bool,
+}
+
+impl JsonSchema {
+    pub(super) fn new(schema: Map<String, Value>, is_strict: bool) -> Self {
+        let mut root = Value::Object(schema);
+        subschemas::rebase_references(&mut root);
+        equivalents::rewrite(&mut root);
+        // This comes first, since a keyword that is left out may be the reason to leave an object open.
+        close_objects(&mut root);
+        if !is_strict {
+            relaxing::drop_known_faults(&mut root);
+        }
+        Self { text: root.to_string(), is_strict }
+    }
+
+    fn root(&self) -> Value {
+        serde_json::from_str(&self.text).unwrap_or_default()
+    }
+
+    /// Why llguidance would accept this schema and yet not enforce it, if it would.
+    pub(super) fn fault(&self) -> Option<String> {
+        let root = self.root();
+        let faults = Faults::of(&root);
+        let fault = subschemas::all(&root).into_iter().find_map(|schema| faults.first_in(schema));
+        fault.map(|fault| fault.reason)
+    }
+
+    /// The body of a grammar's rule for this schema.
+    pub(super) fn rule(&self) -> String {
+        let mut root = self.root();
+        let mut style = json!({"whitespace_pattern": WHITE_SPACE});
+        // With `\u`, a further property could spell a listed one's key anew, and so escape its schema.
+        if Faults::of(&root).lacks_unicode_escapes {
+            style["json_allowed_escapes"] = r#"nrbtf\""#.into();
+        }
+        let mut unions = subschemas::all(&root);
+        unions.retain(|schema| schema.contains_key("oneOf"));
+        let may_be_any_of = |it| !self.is_strict || equivalents::is_discriminated(&root, it);
+        if !unions.is_empty() && unions.into_iter().all(may_be_any_of) {
+            style["coerce_one_of"] = true.into();
+        }
+        subschemas::change_all(&mut root, |schema| {
+            numbers::narrow(schema);
+            strings::narrow(schema);
+            pair_additional_items(schema);
+            // llguidance takes these annotations for constraints, which it refuses beside a recursion.
+            schema.retain(|keyword, _| keyword != "discriminator" && keyword != "deprecated");
+        });
+        root["x-guidance"] = style;
+        format!("%json {root}")
+    }
+
+    /// The keywords that must be left out for a grammar of this schema to be one that `works`.
+    pub(super) fn unenforceable(&self, works: impl Fn(&Self) -> bool) -> Keywords {
+        relaxing::search(&self.root(), |dropped| {
+            let relaxed = self.without(dropped);
+            relaxed.fault().is_none() && works(&relaxed)
+        })
+    }
+
+    pub(super) fn without(&self, keywords: &Keywords) -> Self {
+        Self { text: relaxing::without(&self.root(), keywords).to_string(), ..*self }
+    }
+}
+
+impl<'a> Faults<'a> {
+    fn of(root: &'a Value) -> Self {
+        Self { root, lacks_unicode_escapes: subschemas::all(root).into_iter().any(may_hide_a_key) }
+    }
+
+    fn first_in(&self, schema: &Map<String, Value>) -> Option<Fault> {
         numbers::fault(schema)
-            .or_else(|| subschemas::fault(root, schema))
+            .or_else(|| subschemas::fault(self.root, schema))
             .or_else(|| count_fault(schema))
-            .or_else(|| lacks_unicode_escapes.then(|| escapes::fault(schema))?)
-    })
+            .or_else(|| self.lacks_unicode_escapes.then(|| escapes::fault(schema))?)
+    }
 }
 
 /// A grammar cannot keep a key from being repeated, so it can count only one that is not required.
-fn count_fault(schema: &Map<String, Value>) -> Option<String> {
+fn count_fault(schema: &Map<String, Value>) -> Option<Fault> {
     let least = schema.get("minProperties")?.as_u64()?;
     let required = schema.get("required").and_then(Value::as_array).into_iter().flatten();
     let required: HashSet<_> = required.filter_map(Value::as_str).collect();
     let reason = "`minProperties` may exceed the number of `required` properties by one at most";
-    (least > required.len() as u64 + 1).then(|| reason.into())
+    let fault = || Fault { keyword: "minProperties", reason: reason.into() };
+    (least > required.len() as u64 + 1).then(fault)
 }
 
 /// Whether an object may have further properties, beside keys that have schemas of their own or that
@@ -83,7 +160,7 @@ fn pair_additional_items(schema: &mut Map<String, Value>) {
 fn close_objects(root: &mut Value) {
     let combines = subschemas::all(root).into_iter().any(|schema| {
         let has = |keywords: &[&str]| keywords.iter().any(|keyword| schema.contains_key(*keyword));
-        let shapes = has(&["properties", "required", "minProperties"]);
+        let shapes = has(&["properties", "required", "minProperties"]) || has(&CONDITIONS);
         has(&["allOf", "oneOf"]) || shapes && has(&["anyOf", "$ref"])
     });
     subschemas::change_all(root, |schema| {
@@ -96,9 +173,11 @@ fn close_objects(root: &mut Value) {
 pub(super) fn forbid_other_properties(schema: &mut Map<String, Value>) {
     let is_listed = |name: &Value| schema.get("properties")?.get(name.as_str()?);
     let mut required = schema.get("required").and_then(Value::as_array).into_iter().flatten();
-    let may_need_more = ["minProperties", "allOf", "anyOf", "oneOf", "$ref"];
+    let may_need_more =
+        ["minProperties", "allOf", "anyOf", "oneOf", "$ref", "$dynamicRef", "$recursiveRef"];
     if required.all(|name| is_listed(name).is_some())
-        && !may_need_more.iter().any(|keyword| schema.contains_key(*keyword))
+        && !may_need_more.iter().chain(&CONDITIONS).any(|keyword| schema.contains_key(*keyword))
+        && schema.get("unevaluatedProperties").is_none_or(|it| *it == false)
     {
         schema.entry("additionalProperties").or_insert(false.into());
     }

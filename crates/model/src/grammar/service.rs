@@ -9,6 +9,7 @@ use llguidance::toktrie::{SimpleVob, TokEnv, TokRxInfo, TokTrie, TokenId, Tokeni
 use llguidance::{Matcher, ParserFactory};
 use serde::{Deserialize, Serialize};
 
+use super::json_schema::{JsonSchema, Keywords};
 use super::limits::TRIAL_MASKS;
 use crate::{Token, Vocabulary, noise};
 
@@ -40,8 +41,8 @@ pub struct Spellings {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Tries a grammar. If it is unsupported, tries each of its `parts` to find the one at fault.
-    Try { source: String, parts: Vec<String> },
+    /// Tries a grammar. If it is unsupported, tries each of its `parts` to find those at fault.
+    Try { source: String, parts: Vec<JsonSchema> },
     /// Compiles a grammar, for a reply that is empty so far. Only a reply in the same cache `scope`
     /// may reuse the result, so that no caller can tell from the time what another has sent.
     Open { source: Arc<str>, scope: Option<u128> },
@@ -56,10 +57,15 @@ pub enum Response {
     Done,
     /// The answer to `Try`, if the grammar is unsupported.
     Unsupported(Unsupported),
+    /// The answer to `Try`, if only parts that are not strict are unsupported.
+    Relax(Relaxations),
     /// The answer to `Advance`: what may follow each path. `None` for a path that breaks the
     /// grammar, or exceeds one of llguidance's own limits.
     Answers(Vec<Option<Next>>),
 }
+
+/// The index of each part that is at fault, and the keywords to leave out of it.
+pub(super) type Relaxations = Vec<(usize, Keywords)>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Unsupported {
@@ -169,10 +175,7 @@ impl sandbox::Service for GrammarService {
         match request {
             Request::Try { source, parts } => {
                 if let Some(reason) = self.try_out(&source) {
-                    let mut parts = parts.iter().enumerate();
-                    let blamed = parts.find_map(|(at, part)| Some((Some(at), self.try_out(part)?)));
-                    let (part, reason) = blamed.unwrap_or((None, reason));
-                    return Response::Unsupported(Unsupported { part, reason });
+                    return self.blame(&parts, reason);
                 }
             }
             Request::Open { source, scope } => {
@@ -266,6 +269,28 @@ impl GrammarService {
         mask
     }
 
+    /// Finds what makes a grammar of these `parts` unsupported for this `reason`.
+    fn blame(&self, parts: &[JsonSchema], reason: String) -> Response {
+        let alone = |part: &JsonSchema| format!("start: {}", part.rule());
+        let mut relaxations = Relaxations::new();
+        // Compiling finds nearly every fault, and takes far less time than following a grammar.
+        let checks: [&dyn Fn(&str) -> Option<String>; 2] =
+            [&|source| explain_error(&self.compile(source)), &|source| self.try_out(source)];
+        for check in checks {
+            for (index, part) in parts.iter().enumerate() {
+                let Some(reason) = check(&alone(part)) else { continue };
+                if part.is_strict {
+                    return Response::Unsupported(Unsupported { part: Some(index), reason });
+                }
+                relaxations.push((index, part.unenforceable(|it| check(&alone(it)).is_none())));
+            }
+            if !relaxations.is_empty() {
+                return Response::Relax(relaxations);
+            }
+        }
+        Response::Unsupported(Unsupported { part: None, reason })
+    }
+
     /// Compiles a grammar and follows it at random, twice. Returns llguidance's error, if it has one.
     fn try_out(&self, source: &str) -> Option<String> {
         let (start, trie) = (self.compile(source), self.factory.tok_env().tok_trie());
@@ -282,11 +307,21 @@ impl GrammarService {
                 };
                 self.consume(&mut cursor, next.allowed().min_by_key(rank).as_slice());
             }
-            let error = cursor.matcher.get_error()?;
-            let reason = error.lines().next().unwrap_or_default();
-            Some(reason.rsplit("JSON schema: ").next().unwrap_or(reason).to_owned())
+            explain_error(&cursor.matcher)
         })
     }
+}
+
+/// The gist of llguidance's error, if it has one.
+fn explain_error(matcher: &Matcher) -> Option<String> {
+    let error = matcher.get_error()?;
+    let first_line = error.lines().next().unwrap_or_default();
+    let reason = first_line.rsplit("JSON schema: ").next().unwrap_or(first_line);
+    // An error in a pattern shows the pattern first, and says what is wrong on a later line.
+    Some(match error.lines().find_map(|line| line.strip_prefix("error: ")) {
+        Some(detail) => format!("in a pattern, {detail}"),
+        None => reason.to_owned(),
+    })
 }
 
 impl Next {

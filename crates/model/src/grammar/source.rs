@@ -6,7 +6,7 @@ use std::fmt::Display;
 
 use serde_json::{Map, Value, json};
 
-use super::json_schema::{self, forbid_other_properties, literal, schema_rule};
+use super::json_schema::{JsonSchema, WHITE_SPACE, forbid_other_properties, literal};
 use super::tagged_arguments::tagged_arguments_rule;
 use crate::{
     CallFormat, CallId, Reasoning, ReplyFormat, THINK_CLOSE, THINK_OPEN, Tool, ToolChoice, Tools,
@@ -17,7 +17,17 @@ use crate::{
 /// peer that drafts for its stream.
 pub(super) const MAX_SOURCE_BYTES: usize = 64 << 10;
 
+/// A reply's grammar, in which each JSON value still has its schema.
+pub(super) struct Source<'a> {
+    /// All rules but those of the values, which they name as `json0`, `json1` and so on.
+    rules: String,
+    pub(super) values: Vec<JsonSchema>,
+    /// Where each of the values' schemas came from.
+    pub(super) origins: Vec<Schema<'a>>,
+}
+
 /// One of a request's schemas.
+#[derive(Clone, Copy)]
 pub(super) enum Schema<'a> {
     Answer(&'a str),
     Arguments(&'a Tool),
@@ -36,14 +46,6 @@ impl<'a> Schema<'a> {
         }
     }
 
-    /// The grammar of this schema alone.
-    pub(super) fn grammar(&self) -> String {
-        match self {
-            Self::Answer(schema) => format!("start: {}", json_rule(schema)),
-            Self::Arguments(tool) => format!("start: {}", arguments_rule(tool)),
-        }
-    }
-
     pub(super) fn refuse(&self, reason: impl Display) -> Unservable {
         match self {
             Self::Answer(_) => refusal("response_format", "The schema", reason),
@@ -51,21 +53,6 @@ impl<'a> Schema<'a> {
                 refusal("tools", &format!("The schema of `{}`", tool.name), reason)
             }
         }
-    }
-
-    /// Refuses schemas that llguidance would accept but enforce wrongly.
-    fn check(&self) -> Result<(), Unservable> {
-        let is_arguments = matches!(self, Self::Arguments(_));
-        let schema: Value = serde_json::from_str(self.text()).unwrap_or_default();
-        let allows_objects = match &schema["type"] {
-            Value::String(only) => only == "object",
-            Value::Array(types) => types.iter().any(|it| it == "object"),
-            _ => true,
-        };
-        if is_arguments && !allows_objects {
-            return Err(self.refuse("a tool's parameters must be an object"));
-        }
-        json_schema::fault(schema).map_or(Ok(()), |reason| Err(self.refuse(reason)))
     }
 }
 
@@ -105,14 +92,82 @@ pub(crate) fn for_reply(
     if json_schema.is_none() && format.calls.is_none() {
         return Ok(None);
     }
-    let schemas = Schema::all(json_schema, tools);
-    schemas.iter().try_for_each(Schema::check)?;
-    let source = write(json_schema, tools, format);
-    check_bytes(&schemas, source.len())?;
-    Ok(Some(source))
+    tools.offered.iter().try_for_each(|tool| check_is_object(tool, tools.is_strict(tool)))?;
+    let source = Source::new(json_schema, tools, format);
+    for (value, origin) in source.values.iter().zip(&source.origins) {
+        value.fault().map_or(Ok(()), |reason| Err(origin.refuse(reason)))?;
+    }
+    let text = source.text();
+    check_bytes(&Schema::all(json_schema, tools), text.len())?;
+    Ok(Some(text))
 }
 
-fn write(json_schema: Option<&str>, tools: &Tools, format: &ReplyFormat) -> String {
+/// The grammar of a reply that has no tools, and whose answer follows this rule.
+pub(crate) fn for_answer(rule: &str, format: &ReplyFormat) -> String {
+    write(Some(rule), &Tools::default(), format, &mut |_, _| unreachable!("there are no tools"))
+}
+
+/// A call's arguments are always an object, so none could fit a schema of another type.
+fn check_is_object(tool: &Tool, is_strict: bool) -> Result<(), Unservable> {
+    let other_types = ["array", "string", "number", "integer", "boolean", "null"];
+    let is_other = |name: &Value| match is_strict {
+        true => *name != "object",
+        false => other_types.iter().any(|it| name == it),
+    };
+    let schema: Value = serde_json::from_str(&tool.parameters).unwrap_or_default();
+    let excludes_objects = match &schema["type"] {
+        only @ Value::String(_) => is_other(only),
+        Value::Array(types) => types.iter().all(is_other),
+        _ => false,
+    };
+    let refusal = || Schema::Arguments(tool).refuse("a tool's parameters must be an object");
+    if excludes_objects { Err(refusal()) } else { Ok(()) }
+}
+
+impl<'a> Source<'a> {
+    pub(super) fn new(
+        json_schema: Option<&'a str>,
+        tools: &'a Tools,
+        format: &ReplyFormat,
+    ) -> Self {
+        let (mut values, mut origins) = (Vec::new(), Vec::new());
+        let mut add = |origin, schema| {
+            let is_strict = !matches!(origin, Schema::Arguments(tool) if !tools.is_strict(tool));
+            values.push(JsonSchema::new(schema, is_strict));
+            origins.push(origin);
+            format!("json{}", values.len() - 1)
+        };
+        // llguidance allows white space only after a value's first token.
+        let answer = json_schema.filter(|_| !must_call(tools, format)).map(|text| {
+            let value = add(Schema::Answer(text), serde_json::from_str(text).unwrap_or_default());
+            format!("/{WHITE_SPACE}/? {value}")
+        });
+        let mut add_arguments = |tool, schema| add(Schema::Arguments(tool), schema);
+        let rules = write(answer.as_deref(), tools, format, &mut add_arguments);
+        Self { rules, values, origins }
+    }
+
+    pub(super) fn text(&self) -> String {
+        let values = self.values.iter().enumerate();
+        let values = values.map(|(index, value)| format!("json{index}: {}\n", value.rule()));
+        std::iter::once(self.rules.clone()).chain(values).collect()
+    }
+}
+
+/// Takes the schema of a JSON value in a call to a tool, and returns the name of the value's rule.
+type AddValue<'a, 'b> = &'b mut dyn FnMut(&'a Tool, Map<String, Value>) -> String;
+
+fn must_call(tools: &Tools, format: &ReplyFormat) -> bool {
+    format.calls.is_some() && tools.choice != ToolChoice::Auto
+}
+
+/// Without a rule for it, the `answer` is free text.
+fn write<'a>(
+    answer: Option<&str>,
+    tools: &'a Tools,
+    format: &ReplyFormat,
+    add_value: AddValue<'a, '_>,
+) -> String {
     let (open, close) = (literal(THINK_OPEN), literal(THINK_CLOSE));
     let mut rules = vec![r"ANY: /(?s:.*)/".to_owned(), r"BREAK: /\n{1,2}/".to_owned()];
     // Free text must not begin with the tag that opens reasoning. Otherwise the lexer could mistake
@@ -125,29 +180,34 @@ fn write(json_schema: Option<&str>, tools: &Tools, format: &ReplyFormat) -> Stri
     rules.push(format!("thought[lazy]: {thought} ANY {close}"));
     rules.push(format!("FREE: {free}"));
 
-    let must_call = format.calls.is_some() && tools.choice != ToolChoice::Auto;
+    let must_call = must_call(tools, format);
     let mut answers = Vec::new();
     if let Some(calls) = &format.calls {
-        let is_free = !must_call && json_schema.is_none();
-        rules.extend(call_rules(tools, calls, is_free));
+        let is_free = !must_call && answer.is_none();
+        rules.extend(call_rules(tools, calls, is_free, add_value));
         answers.push("calls");
     }
     if !must_call {
-        rules.push(format!("answer: {}", json_schema.map_or("FREE".to_owned(), json_rule)));
+        rules.push(format!("answer: {}", answer.unwrap_or("FREE")));
         answers.push("answer");
     }
     format!("start: {reasoning} ({})\n{}\n", answers.join(" | "), rules.join("\n"))
 }
 
 /// Defines `calls`, which free text may precede.
-fn call_rules(tools: &Tools, format: &CallFormat, after_free_text: bool) -> Vec<String> {
+fn call_rules<'a>(
+    tools: &'a Tools,
+    format: &CallFormat,
+    after_free_text: bool,
+    add_value: AddValue<'a, '_>,
+) -> Vec<String> {
     let only = if let ToolChoice::Named(name) = &tools.choice { Some(name) } else { None };
     let allowed = tools.offered.iter().filter(|tool| only.is_none_or(|name| *name == tool.name));
     let (mut rules, mut calls) = (Vec::new(), Vec::new());
     for (index, tool) in allowed.enumerate() {
         let arguments = match &format.parameters {
-            Some(tags) => tagged_arguments_rule(tool, tags, &mut rules),
-            None => arguments_rule(tool),
+            Some(tags) => tagged_arguments_rule(tool, tags, &mut rules, |it| add_value(tool, it)),
+            None => add_value(tool, arguments_schema(tool)),
         };
         rules.push(format!("arguments{index}: {arguments}"));
         calls.push(call_rule(&tool.name, &format!("arguments{index}"), format));
@@ -181,16 +241,12 @@ fn call_rule(name: &str, arguments: &str, format: &CallFormat) -> String {
     }
 }
 
-fn json_rule(schema: &str) -> String {
-    schema_rule(serde_json::from_str(schema).unwrap_or_default())
-}
-
-/// The rule for a tool's arguments. They must be an object, even if their schema does not say so.
-fn arguments_rule(tool: &Tool) -> String {
+/// A tool's arguments must be an object, even if their schema does not say so.
+fn arguments_schema(tool: &Tool) -> Map<String, Value> {
     let mut schema: Map<_, _> = serde_json::from_str(&tool.parameters).unwrap_or_default();
     schema.insert("type".into(), "object".into());
     if schema.get("properties").is_some_and(|it| *it == json!({})) || schema.len() == 1 {
         forbid_other_properties(&mut schema);
     }
-    schema_rule(schema)
+    schema
 }

@@ -1,19 +1,23 @@
 //! The grammar of a call's arguments, for a model that writes each between tags and not as JSON.
 
-use super::json_schema::{literal, schema_rule};
+use serde_json::{Map, Value};
+
+use super::json_schema::literal;
 use crate::tool_parameters::{Kind, Parameter};
 use crate::{ParameterTags, Tool};
 
-/// The body of a rule for the arguments of `tool`. The rules that it refers to are added to `rules`.
+/// The body of a rule for the arguments of `tool`. The rules that it refers to are added to `rules`,
+/// apart from those for JSON, which `json_rule` names.
 pub(super) fn tagged_arguments_rule(
     tool: &Tool,
     tags: &ParameterTags,
     rules: &mut Vec<String>,
+    mut json_rule: impl FnMut(Map<String, Value>) -> String,
 ) -> String {
     let parameters = Parameter::all(tool, tags).expect("the format was chosen for these tools");
     let argument = |Parameter { key, is_required, is_nullable, kind }| {
         let name = format!("value{}", rules.len());
-        rules.push(value_rule(&name, kind, is_nullable, &tags.close));
+        rules.push(value_rule(&name, kind, is_nullable, &tags.close, &mut json_rule));
         let head = literal(&[&*tags.open, &key, &tags.separator].concat());
         format!("({head} {name}){}", if is_required { "" } else { "?" })
     };
@@ -21,7 +25,13 @@ pub(super) fn tagged_arguments_rule(
 }
 
 /// Defines `name` as a value and the tag that closes it.
-fn value_rule(name: &str, kind: Kind, is_nullable: bool, close: &str) -> String {
+fn value_rule(
+    name: &str,
+    kind: Kind,
+    is_nullable: bool,
+    close: &str,
+    json_rule: impl FnOnce(Map<String, Value>) -> String,
+) -> String {
     let closed = |text: &str| literal(&[text, close].concat());
     let mut choices = match kind {
         Kind::Anything | Kind::Text { least: 0, most: None } => {
@@ -37,7 +47,7 @@ fn value_rule(name: &str, kind: Kind, is_nullable: bool, close: &str) -> String 
         }
         Kind::OneOf(texts) => texts.iter().map(|text| closed(text)).collect(),
         Kind::Boolean => ["true", "false", "True", "False"].map(closed).to_vec(),
-        Kind::Json(schema) => vec![format!("{} {}", schema_rule(schema), literal(close))],
+        Kind::Json(schema) => vec![format!("{} {}", json_rule(schema), literal(close))],
     };
     if is_nullable {
         choices.extend(["null", "None"].map(closed));

@@ -7,8 +7,9 @@ use std::sync::{Mutex, MutexGuard};
 
 use sandbox::Stopped;
 
-use super::service::{self, Response, Unsupported};
-use super::source::{self, Schema};
+use super::json_schema::JsonSchema;
+use super::service::{self, Relaxations, Response, Unsupported};
+use super::source::{self, Schema, Source};
 use super::workers::{GrammarWorkers, Workers};
 use crate::{Chat, Request, Unservable, Vocabulary};
 
@@ -20,8 +21,18 @@ const REMEMBERED_GRAMMARS: usize = 4096;
 /// An anchor runs two at most for one account, so one account cannot take them all.
 const TRIALS_WITH_PRIORITY: usize = 4;
 
-/// What a worker answered, or why it was stopped.
-type Verdict = Result<Option<Unsupported>, Stopped>;
+/// How often a request's schemas may be relaxed: once for faults that compiling shows, and once for those
+/// that following the grammar shows.
+const RELAXATIONS: usize = 2;
+
+/// The outcome of one trial.
+#[derive(Clone)]
+enum Verdict {
+    Passed,
+    Relax(Relaxations),
+    Unsupported(Unsupported),
+    Stopped(Stopped),
+}
 
 /// One vocabulary's trials.
 #[derive(Default)]
@@ -53,36 +64,53 @@ impl Request {
     /// False if the request has no grammar, or one that has passed a trial in this cache `scope`.
     pub fn needs_trial(&self, scope: u128, vocabulary: &dyn Vocabulary) -> bool {
         self.processors.grammar.as_ref().is_some_and(|source| {
-            let digest = digest(source, scope);
+            let digest = digest(source, &[], scope);
             let verdicts = GrammarWorkers::of(vocabulary).trials.verdicts();
-            !matches!(verdicts.get(&digest), Some(Ok(None)))
+            !matches!(verdicts.get(&digest), Some(Verdict::Passed))
         })
     }
 
     /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
     /// each trial that runs at the same time takes a process, whose memory is charged to `account`.
+    ///
+    /// The grammar loses any keyword of a tool that is not strict that proves to be unsupported. It loses
+    /// none for being costly, since the reply would then depend on the machine's speed.
     pub fn try_grammar(
-        &self,
+        &mut self,
         chat: &Chat,
         account: u64,
         scope: u128,
         vocabulary: &dyn Vocabulary,
     ) -> Result<(), TrialError> {
-        let Some(source) = &self.processors.grammar else { return Ok(()) };
-        let schemas = Schema::all(chat.json_schema.as_deref(), &chat.tools);
+        let Some(text) = &mut self.processors.grammar else { return Ok(()) };
+        let (json_schema, workers) = (chat.json_schema.as_deref(), GrammarWorkers::of(vocabulary));
+        let mut source = Source::new(json_schema, &chat.tools, &self.format);
+        let schemas = Schema::all(json_schema, &chat.tools);
         let of_all = |reason: &dyn Display| source::refuse_all(&schemas, reason);
-        Err(match verdict(source, &schemas, account, scope, GrammarWorkers::of(vocabulary)) {
-            Ok(None) => return Ok(()),
-            Ok(Some(Unsupported { part, reason })) => match part.and_then(|at| schemas.get(at)) {
-                Some(schema) => TrialError::Refused(schema.refuse(reason)),
-                None => TrialError::Refused(of_all(&reason)),
-            },
-            Err(stopped @ (Stopped::Evicted | Stopped::TimedOut)) => {
-                TrialError::Busy(of_all(&stopped))
-            }
-            Err(stopped @ Stopped::Unavailable(_)) => TrialError::Unavailable(of_all(&stopped)),
-            Err(stopped) => TrialError::Refused(of_all(&stopped)),
-        })
+        for _ in 0..=RELAXATIONS {
+            return Err(match verdict(text, &source.values, account, scope, workers) {
+                Verdict::Passed => return Ok(()),
+                Verdict::Relax(relaxations) => {
+                    for (index, keywords) in relaxations {
+                        source.values[index] = source.values[index].without(&keywords);
+                    }
+                    *text = source.text();
+                    continue;
+                }
+                Verdict::Unsupported(Unsupported { part, reason }) => match part {
+                    Some(index) => TrialError::Refused(source.origins[index].refuse(reason)),
+                    None => TrialError::Refused(of_all(&reason)),
+                },
+                Verdict::Stopped(it @ (Stopped::Evicted | Stopped::TimedOut)) => {
+                    TrialError::Busy(of_all(&it))
+                }
+                Verdict::Stopped(it @ Stopped::Unavailable(_)) => {
+                    TrialError::Unavailable(of_all(&it))
+                }
+                Verdict::Stopped(it) => TrialError::Refused(of_all(&it)),
+            });
+        }
+        Err(TrialError::Refused(of_all(&"leaving out keywords did not make it compile")))
     }
 }
 
@@ -94,50 +122,60 @@ impl Trials {
 
 /// Names a verdict. It includes the cache scope, since a caller can tell from the time that its request
 /// takes whether a verdict was cached.
-fn digest(source: &str, scope: u128) -> [u8; 32] {
-    blake3::Hasher::new().update(&scope.to_le_bytes()).update(source.as_bytes()).finalize().into()
+fn digest(source: &str, parts: &[JsonSchema], scope: u128) -> [u8; 32] {
+    let mut digest = blake3::Hasher::new();
+    serde_json::to_writer(&mut digest, &(scope, source, parts)).expect("a hasher takes any bytes");
+    digest.finalize().into()
 }
 
 /// The cached result for this grammar, or else that of a new trial.
 fn verdict(
     source: &str,
-    schemas: &[Schema],
+    parts: &[JsonSchema],
     account: u64,
     scope: u128,
     workers: &Workers,
 ) -> Verdict {
-    let digest = digest(source, scope);
-    if let Some(verdict) = workers.trials.verdicts().get(&digest) {
-        return verdict.clone();
+    // Whether a grammar passes depends on its source alone. Any other verdict depends on its parts too.
+    let digests @ [of_source, of_parts] = [&[], parts].map(|parts| digest(source, parts, scope));
+    if let Some(verdict) = digests.iter().find_map(|it| workers.trials.verdicts().get(it).cloned())
+    {
+        return verdict;
     }
-    let verdict = run(source, schemas, account, workers);
-    let is_remembered = match &verdict {
+    let verdict = run(source, parts, account, workers);
+    let digest = match &verdict {
+        Verdict::Passed => of_source,
+        Verdict::Relax(_)
+        | Verdict::Stopped(
+            Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::OutOfWork | Stopped::Crashed,
+        ) => of_parts,
         // The reason why a grammar is unsupported may quote the caller's text, so it is not kept.
-        Ok(Some(_)) | Err(Stopped::Evicted | Stopped::TimedOut | Stopped::Unavailable(_)) => false,
-        Ok(None) => true,
-        Err(Stopped::OutOfTime | Stopped::OutOfMemory | Stopped::OutOfWork | Stopped::Crashed) => {
-            true
+        Verdict::Unsupported(_)
+        | Verdict::Stopped(Stopped::Evicted | Stopped::TimedOut | Stopped::Unavailable(_)) => {
+            return verdict;
         }
     };
-    if is_remembered {
-        let mut verdicts = workers.trials.verdicts();
-        if verdicts.len() == REMEMBERED_GRAMMARS {
-            verdicts.clear();
-        }
-        verdicts.insert(digest, verdict.clone());
+    let mut verdicts = workers.trials.verdicts();
+    if verdicts.len() == REMEMBERED_GRAMMARS {
+        verdicts.clear();
     }
+    verdicts.insert(digest, verdict.clone());
     verdict
 }
 
-fn run(source: &str, schemas: &[Schema], account: u64, workers: &Workers) -> Verdict {
+fn run(source: &str, parts: &[JsonSchema], account: u64, workers: &Workers) -> Verdict {
     let (with_priority, limits) = (&workers.trials.with_priority, workers.limits);
     let join = |count| (count < TRIALS_WITH_PRIORITY).then_some(count + 1);
     let has_priority =
         with_priority.fetch_update(Ordering::Relaxed, Ordering::Relaxed, join).is_ok();
     let limits = if has_priority { limits.trial() } else { limits.background_trial() };
-    let parts = schemas.iter().map(Schema::grammar).collect();
-    let response =
-        workers.pool.call(account, service::Request::Try { source: source.into(), parts }, limits);
+    let request = service::Request::Try { source: source.into(), parts: parts.to_vec() };
+    let response = workers.pool.call(account, request, limits);
     with_priority.fetch_sub(usize::from(has_priority), Ordering::Relaxed);
-    response.map(|it| if let Response::Unsupported(it) = it { Some(it) } else { None })
+    match response {
+        Ok(Response::Done | Response::Answers(_)) => Verdict::Passed,
+        Ok(Response::Relax(relaxations)) => Verdict::Relax(relaxations),
+        Ok(Response::Unsupported(unsupported)) => Verdict::Unsupported(unsupported),
+        Err(stopped) => Verdict::Stopped(stopped),
+    }
 }

@@ -260,7 +260,8 @@ fn varied_requests() -> impl Strategy<Value = Request> {
                     parameters: SCHEMA.into(),
                 };
                 let choice = if amount > 0.0 { ToolChoice::Required } else { ToolChoice::Auto };
-                chat.tools = Tools { offered: vec![tool], choice, parallel: true };
+                chat.tools =
+                    Tools { offered: vec![tool], choice, parallel: true, strict: Vec::new() };
             }
             prepare(chat)
         },

@@ -2,6 +2,8 @@
 //! with the grammar.
 
 mod schemas;
+mod tools;
+mod white_space;
 
 use draftmesh_stand_in::Weights;
 use model::{Chat, Logits, Message, Request, Role, Token, Unservable};
@@ -23,8 +25,12 @@ fn bytes(text: &str) -> Vec<Token> {
 
 /// Whether the schema's grammar lets a reply be exactly `text`.
 fn allows(schema: &Value, text: &str) -> bool {
+    can_write(&prepare(schema).unwrap(), text)
+}
+
+fn can_write(request: &Request, text: &str) -> bool {
     let tokenizer = Weights::built_in().tokenizer();
-    let mut sampler = prepare(schema).unwrap().sampler(&*tokenizer, &[]);
+    let mut sampler = request.sampler(&*tokenizer, &[]);
     let mut reply = Vec::new();
     loop {
         // Forced text comes in tokens of the grammar's choosing.

@@ -5,18 +5,25 @@ use regex_syntax::ast::parse::Parser;
 use regex_syntax::ast::{Ast, ClassSet, ClassSetItem, Visitor, visit};
 use serde_json::{Map, Value};
 
+use super::Fault;
+
 /// Why the schema's strings cannot be enforced without `\u` escapes, if they cannot.
-pub(super) fn fault(schema: &Map<String, Value>) -> Option<String> {
-    let (keyword, _) = schema.iter().find(|(keyword, value)| match (keyword.as_str(), value) {
-        ("const" | "enum", value) => value_needs_escape(value),
-        ("pattern", Value::String(pattern)) => pattern_needs_escape(pattern),
-        ("patternProperties", Value::Object(it)) => it.keys().any(|it| pattern_needs_escape(it)),
+pub(super) fn fault(schema: &Map<String, Value>) -> Option<Fault> {
+    let is_at_fault = |keyword: &&str| match (*keyword, schema.get(*keyword)) {
+        ("const" | "enum", Some(value)) => value_needs_escape(value),
+        ("pattern", Some(Value::String(pattern))) => pattern_needs_escape(pattern),
+        ("patternProperties", Some(Value::Object(it))) => {
+            it.keys().any(|it| pattern_needs_escape(it))
+        }
         _ => false,
-    })?;
-    Some(format!(
+    };
+    let keyword =
+        ["const", "enum", "pattern", "patternProperties"].into_iter().find(is_at_fault)?;
+    let reason = format!(
         "`{keyword}` asks for a control character, which cannot be written if an object may have \
          further properties; set `additionalProperties` to false"
-    ))
+    );
+    Some(Fault { keyword, reason })
 }
 
 fn needs_escape(character: char) -> bool {

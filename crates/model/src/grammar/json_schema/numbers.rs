@@ -2,6 +2,8 @@
 
 use serde_json::{Map, Value, json};
 
+use super::Fault;
+
 /// A double holds every integer up to this one exactly.
 const EXACT: i64 = (1 << 53) - 1;
 /// llguidance overflows a 64-bit integer a little beyond this.
@@ -18,16 +20,19 @@ const SIDES: [(&str, &str, f64); 2] =
     [("minimum", "exclusiveMinimum", 1.0), ("maximum", "exclusiveMaximum", -1.0)];
 
 /// Why the schema's numbers cannot be enforced, if they cannot.
-pub(super) fn fault(schema: &Map<String, Value>) -> Option<String> {
+pub(super) fn fault(schema: &Map<String, Value>) -> Option<Fault> {
     let lists_inexact = |keyword: &&str| schema.get(*keyword).is_some_and(holds_inexact_number);
     if let Some(keyword) = ["const", "enum"].into_iter().find(lists_inexact) {
-        return Some(format!(
-            "a number in `{keyword}` must be under 2^53; write a larger one as a string"
-        ));
+        let reason =
+            format!("a number in `{keyword}` must be under 2^53; write a larger one as a string");
+        return Some(Fault { keyword, reason });
     }
     let multiple = schema.get("multipleOf").and_then(Value::as_f64).unwrap_or_default();
     if multiple.abs().to_string().replace('.', "").trim_start_matches('0').len() > MULTIPLE_DIGITS {
-        return Some("`multipleOf` has too many digits".into());
+        return Some(Fault {
+            keyword: "multipleOf",
+            reason: "`multipleOf` has too many digits".into(),
+        });
     }
     let range = bounds(schema).map(|(_, bound, inward)| inward * move_inward(bound, inward));
     let is_empty = |(_, bound, inward): &(&str, f64, f64)| {
@@ -36,9 +41,9 @@ pub(super) fn fault(schema: &Map<String, Value>) -> Option<String> {
         near > EXACT as f64 && (near > LARGEST || others.any(|(_, far)| near > -far))
     };
     let (keyword, ..) = bounds(schema).find(is_empty)?;
-    Some(format!(
-        "`{keyword}` is beyond 2^53, where it is rounded; write such a number as a string"
-    ))
+    let reason =
+        format!("`{keyword}` is beyond 2^53, where it is rounded; write such a number as a string");
+    Some(Fault { keyword, reason })
 }
 
 fn holds_inexact_number(value: &Value) -> bool {

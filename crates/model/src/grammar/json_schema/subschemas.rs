@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use percent_encoding::percent_decode_str;
 use serde_json::{Map, Value};
 
+use super::Fault;
 use crate::grammar::source::MAX_SOURCE_BYTES;
 
 /// The keywords whose value is an object of schemas, each under a name.
@@ -60,7 +61,7 @@ fn for_each_object(value: &mut Value, visit: &mut impl FnMut(&mut Map<String, Va
     }
 }
 
-fn look_up<'a>(resource: &'a Value, reference: &str) -> Option<&'a Value> {
+pub(super) fn look_up<'a>(resource: &'a Value, reference: &str) -> Option<&'a Value> {
     if reference == "#" || reference == "#/" {
         return Some(resource);
     }
@@ -71,12 +72,13 @@ fn look_up<'a>(resource: &'a Value, reference: &str) -> Option<&'a Value> {
 }
 
 /// llguidance does not undo the escapes in a `$ref`, so it may find another schema than the one meant.
-pub(super) fn fault(root: &Value, schema: &Map<String, Value>) -> Option<String> {
+pub(super) fn fault(root: &Value, schema: &Map<String, Value>) -> Option<Fault> {
     let reference = schema.get("$ref")?.as_str().filter(|it| it.contains(['~', '%']))?;
     let pointer = percent_decode_str(reference.strip_prefix('#')?).decode_utf8().ok()?;
     let found = look_up(root, reference)?;
     let is_meant = root.pointer(&pointer).is_some_and(|meant| std::ptr::eq(found, meant));
-    (!is_meant).then(|| "a `$ref` with an escape, such as `~1` or `%20`, is not supported".into())
+    let reason = "a `$ref` with an escape, such as `~1` or `%20`, is not supported";
+    (!is_meant).then(|| Fault { keyword: "$ref", reason: reason.into() })
 }
 
 /// Rewrites each `$ref` that is within a nested `$id` so that it starts from the root. JSON Schema

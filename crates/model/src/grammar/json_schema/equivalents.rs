@@ -1,0 +1,120 @@
+//! Rewriting what llguidance refuses into forms that it accepts and that mean the same.
+
+use std::collections::HashSet;
+
+use serde_json::{Map, Value, json};
+
+use super::subschemas;
+use crate::grammar::source::MAX_SOURCE_BYTES;
+
+/// The formats that llguidance enforces. Any other is an annotation, as JSON Schema allows.
+const FORMATS: [&str; 10] =
+    ["date", "date-time", "time", "duration", "email", "hostname", "ipv4", "ipv6", "uri", "uuid"];
+const COUNTS: [&str; 6] =
+    ["minLength", "maxLength", "minItems", "maxItems", "minProperties", "maxProperties"];
+/// The most values of one branch's discriminator that are compared. It bounds the time that takes.
+const MAX_TAGS: usize = 64;
+
+pub(crate) fn is_enforced_format(format: &Value) -> bool {
+    format.as_str().is_some_and(|format| FORMATS.contains(&format))
+}
+
+pub(super) fn rewrite(root: &mut Value) {
+    let (original, mut added_bytes) = (root.clone(), 0);
+    subschemas::change_all(root, |schema| {
+        schema.retain(|keyword, value| !means_nothing(keyword, value));
+        // JSON may write a whole number as `2.0`.
+        for (_, count) in schema.iter_mut().filter(|(keyword, _)| COUNTS.contains(&&***keyword)) {
+            let is_whole = |it: &f64| count.is_f64() && *it >= 0.0 && it.fract() == 0.0;
+            if let Some(whole) = count.as_f64().filter(is_whole) {
+                *count = json!(whole as u64);
+            }
+        }
+        // This is how Zod writes that no value fits, for example in one branch of an optional value.
+        if schema.get("not").is_some_and(allows_anything) {
+            schema.shift_remove("not");
+            schema.insert("enum".into(), json!([]));
+        }
+        // Many objects may refer to one long list of keys, and each gets a copy.
+        if added_bytes <= MAX_SOURCE_BYTES
+            && let Some(pattern) = key_pattern(&original, schema)
+        {
+            added_bytes += pattern.len();
+            schema.shift_remove("propertyNames");
+            let values = schema.shift_remove("additionalProperties").unwrap_or(true.into());
+            schema.insert("patternProperties".into(), Value::from_iter([(pattern, values)]));
+            schema.insert("additionalProperties".into(), false.into());
+        }
+    });
+}
+
+fn means_nothing(keyword: &str, value: &Value) -> bool {
+    match keyword {
+        "format" => !is_enforced_format(value),
+        "uniqueItems" => *value == false,
+        "propertyNames" => allows_anything(value) || constraints_on_strings(value) == Some(vec![]),
+        _ => false,
+    }
+}
+
+fn allows_anything(schema: &Value) -> bool {
+    *schema == true || schema.as_object().is_some_and(Map::is_empty)
+}
+
+/// The members of a schema that may rule out a string.
+fn constraints_on_strings(schema: &Value) -> Option<Vec<(&str, &Value)>> {
+    let members = schema.as_object()?.iter().map(|(keyword, value)| (&**keyword, value));
+    let constrains = |&(keyword, value): &(&str, &Value)| match keyword {
+        "type" => *value != "string",
+        "title" | "description" => false,
+        _ => true,
+    };
+    Some(members.filter(constrains).collect())
+}
+
+/// The pattern that means the same as the `propertyNames` of a dictionary, if there is one.
+fn key_pattern(root: &Value, schema: &Map<String, Value>) -> Option<String> {
+    if schema.contains_key("properties") || schema.contains_key("patternProperties") {
+        return None;
+    }
+    let mut constraints = constraints_on_strings(schema.get("propertyNames")?)?;
+    if let [("$ref", Value::String(reference))] = constraints[..]
+        && subschemas::fault(root, schema["propertyNames"].as_object()?).is_none()
+    {
+        constraints = constraints_on_strings(subschemas::look_up(root, reference)?)?;
+    }
+    match constraints[..] {
+        [("pattern", Value::String(pattern))] => Some(pattern.clone()),
+        [("enum", Value::Array(keys))] if !keys.is_empty() => {
+            let keys = keys.iter().map(|key| key.as_str().map(regex_syntax::escape));
+            Some(format!("^({})$", keys.collect::<Option<Vec<_>>>()?.join("|")))
+        }
+        _ => None,
+    }
+}
+
+/// Whether a `discriminator` shows that no value fits two branches of the schema's `oneOf`, which then
+/// means the same as `anyOf`. llguidance cannot see that if the branches are references.
+pub(super) fn is_discriminated(root: &Value, schema: &Map<String, Value>) -> bool {
+    let key = schema.get("discriminator").and_then(|it| it["propertyName"].as_str());
+    let (Some(key), Some(Value::Array(branches))) = (key, schema.get("oneOf")) else {
+        return false;
+    };
+    let mut seen = HashSet::new();
+    branches.iter().all(|branch| {
+        tags(root, branch, key).is_some_and(|tags| tags.iter().all(|tag| seen.insert(tag)))
+    })
+}
+
+/// The strings of which one must be under `key`, in any value that fits `branch`.
+fn tags<'a>(root: &'a Value, branch: &'a Value, key: &str) -> Option<&'a [Value]> {
+    let resolve = |schema: &'a Value| match schema["$ref"].as_str() {
+        Some(reference) => subschemas::look_up(root, reference),
+        None => Some(schema),
+    };
+    let object = resolve(branch).filter(|it| it["type"] == "object")?;
+    object["required"].as_array()?.iter().find(|it| *it == key)?;
+    let tag = resolve(&object["properties"][key]).filter(|it| it["type"] == "string")?;
+    let listed = tag["enum"].as_array().map(Vec::as_slice).filter(|it| it.len() <= MAX_TAGS);
+    tag.get("const").map(std::slice::from_ref).or(listed)
+}
