@@ -18,7 +18,7 @@ const ORDINARY: &str = r#"{"type": "array", "minItems": 12, "items": {"type": "o
 /// Its first item is cheap. After that it forces 18 MB of text, which llguidance tries to work out.
 const COSTLY_LATE: &str = r#"{"type": "array", "minItems": 2001,
     "prefixItems": [{"type": "string", "minLength": 900, "maxLength": 900}],
-    "items": {"type": "string", "pattern": "^a{9000}$"}}"#;
+    "items": {"type": "string", "pattern": "^(a{6000}){3000}$"}}"#;
 
 #[derive(Clone, Default)]
 struct Outcome {

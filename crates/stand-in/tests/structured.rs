@@ -112,6 +112,16 @@ fn reasoning_comes_before_and_apart_from_a_constrained_answer() {
 }
 
 #[test]
+fn stop_strings_change_nothing_in_a_reply_of_reasoning_and_calls() {
+    let reasoning_effort = Some("low".into());
+    let chat = Chat { reasoning_effort, ..with_tools("Hello", ToolChoice::Required, true) };
+    let stop = ["\n", " ", "\"", "}", "<", "e"].map(String::from).into();
+    let reply = answer(&Chat { stop, ..chat.clone() }, 1);
+    assert!(!reply.reasoning.is_empty() && !reply.tool_calls.is_empty());
+    assert_eq!(reply, answer(&chat, 1));
+}
+
+#[test]
 fn a_call_that_is_cut_short_is_dropped() {
     let chat =
         Chat { max_tokens: Some(25), ..with_tools("", ToolChoice::Named("renew".into()), false) };
@@ -162,6 +172,24 @@ fn an_unsupported_schema_is_refused_with_its_reason() {
     chat.tools.offered[1].parameters = json!({"type": "array"}).to_string();
     chat.tools.strict.clear();
     assert!(prepare(&chat, 1).unwrap_err().message.contains("must be an object"));
+}
+
+#[test]
+fn a_keyword_that_takes_too_much_memory_is_left_out_unless_its_tool_is_strict() {
+    let named = ToolChoice::Named("renew".into());
+    for costly in [
+        json!({"type": "number", "multipleOf": 86_400}),
+        json!({"type": "string", "pattern": "^[a-z ]*[aeiou ][a-z ]{40}$"}),
+    ] {
+        let cheap = json!({"type": "integer", "minimum": 1, "maximum": 9, "multipleOf": 7});
+        let schema = json!({"properties": {"a": costly, "b": cheap}, "required": ["a", "b"]});
+        let mut chat = with_tools("Hello", named.clone(), false);
+        chat.tools.offered[0].parameters = schema.to_string();
+        let arguments: Value = answer(&chat, 1).tool_calls[0].arguments.parse().unwrap();
+        assert_eq!(arguments["b"], 7);
+        chat.tools.strict.push("renew".into());
+        assert!(prepare(&chat, 1).unwrap_err().message.contains("too much memory"));
+    }
 }
 
 #[test]

@@ -33,6 +33,35 @@ fn it_answers_a_question_and_stops() {
 }
 
 #[test]
+fn json_that_it_would_write_anyway_is_unchanged_by_a_grammar() {
+    let mut model = load(&FILE);
+    let mut messages = question("Which city is the capital of Japan? Reply in JSON.");
+    messages.push(Message::new(Role::Assistant, "{\n  \"city\": \"Tokyo\"\n}"));
+    messages.extend(question("Which city is the capital of France? Reply in JSON."));
+    let [free, constrained] = [None, Some(r#"{"type": "object"}"#.into())].map(|json_schema| {
+        let chat = Chat {
+            temperature: 0.0,
+            max_tokens: Some(40),
+            json_schema,
+            ..Chat::new(messages.clone())
+        };
+        let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0).unwrap();
+        model::generate(&mut model, &request)
+    });
+    assert_eq!(free.text, "{\n  \"city\": \"Paris\"\n}");
+    assert_eq!(constrained, free);
+}
+
+/// A ledger is tied to this value, so a release that changed it could not open older ones.
+#[test]
+fn its_fingerprint_stays_the_same() {
+    assert_eq!(
+        model::fingerprint(&mut load(&FILE)).to_string(),
+        "0b68b2a859cf90ec89894909810736dd"
+    );
+}
+
+#[test]
 fn trained_weights_give_the_same_logits_in_any_batch_and_tree() {
     let mut seen = Vec::new();
     run_random_passes(&mut load(&FILE), 1, |text, logits| seen.push((text.to_vec(), bits(logits))));

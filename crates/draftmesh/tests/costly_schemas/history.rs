@@ -65,7 +65,9 @@ fn drafts_get_masks_again_some_time_after_they_have_exceeded_a_limit() {
     assert_eq!(sampler.forced(&reply), []);
     assert!(sampler.can_sample());
     sampler.extend(&reply[..50]);
-    assert!((51..60).any(|end| !sampler.forced(&reply[50..end]).is_empty()));
+    // Only a mask would remove this letter, which may not come among the digits.
+    let letter = vec![(Token(b'x'.into()), 0.0)];
+    assert!((51..60).all(|end| *sampler.process(&reply[50..end], &letter, 0).1 != letter));
 }
 
 #[test]

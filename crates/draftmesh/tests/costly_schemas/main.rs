@@ -25,7 +25,7 @@ fn forces_megabytes_after(digits: usize) -> Value {
     json!({
         "type": "array", "minItems": digits + 2000,
         "prefixItems": vec![json!({"enum": [0, 1, 2, 3]}); digits],
-        "items": {"type": "string", "pattern": "^a{9000}$"},
+        "items": {"type": "string", "pattern": "^(a{6000}){3000}$"},
     })
 }
 

@@ -75,8 +75,8 @@ enum FormatKind {
 struct NamedSchema {
     #[serde(rename = "name")]
     _name: Option<String>,
-    #[schema(value_type = Object)]
-    schema: Map<String, Value>,
+    #[schema(value_type = Option<Object>)]
+    schema: Option<Map<String, Value>>,
 }
 
 impl ToolParams {
@@ -160,13 +160,19 @@ impl Function {
 impl ResponseFormat {
     /// The schema that the answer must fit, if any. `field` is what the request calls the format.
     pub(crate) fn json_schema(&self, field: &str) -> Result<Option<String>, ApiError> {
-        let given = self.json_schema.as_ref().map(|named| &named.schema).or(self.schema.as_ref());
+        let given = self
+            .json_schema
+            .as_ref()
+            .and_then(|named| named.schema.as_ref())
+            .or(self.schema.as_ref());
         match (&self.r#type, given) {
             (FormatKind::Text, _) => Ok(None),
             // llama.cpp's clients send a schema with `json_object` too.
             (_, Some(schema)) => Ok(Some(json!(schema).to_string())),
-            (FormatKind::JsonObject, None) => Ok(Some(json!({"type": "object"}).to_string())),
-            (FormatKind::JsonSchema, None) => Err(must_be(field, "given a `schema`")),
+            (FormatKind::JsonSchema, None) if self.json_schema.is_none() => {
+                Err(must_be(field, "given a `schema`"))
+            }
+            (_, None) => Ok(Some(json!({"type": "object"}).to_string())),
         }
     }
 

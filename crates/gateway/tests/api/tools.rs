@@ -70,6 +70,44 @@ async fn tools_and_earlier_calls_reach_the_anchor() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_anchor_is_told_which_tools_are_strict_but_a_chat_is_encoded_alike_either_way() {
+    let functions = [("a", json!(true)), ("b", json!(false)), ("c", json!(null))]
+        .map(|(name, strict)| json!({"type": "function", "name": name, "strict": strict}));
+    let mut ledger = calling_ledger();
+    respond(&mut ledger, &[], json!({"input": "Hello", "tools": functions})).await;
+    assert_eq!(ledger.latest.unwrap().chat.tools.strict, ["a"]);
+
+    let mut rig = Rig::start().await;
+    let tools = functions.map(|function| json!({"type": "function", "function": function}));
+    let _response = rig.ask(&[], json!({"tools": tools}));
+    let mut chat = rig.hear_open().await.opening.chat;
+    let encoded = protocol::encode(&chat);
+    assert_eq!(std::mem::take(&mut chat.tools.strict), ["a"]);
+    assert_eq!(protocol::encode(&chat), encoded);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_named_format_with_no_schema_asks_for_any_object() {
+    let mut rig = Rig::start().await;
+    let format = json!({"type": "json_schema", "json_schema": {"name": "answer"}});
+    let _response = rig.ask(&[], json!({"response_format": format}));
+    assert_eq!(rig.hear_open().await.opening.chat.json_schema.unwrap(), r#"{"type":"object"}"#);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_strings_cut_neither_reasoning_nor_calls() {
+    let output = async |stop: &[&str]| {
+        let body = json!({"input": "Hello", "stop": stop});
+        let mut output = respond(&mut calling_ledger(), &[], body).await["output"].take();
+        output.as_array_mut().unwrap().iter_mut().for_each(|item| item["id"] = Value::Null);
+        output
+    };
+    let whole = output(&[]).await;
+    assert_eq!(whole.as_array().unwrap().len(), 4);
+    assert_eq!(output(&["\n", "Hm", "}", "<", ". "]).await, whole);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_chat_has_the_same_reasoning_and_calls_whole_streamed_and_resumed() {
     let (mut ledger, mut rig) = (calling_ledger(), Rig::start().await);
     let mut chat = async |stream: bool, seen: usize| {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 pub(crate) use self::equivalents::is_enforced_format;
-pub(super) use self::relaxing::Keywords;
+pub(super) use self::relaxing::{COSTLY_KINDS, CostlyKind, Keywords};
 
 /// The white space that may come between two tokens of JSON. A model that is denied the white space
 /// that it wants writes junk, and one that is allowed any amount may never stop. This allows a few
@@ -106,6 +106,14 @@ impl JsonSchema {
             let relaxed = self.without(dropped);
             relaxed.fault().is_none() && works(&relaxed)
         })
+    }
+
+    /// Leaves out every keyword of this kind, unless the schema is strict. Says whether any was left out.
+    pub(super) fn drop_all(&mut self, kind: CostlyKind) -> bool {
+        let mut root = self.root();
+        let has_dropped = !self.is_strict && relaxing::drop_all(&mut root, kind);
+        self.text = root.to_string();
+        has_dropped
     }
 
     pub(super) fn without(&self, keywords: &Keywords) -> Self {

@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use sandbox::Stopped;
 
-use super::json_schema::JsonSchema;
+use super::json_schema::{COSTLY_KINDS, CostlyKind, JsonSchema};
 use super::service::{self, Relaxations, Response, Unsupported};
 use super::source::{self, Schema, Source};
 use super::workers::{GrammarWorkers, Workers};
@@ -21,9 +21,9 @@ const REMEMBERED_GRAMMARS: usize = 4096;
 /// An anchor runs two at most for one account, so one account cannot take them all.
 const TRIALS_WITH_PRIORITY: usize = 4;
 
-/// How often a request's schemas may be relaxed: once for faults that compiling shows, and once for those
-/// that following the grammar shows.
-const RELAXATIONS: usize = 2;
+/// How often a request's schemas may be relaxed: for faults that compiling shows, for those that following
+/// the grammar shows, and for each kind of costly keyword.
+const RELAXATIONS: usize = 2 + COSTLY_KINDS.len();
 
 /// The outcome of one trial.
 #[derive(Clone)]
@@ -73,8 +73,8 @@ impl Request {
     /// Tries the grammar, if there is one, of a request that was made from `chat`. This blocks, and
     /// each trial that runs at the same time takes a process, whose memory is charged to `account`.
     ///
-    /// The grammar loses any keyword of a tool that is not strict that proves to be unsupported. It loses
-    /// none for being costly, since the reply would then depend on the machine's speed.
+    /// A tool that is not strict loses any keyword that proves to be unsupported, or to take too much
+    /// memory. It loses none for taking too long, since the reply would then depend on the machine's speed.
     pub fn try_grammar(
         &mut self,
         chat: &Chat,
@@ -97,6 +97,12 @@ impl Request {
                     *text = source.text();
                     continue;
                 }
+                Verdict::Stopped(Stopped::OutOfMemory)
+                    if COSTLY_KINDS.into_iter().any(|kind| drop_all(&mut source.values, kind)) =>
+                {
+                    *text = source.text();
+                    continue;
+                }
                 Verdict::Unsupported(Unsupported { part, reason }) => match part {
                     Some(index) => TrialError::Refused(source.origins[index].refuse(reason)),
                     None => TrialError::Refused(of_all(&reason)),
@@ -112,6 +118,13 @@ impl Request {
         }
         Err(TrialError::Refused(of_all(&"leaving out keywords did not make it compile")))
     }
+}
+
+/// Leaves a kind of keyword out of every schema that is not strict, and says whether any had one.
+fn drop_all(values: &mut [JsonSchema], kind: CostlyKind) -> bool {
+    let mut has_dropped = false;
+    values.iter_mut().for_each(|value| has_dropped |= value.drop_all(kind));
+    has_dropped
 }
 
 impl Trials {

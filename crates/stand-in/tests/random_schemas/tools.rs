@@ -57,7 +57,9 @@ fn every_schema_of_the_corpus_is_served_and_allows_its_valid_value() {
 #[test]
 fn a_schema_of_the_corpus_that_a_strict_tool_may_have_is_enforced_whether_or_not_it_is_strict() {
     let mut calls = 0;
-    for case in corpus().filter(|case| !case["name"].as_str().unwrap().starts_with("malformed")) {
+    // The validator refuses these schemas.
+    let is_irregular = |name: &str| name.starts_with("malformed") || name.ends_with("openapi-3.0");
+    for case in corpus().filter(|case| !is_irregular(case["name"].as_str().unwrap())) {
         let Ok(strict) = prepare(&case["schema"], true) else { continue };
         // The validator knows this format, which is an annotation here.
         let schema =

@@ -418,6 +418,24 @@ async fn a_schema_that_has_passed_its_trial_is_new_to_another_caller_or_salt() {
     assert_eq!([opening(1), opening(2), salted].map(is_new), [false, true, true]);
 }
 
+#[tokio::test]
+async fn a_keyword_that_fails_its_trial_is_left_out_every_time_unless_its_tool_is_strict() {
+    let tokenizer = &new_tokenizer(Tokenizing::OnThreads);
+    let mut chat = Chat::new(vec![Message::new(Role::User, "Who has the atlas?")]);
+    let parameters = r##"{"properties": {"shelf": {"$ref": "#/gone"}}}"##.into();
+    chat.tools.offered.push(Tool { name: "find".into(), description: String::new(), parameters });
+    let opening = |chat: &Chat| OpenStream::new(StreamId(0), CallerId(1), chat.clone());
+    let seed = ledger::fallback_seed(StreamId(0));
+    let alone = chat.prepare(tokenizer.vocabulary(), 1 << 16, seed).unwrap();
+    assert!(!alone.processors.grammar.as_ref().unwrap().contains("gone"));
+    let expected = StreamRequest::new(&opening(&chat), alone, 0);
+    for _ in 0..2 {
+        assert_eq!(tokenizer.prepare(opening(&chat)).await.unwrap(), expected);
+    }
+    chat.tools.strict.push("find".into());
+    assert!(matches!(tokenizer.prepare(opening(&chat)).await, Err(Refusal::Invalid { .. })));
+}
+
 #[test]
 fn only_the_operators_system_prompt_is_common_and_a_salt_keeps_even_that_apart() {
     let tokenizer = Weights::built_in().tokenizer();

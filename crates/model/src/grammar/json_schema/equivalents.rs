@@ -20,7 +20,7 @@ pub(crate) fn is_enforced_format(format: &Value) -> bool {
 }
 
 pub(super) fn rewrite(root: &mut Value) {
-    let (original, mut added_bytes) = (root.clone(), 0);
+    let (original, mut room_bytes) = (root.clone(), MAX_SOURCE_BYTES);
     subschemas::change_all(root, |schema| {
         schema.retain(|keyword, value| !means_nothing(keyword, value));
         // JSON may write a whole number as `2.0`.
@@ -35,14 +35,9 @@ pub(super) fn rewrite(root: &mut Value) {
             schema.shift_remove("not");
             schema.insert("enum".into(), json!([]));
         }
-        // Many objects may refer to one long list of keys, and each gets a copy.
-        if added_bytes <= MAX_SOURCE_BYTES
-            && let Some(pattern) = key_pattern(&original, schema)
-        {
-            added_bytes += pattern.len();
-            schema.shift_remove("propertyNames");
-            let values = schema.shift_remove("additionalProperties").unwrap_or(true.into());
-            schema.insert("patternProperties".into(), Value::from_iter([(pattern, values)]));
+        if let Some((keyword, members)) = list_keys(&original, schema, &mut room_bytes) {
+            schema.retain(|it, _| it != "propertyNames" && it != "additionalProperties");
+            schema.insert(keyword.into(), members);
             schema.insert("additionalProperties".into(), false.into());
         }
     });
@@ -72,9 +67,17 @@ fn constraints_on_strings(schema: &Value) -> Option<Vec<(&str, &Value)>> {
     Some(members.filter(constrains).collect())
 }
 
-/// The pattern that means the same as the `propertyNames` of a dictionary, if there is one.
-fn key_pattern(root: &Value, schema: &Map<String, Value>) -> Option<String> {
-    if schema.contains_key("properties") || schema.contains_key("patternProperties") {
+/// The `properties` or `patternProperties` that mean the same as a dictionary's `propertyNames`, if there
+/// are any. Each key gets a copy of the values' schema, and all such copies must fit in `room_bytes`.
+fn list_keys(
+    root: &Value,
+    schema: &Map<String, Value>,
+    room_bytes: &mut usize,
+) -> Option<(&'static str, Value)> {
+    if *room_bytes == 0
+        || schema.contains_key("properties")
+        || schema.contains_key("patternProperties")
+    {
         return None;
     }
     let mut constraints = constraints_on_strings(schema.get("propertyNames")?)?;
@@ -83,14 +86,21 @@ fn key_pattern(root: &Value, schema: &Map<String, Value>) -> Option<String> {
     {
         constraints = constraints_on_strings(subschemas::look_up(root, reference)?)?;
     }
-    match constraints[..] {
-        [("pattern", Value::String(pattern))] => Some(pattern.clone()),
-        [("enum", Value::Array(keys))] if !keys.is_empty() => {
-            let keys = keys.iter().map(|key| key.as_str().map(regex_syntax::escape));
-            Some(format!("^({})$", keys.collect::<Option<Vec<_>>>()?.join("|")))
+    let (keyword, keys) = match constraints[..] {
+        [("enum", Value::Array(keys))] => ("properties", &keys[..]),
+        // If required keys were all that matched, llguidance would allow a comma and then no key.
+        [("pattern", pattern)] if !schema.contains_key("required") => {
+            ("patternProperties", std::slice::from_ref(pattern))
         }
-        _ => None,
-    }
+        _ => return None,
+    };
+    let values = schema.get("additionalProperties").unwrap_or(&Value::Bool(true));
+    let value_bytes = values.to_string().len();
+    let bytes = keys.iter().map(|key| key.to_string().len() + value_bytes).sum();
+    *room_bytes = room_bytes.saturating_sub(bytes);
+    let keys = (*room_bytes > 0).then_some(keys)?;
+    let members = keys.iter().map(|key| Some((key.as_str()?, values.clone())));
+    Some((keyword, members.collect::<Option<Value>>()?))
 }
 
 /// Whether a `discriminator` shows that no value fits two branches of the schema's `oneOf`, which then

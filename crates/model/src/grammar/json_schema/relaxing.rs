@@ -94,6 +94,30 @@ fn without_look_around(pattern: &str) -> String {
     kept
 }
 
+/// Whether a keyword with this value is of some kind that can be costly.
+pub(in crate::grammar) type CostlyKind = fn(&str, &Value) -> bool;
+
+/// The kinds of keyword of which a single one can exceed a grammar's memory, the likelier first. A worker
+/// that exceeds it is stopped, so it cannot search for the one at fault.
+pub(in crate::grammar) const COSTLY_KINDS: [CostlyKind; 2] = [
+    // The lexer has a state for each remainder, and their number follows from the step's digits.
+    |keyword, step| {
+        keyword == "multipleOf" && step.as_f64().is_some_and(|step| step.to_string().len() > 4)
+    },
+    |keyword, pattern| keyword == "pattern" && pattern.as_str().is_some_and(|it| it.contains('{')),
+];
+
+/// Leaves out every keyword of this kind, and says whether there was any.
+pub(super) fn drop_all(root: &mut Value, kind: CostlyKind) -> bool {
+    let mut has_dropped = false;
+    subschemas::change_all(root, |schema| {
+        let before = schema.len();
+        schema.retain(|keyword, value| !kind(keyword, value));
+        has_dropped |= schema.len() < before;
+    });
+    has_dropped
+}
+
 /// `root` without these keywords.
 pub(super) fn without(root: &Value, dropped: &Keywords) -> Value {
     let (mut root, mut places) = (root.clone(), 0..);
