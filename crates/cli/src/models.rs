@@ -1,11 +1,11 @@
 //! Which model a subcommand runs, the stand-in or a real one.
 
-use std::fs::read_to_string;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use chat_template::NoCallFormat;
 use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
 use model::{BatchDraftModel, DraftModel, Fingerprint, Model};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
@@ -109,19 +109,21 @@ impl Choice {
         Ok((Box::new(model), vocabulary))
     }
 
-    /// A warning for the operator, if a real model's chats with tools get the fallback format.
+    /// A warning for the operator, if a real model's chats with tools do not get its own format.
     pub fn fallback_warning(&self) -> Result<Option<String>> {
         let Some(path) = &self.model else { return Ok(None) };
         let reason = CpuTarget::no_call_format(path, &self.settings()?);
-        let warning =
-            |reason| format!("tools are offered in the fallback format, because {reason}");
+        let warning = |reason| match reason {
+            NoCallFormat::Broken(_) => format!("chats with tools are refused, because {reason}"),
+            _ => format!("tools are offered in the fallback format, because {reason}"),
+        };
         Ok(reason.with_context(|| unusable(path))?.map(warning))
     }
 
     /// The text of the chat template that replaces the model's own, if there is one.
     pub fn read_template(&self) -> Result<Option<String>> {
         let read = |file: &PathBuf| {
-            read_to_string(file)
+            text_file::read(file)
                 .with_context(|| format!("cannot read --chat-template {}", file.display()))
         };
         let known = self.template_text.clone().map(Ok);
@@ -159,8 +161,8 @@ fn instructions(name: &str) -> Result<InstructionSet, String> {
 /// The stand-in model that `--corpus` describes, or else the built-in one.
 pub fn weights(corpus: Option<&Path>) -> Result<Arc<Weights>> {
     let Some(path) = corpus else { return Ok(Weights::built_in()) };
-    let corpus =
-        read_to_string(path).with_context(|| format!("cannot read --corpus {}", path.display()))?;
+    let corpus = text_file::read(path)
+        .with_context(|| format!("cannot read --corpus {}", path.display()))?;
     Weights::from_corpus(&corpus).map_err(|error| anyhow!("cannot use --corpus: {error}"))
 }
 
