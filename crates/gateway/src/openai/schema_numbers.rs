@@ -70,8 +70,7 @@ impl Place {
 
 /// `body`, changed so that parsing it changes nothing that is enforced. `None` if it needs no change.
 pub(super) fn round_inward(body: &[u8]) -> Result<Option<Vec<u8>>, ApiError> {
-    let (mut edits, mut inexact): (Vec<(Range<usize>, String)>, Vec<(Keyword, usize)>) =
-        Default::default();
+    let (mut edits, mut inexact) = (Vec::new(), Vec::new());
     let (mut containers, mut place, mut string) = (Vec::new(), Place::Body, 0..0);
     // The index of the item that is being read, in a member of the body such as `tools`.
     let (mut at, mut item) = (0, 0);

@@ -169,7 +169,9 @@ fn close_objects(root: &mut Value) {
     let combines = subschemas::all(root).into_iter().any(|schema| {
         let has = |keywords: &[&str]| keywords.iter().any(|keyword| schema.contains_key(*keyword));
         let shapes = has(&["properties", "required", "minProperties"]) || has(&CONDITIONS);
-        has(&["allOf", "oneOf"]) || shapes && has(&["anyOf", "$ref"])
+        let has_parts =
+            has(&["allOf", "oneOf", "then", "else", "dependencies", "dependentSchemas"]);
+        has_parts || shapes && has(&["anyOf", "$ref"])
     });
     subschemas::change_all(root, |schema| {
         if !combines && schema.get("properties").is_some_and(|it| *it != json!({})) {

@@ -271,18 +271,19 @@ impl GrammarService {
 
     /// Finds what makes a grammar of these `parts` unsupported for this `reason`.
     fn blame(&self, parts: &[JsonSchema], reason: String) -> Response {
-        let alone = |part: &JsonSchema| format!("start: {}", part.rule());
         let mut relaxations = Relaxations::new();
         // Compiling finds nearly every fault, and takes far less time than following a grammar.
-        let checks: [&dyn Fn(&str) -> Option<String>; 2] =
-            [&|source| explain_error(&self.compile(source)), &|source| self.try_out(source)];
-        for check in checks {
+        for only_compiles in [true, false] {
+            let check = |part: &JsonSchema| match format!("start: {}", part.rule()) {
+                source if only_compiles => explain_error(&self.compile(&source)),
+                source => self.try_out(&source),
+            };
             for (index, part) in parts.iter().enumerate() {
-                let Some(reason) = check(&alone(part)) else { continue };
+                let Some(reason) = check(part) else { continue };
                 if part.is_strict {
                     return Response::Unsupported(Unsupported { part: Some(index), reason });
                 }
-                relaxations.push((index, part.unenforceable(|it| check(&alone(it)).is_none())));
+                relaxations.push((index, part.unenforceable(|it| check(it).is_none())));
             }
             if !relaxations.is_empty() {
                 return Response::Relax(relaxations);
