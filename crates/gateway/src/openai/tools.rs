@@ -35,9 +35,13 @@ pub(crate) struct Function {
     _kind: Option<FunctionKind>,
     name: String,
     description: Option<String>,
-    /// A JSON schema. Arguments always fit it, so `strict` is ignored.
+    /// A JSON schema. Arguments always fit every keyword of it that can be enforced.
     #[schema(value_type = Option<Object>)]
     parameters: Option<Map<String, Value>>,
+    /// If true, the request is refused unless the whole schema can be enforced.
+    #[schema(value_type = Option<bool>, default = false)]
+    #[serde(default)]
+    strict: Value,
 }
 
 /// How the tools may be used.
@@ -71,14 +75,16 @@ enum FormatKind {
 struct NamedSchema {
     #[serde(rename = "name")]
     _name: Option<String>,
-    #[schema(value_type = Object)]
-    schema: Map<String, Value>,
+    #[schema(value_type = Option<Object>)]
+    schema: Option<Map<String, Value>>,
 }
 
 impl ToolParams {
     /// Combines the functions with `tool_choice`. With `none`, the model is not told of the tools
     /// at all.
     pub(crate) fn apply(self, functions: Vec<Function>) -> Result<Tools, ApiError> {
+        let strict = functions.iter().filter(|function| function.strict == true);
+        let strict = strict.map(|function| function.name.clone()).collect();
         let mut offered: Vec<Tool> = functions.into_iter().map(Tool::from).collect();
         check_names(&offered)?;
         let asked = self.tool_choice.unwrap_or_else(|| "auto".into());
@@ -105,7 +111,7 @@ impl ToolParams {
                 ));
             }
         };
-        Ok(Tools { offered, choice, parallel: self.parallel_tool_calls.unwrap_or(true) })
+        Ok(Tools { offered, choice, parallel: self.parallel_tool_calls.unwrap_or(true), strict })
     }
 }
 
@@ -154,13 +160,19 @@ impl Function {
 impl ResponseFormat {
     /// The schema that the answer must fit, if any. `field` is what the request calls the format.
     pub(crate) fn json_schema(&self, field: &str) -> Result<Option<String>, ApiError> {
-        let given = self.json_schema.as_ref().map(|named| &named.schema).or(self.schema.as_ref());
+        let given = self
+            .json_schema
+            .as_ref()
+            .and_then(|named| named.schema.as_ref())
+            .or(self.schema.as_ref());
         match (&self.r#type, given) {
             (FormatKind::Text, _) => Ok(None),
             // llama.cpp's clients send a schema with `json_object` too.
             (_, Some(schema)) => Ok(Some(json!(schema).to_string())),
-            (FormatKind::JsonObject, None) => Ok(Some(json!({"type": "object"}).to_string())),
-            (FormatKind::JsonSchema, None) => Err(must_be(field, "given a `schema`")),
+            (FormatKind::JsonSchema, None) if self.json_schema.is_none() => {
+                Err(must_be(field, "given a `schema`"))
+            }
+            (_, None) => Ok(Some(json!({"type": "object"}).to_string())),
         }
     }
 
