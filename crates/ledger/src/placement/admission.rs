@@ -25,6 +25,8 @@ const SHARE_OF_FREE_ROOM: u64 = 64;
 /// The same, for what an account holds beyond a third of the whole capacity. Such an account may be
 /// crowding others out. With this figure, one account alone can fill eight ninths.
 const EXCESS_SHARE_OF_FREE_ROOM: u64 = 5;
+/// An ordinary reply uses about a third of the default `max_tokens`.
+const USUALLY_UNUSED_TOKENS: u64 = model::DEFAULT_MAX_TOKENS as u64 * 2 / 3;
 /// The size of the request with which the health check asks whether there is room: a question and
 /// an answer of a line or two each.
 const SHORT_REQUEST_TOKENS: u64 = 64;
@@ -210,8 +212,12 @@ impl Plan<'_> {
         let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.waiting)).sum();
         let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
-        // Contexts keep growing after admission, so count at least a third of what is reserved.
-        if holding.context.max(holding.reserved / 3) as f64 > share * self.loads.capacity as f64 {
+        // Contexts keep growing after admission, and nothing stops a stream that no one reads. So all
+        // that is reserved counts, but for what an ordinary reply leaves unused, and never under a third.
+        let to_come = holding.reserved.saturating_sub(holding.streams * USUALLY_UNUSED_TOKENS);
+        if holding.context.max(to_come).max(holding.reserved / 3) as f64
+            > share * self.loads.capacity as f64
+        {
             return Err(full(Limit::AddressContext));
         }
         if prefill as f64 > share * rate * ARRIVAL_WINDOW.as_secs_f64() {

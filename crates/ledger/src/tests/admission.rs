@@ -196,6 +196,21 @@ fn an_address_that_fills_its_share_with_unread_streams_leaves_room_for_other_pat
 }
 
 #[test]
+fn while_others_are_served_an_address_gets_few_long_replies_but_many_ordinary_ones() {
+    let admitted = |max_tokens| {
+        let from_one_address = |stream| {
+            let mut opening = opening_by(CallerId::of_patron(stream as u64), stream);
+            opening.chat.max_tokens = Some(max_tokens);
+            request(&OpenStream { account: AccountId::of_address(10), ..opening })
+        };
+        let mut cluster = Cluster::new();
+        cluster.open(&opening(9999)).unwrap();
+        cluster.submit_all((0..128).map(from_one_address))
+    };
+    assert_eq!([admitted(4000), admitted(model::DEFAULT_MAX_TOKENS)], [30, 128]);
+}
+
+#[test]
 fn one_address_is_held_to_an_eighth_of_the_prefill_and_the_cache_while_others_are_served() {
     let address = AccountId::of_address(7);
     assert_eq!(flood(&mut Cluster::measured(), address, 0), 3 * 7, "alone it may use everything");
