@@ -14,7 +14,9 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
-use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, SealKey, ToGateway};
+use protocol::serving::{
+    End, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, ToGateway,
+};
 use protocol::{Address, AnchorId, CallerId, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
@@ -196,6 +198,11 @@ pub(crate) fn opening(stream: u128) -> OpenStream {
     OpenStream::new(StreamId(stream), CallerId(1), chat)
 }
 
+/// An action by the caller of [`opening`].
+pub(crate) fn act(stream: StreamId, action: StreamAction) -> FromGateway {
+    FromGateway::Act { request_id: 0, stream, action, caller: CallerId(1), seal: None }
+}
+
 /// What the oracle replies to [`opening`].
 pub(crate) fn truth(stream: u128) -> Vec<Token> {
     truth_of(&opening(stream))
@@ -279,10 +286,6 @@ impl Gateway {
     pub(crate) async fn choices(&mut self) -> Result<Vec<Opened>, Refusal> {
         self.until(|gateway| gateway.answer.is_some()).await;
         self.answer.take().unwrap()
-    }
-
-    pub(crate) fn forget_answer(&mut self) {
-        self.answer = None;
     }
 
     pub(crate) async fn change_keys(&mut self, change: KeyChange) -> Result<(), KeyRefusal> {
