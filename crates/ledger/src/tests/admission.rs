@@ -207,7 +207,8 @@ fn while_others_are_served_an_address_gets_few_long_replies_but_many_ordinary_on
         cluster.open(&opening(9999)).unwrap();
         cluster.submit_all((0..128).map(from_one_address))
     };
-    assert_eq!([admitted(4000), admitted(model::DEFAULT_MAX_TOKENS)], [30, 128]);
+    assert_eq!(admitted(4000), 28, "their contexts would grow to an eighth of the cache");
+    assert_eq!(admitted(model::DEFAULT_MAX_TOKENS), admitted(1), "only prefill limits these");
 }
 
 #[test]
