@@ -1,0 +1,55 @@
+# A gateway that guesses nothing about its clients
+
+## The problem
+The gateway told the ledger which clients were still there, which had been sent a whole reply, and which gateways had exited. It knew none of that for
+certain, and the ledger ended or erased streams on its word. Twenty open bugs were wrong guesses of that kind. Once every stream runs to its end, and a reply that is not
+stored is sealed instead of erased, the gateway needs only one act that rests on a client: cancelling when a client with no `Idempotency-Key` hangs up.
+
+## Cancelling
+A copy of a running virtual machine finds all its clients gone. It also loses all its links, so a cancellation goes only on a link that is older than its client.
+The gateway used to wait a second on a newer link to hear whether it was a copy. Now that cancellation is dropped, which costs only compute.
+
+The first version dated a client from when its stream was opened. A request that had waited for a link then looked younger than that link, and the test of a copied
+gateway failed. A client is now dated from its request's arrival. Ids come from the operating system at each draw, so that a copy does not repeat its original's.
+
+## The sealing key
+The first plan had the anchor mix its own digest of the chat into the key. But a turn must still be repeatable after the response that it continues has been deleted, and the gateway
+cannot then rebuild the chat. So the key is derived from the request as it was sent, and a lookup by id can carry it.
+
+## The transports
+They read every stream ahead, in a thread or a task, and held their callers back, all to resume within the grace. That is gone, and so is their deadline, which a blocked event loop used up.
+The price is that an application must reach a break within the retention time. Closing a stream on purpose now needs a request. Cancelling by id keeps a stored response's text, as a stock
+client's hanging up does, but the id is unknown until the first event, and a cancel can overtake the request. So in every other case the transport erases by key, which leaves a tombstone.
+
+## A caller that keeps hanging up
+The attacker sends 20 requests a second for 4,000 tokens, each with an `Idempotency-Key`, and hangs up. The others send 10 a second. The limits are no refusal, a TTFT of 1 s at p99, and 1.5 times the TPOT.
+These are runs of `bench peak --rate 10 --seed 1`, in the test build, on a machine with 32 cores that was heavily loaded by other work. Runs in one block were made at about the same time, and only they can be compared.
+
+| 400 streams, no peers | TPOT at p50, ms | TPOT at p99, ms | TTFT at p99, ms | others refused |
+|---|---|---|---|---|
+| no attack | 30.9 | 33.5 | 289 | 0 |
+| one patron, with a grace of 30 s | 35.3 | 39.0 | 687 | 0 |
+| one patron, with no grace | 38.7 | 43.8 | 259 | 0 |
+| one key with no quota, with a grace of 30 s | 39.7 | 41.8 | 292 | 0 |
+| one key with no quota, with no grace | 45.2 | 50.5 | 250 | 45 of 1,158 |
+
+The patron seemed to be within the limit, but TPOT was still rising when the run ended, since the abandoned streams' contexts were still growing. A run of 2,000 streams reached 59.0 ms at p50, on a
+starved machine. An address's share counted a third of each reservation, which suits ordinary replies, and the grace had kept the attacker's that short. Counting all of it would have halved the ordinary replies that a branch
+may run. So the share now counts all but the 682 tokens that a reply with the default `max_tokens` usually leaves unused.
+
+| with that rule | TPOT at p50, ms | TPOT at p99, ms | TTFT at p99, ms | others refused |
+|---|---|---|---|---|
+| 2,000 streams, no peers, no attack | 34.3 | 51.1 | 514 | 0 |
+| the same, with one patron | 40.3 | 52.6 | 677 | 0 |
+| 1,500 streams, 600 peers, no attack | 22.7 | 30.1 | 745 | 0 |
+| the same, with one patron | 31.0 | 36.3 | 1,009 | 0 |
+
+The last TTFT is just over its limit. The machine's load average was near 100, so that run must be repeated on idle cores.
+
+## What is left
+One key may fill eight ninths of the KV cache, and the default `--at-once` of 1,024 does not stop it. So a key that hangs up breaks the limits, and the `hangs-up` case of `scripts/attacks` fails.
+Hanging up gives it no more than `background` or open connections always did. With a grace, a key that hung up 100 times a second also got 13 of 1,327 other requests refused, though on a starved machine.
+
+Two cures were considered, and neither was built:
+- **Limiting what an account leaves unread.** A gateway cannot tell a client that has left from one that has resumed elsewhere, so this would be a new guess, and `background` would get round it.
+- **Giving a key a share as an address has.** That needs no guess, but one key would then be refused well short of the 600 streams that three anchors promise.
