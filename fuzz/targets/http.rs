@@ -59,7 +59,7 @@ async fn converse(request: &[u8]) {
         let scant = KeyLimits { at_once: one, per_minute: one, ..KeyLimits::default() };
         let keys = [("key", KeyLimits::default()), ("scant", scant)];
         settings.keys.merge(
-            keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key).committed()),
+            keys.map(|(key, limits)| Grant::new(key, Kind::ApiKey, limits, key)),
         );
         settings.patrons = true;
     })
@@ -91,7 +91,8 @@ async fn play_anchors(rig: &mut Rig) {
                         }
                     });
                 }
-                rig.say(anchor, ToGateway::Answer { request_id, outcome: latest.clone() });
+                let outcome = latest.clone().map(|opened| vec![opened; opening.choices.into()]);
+                rig.say(anchor, ToGateway::Opened { request_id, outcome });
             }
             (anchor, FromGateway::Act { request_id, action, .. }) => {
                 match (action, &mut latest) {

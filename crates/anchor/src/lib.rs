@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use ledger::{Ledger, ModelRefusal};
+use ledger::{Ledger, ModelRefusal, TokenTable};
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
@@ -66,9 +66,7 @@ pub struct Settings {
     pub peer_listen: Address,
     /// The certificate that it shows to other nodes and to peers.
     pub identity: Identity,
-    /// The join tokens.
-    pub keyring: Keyring,
-    /// Where an operator's new certificates are put. Without it they are refused.
+    /// Where the keys are exported, and an operator's new certificates are put.
     pub secrets: Option<secrets::Folder>,
     /// The most peers joined at once.
     pub max_peers: usize,
@@ -137,13 +135,14 @@ pub enum Error {
         own: Fingerprint,
         /// The cluster's.
         served: Fingerprint,
+        /// The digest of the draft model that was ordered with it.
+        draft: Option<[u8; 32]>,
     },
     /// The anchors were restarted with another model's file while replies were running.
     #[error(
         "the previous model has replies to finish ({streams}), so nothing was changed; start every \
-         anchor with that model, and the gateways, let them finish, and then change it. A reply \
-         with no client ends after --grace, or after --retention if its gateway's machine has been \
-         lost or rebooted. To give them up instead, add --cancel-replies-of {model}"
+         anchor with that model, let them finish, and then change it. \
+         To give them up instead, add --cancel-replies-of {model}"
     )]
     UnfinishedReplies {
         /// How many.
@@ -185,7 +184,6 @@ impl Anchor {
         registry: &mut Registry,
     ) -> Result<Self, Error> {
         let Settings {
-            keyring,
             max_peers,
             draft_model,
             model_name,
@@ -211,10 +209,12 @@ impl Anchor {
             .with_host_memory(kv_cache.host_tokens);
         settings.host_file.inspect(|path| restore_copies(&mut cache, path, fingerprint));
         let kept_copies = cache.host_tokens() > 0;
+        let keyring = Keyring::of(settings.ledger.export.keys.iter().cloned());
         let configured = settings.ledger.anchors.values().cloned().collect();
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
             vocabulary: model.tokenizer().fingerprint(),
+            token_table: TokenTable::of(&*model.tokenizer()),
             block_tokens,
             cache_tokens,
             kept_copies,
@@ -254,12 +254,11 @@ impl Anchor {
         let service = GatewayService {
             anchor: id,
             model_name,
+            context_tokens: model.context_tokens() as u32,
             instructions,
             ledger: ledger.clone(),
             tokenizer,
             status_client,
-            links: links.clone(),
-            gateway_links: Default::default(),
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
         let join_rules = JoinRules {
@@ -275,10 +274,9 @@ impl Anchor {
 
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
-        let reporting = gateways::report_exits(ledger.clone(), links);
-        parts.spawn(reporting.then(|()| std::future::pending()));
-        parts.spawn(keys::synchronize(keyring, ledger.clone()).map(|()| Error::Broken));
+        parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
+            parts.spawn(keys::export(folder.clone(), ledger.clone()).map(|()| Error::Broken));
             let watching = pins::watch(folder.clone(), ledger.clone(), network);
             parts.spawn(watching.map(|()| Error::Broken));
             let recording = addresses::record(folder, configured, ledger.clone());
@@ -321,7 +319,7 @@ impl Anchor {
                 tracing::info!("removed from the cluster");
                 return Ok(());
             }
-            refusal = self.ledger.other_model() => return Err(exit_with(self.model, refusal).await),
+            refusal = self.ledger.other_model() => return Err(exit_with(self.model, &self.ledger, refusal).await),
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
         }
@@ -332,13 +330,13 @@ impl Anchor {
 }
 
 /// The error with which an anchor exits when the ledger has refused its model, `own`.
-async fn exit_with(own: Fingerprint, refusal: ModelRefusal) -> Error {
+async fn exit_with(own: Fingerprint, ledger: &Ledger, refusal: ModelRefusal) -> Error {
     match refusal {
         ModelRefusal::Serves(served) => {
             // Wait before restarting, since the other anchors may not have heard yet that the
             // change is committed.
             sleep(SHUTDOWN_DELAY).await;
-            Error::OtherModel { own, served }
+            Error::OtherModel { own, served, draft: ledger.ordered_draft() }
         }
         ModelRefusal::Unfinished { streams, model } => {
             sleep(REFUSAL_DELAY).await;
@@ -401,6 +399,10 @@ async fn take_links(
             }
             (Purpose::Maintenance, link) => {
                 drop(connections.spawn(maintenance.clone().serve(link)))
+            }
+            (Purpose::Keys, link) => {
+                let (folder, ledger) = (maintenance.secrets.clone(), service.ledger.clone());
+                drop(connections.spawn(keys::serve(folder, ledger, link)))
             }
             (Purpose::Gateway, link) => {
                 drop(connections.spawn(gateways::serve(service.clone(), link)))

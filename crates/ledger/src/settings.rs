@@ -5,9 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
+use protocol::export::Export;
 use protocol::{Address, AnchorId, ClusterId};
 
-use crate::Policy;
+use crate::command::founding_command;
+use crate::{Policy, TokenTable};
 
 /// Erased text leaves the disks within this time, or within the retention if that is shorter.
 const LONGEST_STAY_ON_DISK: Duration = Duration::from_secs(15 * 60);
@@ -27,6 +29,9 @@ pub struct Settings {
     pub last_membership: Option<MembershipId>,
     /// See [`replication::Settings::found`].
     pub found: bool,
+    /// What the secrets folder held at the start. An anchor that founds a ledger by itself imports it.
+    /// One whose ledger lacks some of it has an old copy of that ledger, and waits for a recovery.
+    pub export: Export,
     /// See [`replication::Settings::trust_disk`].
     pub trust_disk: bool,
     /// The operator can change the model while the cluster runs. Replicas with different models
@@ -42,6 +47,8 @@ pub struct Settings {
     pub model_name: String,
     /// The fingerprint of that model's vocabulary. An anchor takes it from its model.
     pub vocabulary: Fingerprint,
+    /// The bytes of that vocabulary's tokens. An anchor takes them from its model too.
+    pub token_table: TokenTable,
     /// Where peers reach this anchor.
     pub peer_address: Address,
     /// The most tokens that this anchor can cache.
@@ -58,15 +65,11 @@ pub struct Settings {
     /// The room for tombstones, of which one key can fill half. It limits how many streams can be
     /// begun in the retention and half an hour.
     pub tombstone_bytes: u64,
-    /// How long a stream runs on with no one following it. Only the leader's setting counts.
-    pub grace: Duration,
     /// How streams are placed while this anchor leads.
     pub placement: Policy,
     /// The date at start-up, from which streams' creation times are computed. The ledger never
     /// reads the system's date itself, so that a simulation can set it.
     pub started: SystemTime,
-    /// See [`replication::Settings::system_clock`].
-    pub system_clock: Option<fn() -> SystemTime>,
     /// The source of all randomness. Outside a simulation it must differ at every start.
     pub seed: u64,
     /// The source of the keys that sign peers' tickets. Outside a simulation it must be random.
@@ -87,6 +90,7 @@ impl Settings {
             cluster: None,
             last_membership: None,
             found: false,
+            export: Export::default(),
             trust_disk: false,
             changeable_model: false,
             tried_models: Vec::new(),
@@ -94,6 +98,7 @@ impl Settings {
             cancel_replies_of: None,
             model_name: String::new(),
             vocabulary: Fingerprint([0; 16]),
+            token_table: TokenTable::default(),
             peer_address: Address::new(),
             cache_tokens,
             block_tokens: 0,
@@ -101,10 +106,8 @@ impl Settings {
             retention: Duration::from_secs(15 * 60),
             storage_bytes: 256 << 20,
             tombstone_bytes: Self::TOMBSTONE_BYTES,
-            grace: Duration::from_secs(30),
             placement: Policy::default(),
             started: SystemTime::UNIX_EPOCH,
-            system_clock: None,
             seed: 0,
             secret: [0; 32],
         }
@@ -118,11 +121,10 @@ impl Settings {
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
             join: self.join.clone(),
             cluster: self.cluster,
-            last_membership: self.last_membership,
+            last_membership: self.last_membership.clone(),
             found: self.found,
+            founding_command: Some(founding_command(self.export.clone())),
             trust_disk: self.trust_disk,
-            started: self.started,
-            system_clock: self.system_clock,
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

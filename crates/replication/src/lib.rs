@@ -9,25 +9,26 @@
 //!   messages are held back until the disk has what they promise.
 //! - `rpc` carries Raft's messages, proposals and snapshots between replicas.
 //! - `membership` says who votes, and when a restarted replica may vote again.
-//! - `lineage` says which of two logs gives way, when a forced recovery has parted them.
+//! - `founding` begins a ledger, and `ancestry` says when a log of one ledger gives way to another.
 //! - `elections` replaces a dead leader, and `health` says whether this replica may serve.
 //! - `divergence` compares the machines' states at `checkpoints`. Only a state that it has confirmed
 //!   becomes a snapshot.
 //! - `versions` lets two releases run one ledger while they are swapped.
-//! - [`operator`] founds a cluster, and forces one to resume.
+//! - [`operator`] founds a cluster, forces one to resume, and chooses between two ledgers.
 //! - `lifecycle` runs them all, and `node` is what they share.
 
+mod ancestry;
 mod applier;
 mod checkpoints;
-mod clock;
 mod command;
 mod compaction;
 mod divergence;
 mod elections;
 mod error;
+mod extensions;
+mod founding;
 mod health;
 mod lifecycle;
-mod lineage;
 mod machine;
 mod membership;
 mod metrics;
@@ -45,8 +46,9 @@ mod verdict;
 mod versions;
 
 pub use error::{Error, Unavailable};
+pub use extensions::Extensions;
 pub use machine::{Machine, Portable};
-pub use membership::policy::Listing;
+pub use membership::policy::{Listing, Member};
 pub use preview::Preview;
 pub use replica::Replica;
 pub use rpc::messages::Removal;
@@ -54,6 +56,7 @@ pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
 pub use storage::has_no_ledger;
+pub use storage::inheritance::{EntryId, Inheritance, OldFormats};
 #[cfg(feature = "simulation")]
 pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]

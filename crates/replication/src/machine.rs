@@ -43,12 +43,6 @@ pub trait Machine: Send + 'static {
     /// it must leave the state as it is.
     fn set_version(&mut self, _version: u32) {}
 
-    /// Whether someone is told that this command has been saved, and nothing would repeat it. A lone
-    /// replica that turns out to be an old copy keeps a log with such a command for the operator.
-    fn is_from_client(_command: &Self::Command) -> bool {
-        true
-    }
-
     /// Whether a learner that has caught up may be made a voter. Only the leader is asked.
     fn may_vote(&self, _learner: AnchorId) -> bool {
         true
@@ -121,7 +115,6 @@ impl FrozenState {
 pub(crate) trait ErasedMachine: Send {
     fn versions(&self) -> RangeInclusive<u32>;
     fn set_version(&mut self, version: u32);
-    fn client_test(&self) -> fn(&[u8]) -> bool;
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed>;
     fn may_vote(&self, learner: AnchorId) -> bool;
     fn has_own_model(&self) -> bool;
@@ -138,10 +131,6 @@ impl<M: Machine> ErasedMachine for M {
 
     fn set_version(&mut self, version: u32) {
         Machine::set_version(self, version);
-    }
-
-    fn client_test(&self) -> fn(&[u8]) -> bool {
-        |command| decode(command).is_ok_and(|command| M::is_from_client(&command))
     }
 
     fn apply(&mut self, command: &[u8]) -> Result<Bytes, Malformed> {

@@ -4,15 +4,16 @@
 //! one consistent state to the next. Every snapshot starts a fresh log file, and the old files are
 //! deleted: that way erased data does not linger in a database's free pages.
 
-mod aside;
 pub(crate) mod disk;
-pub(crate) mod given_up;
+mod former;
+pub(crate) mod inheritance;
 #[cfg(feature = "simulation")]
 pub(crate) mod inspect_simulated;
 mod log;
 mod log_file;
 #[cfg(feature = "simulation")]
 pub(crate) mod memory_disk;
+pub(crate) mod pledges;
 pub(crate) mod quarantine;
 mod secure;
 mod snapshot_file;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::disk::{Disk, on_disk};
+use self::inheritance::OldFormats;
 pub(crate) use self::log::{Log, Writer};
 pub(crate) use self::log_file::FORMAT;
 use self::log_file::{Contents, Header, LogFile};
@@ -32,9 +34,8 @@ pub(crate) use self::snapshots::Snapshots;
 use self::snapshots::remove_all_but;
 use self::unread::Unread;
 use crate::Error;
-use crate::clock::Clock;
 use crate::machine::Digest;
-use crate::raft::{LogId, SnapshotMeta};
+use crate::raft::SnapshotMeta;
 
 pub(crate) struct StoredSnapshot {
     pub(crate) meta: SnapshotMeta,
@@ -54,23 +55,30 @@ pub(crate) struct Recovered {
 /// to catch up from.
 pub(crate) async fn recover(
     disk: Arc<dyn Disk>,
-    clock: Clock,
+    old_formats: Option<Arc<dyn OldFormats>>,
     is_lone: bool,
 ) -> Result<Recovered, Error> {
-    let (file, contents, data) = on_disk(&disk, move |disk| read_or_empty(disk, is_lone)).await?;
+    let (file, contents, data, inherited) = on_disk(&disk, move |disk| {
+        take_back_if_unfinished(disk)?;
+        if let Some(inheritance) = old_formats.map_or(Ok(None), |it| it.read(disk))? {
+            let (header, inherited) = inheritance.into_parts()?;
+            let (contents, data) =
+                (Contents { header, entries: Vec::new() }, inherited.state.clone());
+            return Ok((LogFile::in_memory()?, contents, Some(data), Some(inherited)));
+        }
+        let (file, contents, data) = read_or_empty(disk, is_lone)?;
+        Ok::<_, Error>((file, contents, data.map(Bytes::from), None))
+    })
+    .await?;
     let data = contents.header.snapshot.clone().zip(data);
-    let data = data.map(|(it, data)| StoredSnapshot {
-        meta: it.meta,
-        data: data.into(),
-        digest: it.digest,
-    });
-    let (log, writer) = Log::new(contents, file, disk.clone(), clock);
+    let data = data.map(|(it, data)| StoredSnapshot { meta: it.meta, data, digest: it.digest });
+    let (log, writer) = Log::new(contents, file, disk.clone(), inherited);
     let snapshots = Snapshots::new(disk, log.clone());
     Ok(Recovered { log, writer, snapshots, data })
 }
 
 fn read_or_empty(disk: &dyn Disk, is_lone: bool) -> Result<Found, Error> {
-    match choose_and_read(disk) {
+    match read(disk) {
         // The last run may have stopped before it repeated its last commit.
         Ok(Some(found)) => return Ok(found.0.repeat_commit().map(|()| found)?),
         Ok(None) => {}
@@ -81,71 +89,35 @@ fn read_or_empty(disk: &dyn Disk, is_lone: bool) -> Result<Found, Error> {
         }
         Err(Unread::Failed(error)) => return Err(error),
     }
-    Ok(start_afresh(disk, aside::exists(disk)? || quarantine::exists(disk)?)?)
-}
-
-/// Gives up all that a disk holds, because of `error`. The next start finds no log, and deletes
-/// whatever has not been set aside.
-pub(crate) async fn discard(disk: &Arc<dyn Disk>, error: &Error) -> io::Result<()> {
-    match error {
-        Error::Forked => on_disk(disk, aside::put).await,
-        _ => {
-            on_disk(disk, |disk| aside::delete(disk).and_then(|()| quarantine::replace(disk))).await
-        }
-    }
+    Ok(start_afresh(disk, quarantine::exists(disk)?)?)
 }
 
 /// Whether a lone replica would begin a new ledger on this disk. No replica may be using the disk.
 pub fn has_no_ledger(disk: &dyn Disk) -> Result<bool, Error> {
-    if aside::exists(disk)? {
-        return Ok(false);
-    }
+    take_back_if_unfinished(disk)?;
     if !disk.list()?.iter().any(|name| name == log_file::NAME) {
         return Ok(true);
     }
     match LogFile::open(disk) {
-        Ok((_, Contents { header, .. })) => Ok(header.lineage.is_none() && header.lead.is_none()),
+        Ok((_, Contents { header, .. })) => Ok(header.ancestry.is_none() && header.lead.is_none()),
         Err(Unread::Corrupt(_)) => Ok(false),
         Err(Unread::Failed(error)) => Err(error),
     }
 }
 
-/// Whether the disk has a log that was set aside.
-pub(crate) async fn has_aside(disk: &Arc<dyn Disk>) -> io::Result<bool> {
-    on_disk(disk, aside::exists).await
-}
-
-pub(crate) async fn delete_aside(disk: &Arc<dyn Disk>) -> io::Result<()> {
-    on_disk(disk, aside::delete).await
-}
-
-/// Returns once the disk has a copy of `log`, if that has a command beyond `kept`. Raft must not be
-/// running.
-pub(crate) async fn copy_before_giving_up(
-    disk: &Arc<dyn Disk>,
-    log: &Log,
-    kept: Option<LogId>,
-) -> io::Result<()> {
-    let Some(last) = log.summary().last.filter(|_| log.has_command_after(kept)) else {
-        return Ok(());
-    };
-    let contents = log.contents();
-    on_disk(disk, move |disk| given_up::keep(disk, contents, last)).await
-}
-
 type Found = (LogFile, Contents, Option<Vec<u8>>);
 
-/// Reads the log, or the one that was set aside if its successor never got as far as the fork.
-fn choose_and_read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
-    aside::settle(disk)?;
-    let found = read(disk)?;
-    if found.as_ref().is_none_or(|(_, log, _)| log.has_passed_forks()) || !aside::exists(disk)? {
-        return Ok(found);
+/// Takes back the files that were set aside, unless the log that was to replace them is whole.
+fn take_back_if_unfinished(disk: &dyn Disk) -> Result<(), Error> {
+    if former::exists(disk)? {
+        match read(disk) {
+            Ok(Some((_, log, _))) if log.is_whole() => return Ok(()),
+            Ok(_) => {}
+            Err(Unread::Corrupt(_)) => quarantine::put(disk)?,
+            Err(Unread::Failed(error)) => return Err(error),
+        }
     }
-    drop(found);
-    tracing::warn!("taking back the ledger that was set aside, since no other has replaced it");
-    aside::take_back(disk)?;
-    read(disk)
+    Ok(former::take_back(disk)?)
 }
 
 fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
@@ -179,15 +151,14 @@ mod tests {
 
     use super::*;
     use crate::MemoryDisk;
-    use crate::raft::Ballot;
+    use crate::raft::{Ballot, LogId};
 
     /// Starts a writer, and returns when it is one second into a commit in which each use of the
     /// disk takes `delay`.
     async fn in_mid_write(delay: Duration) -> JoinHandle<Error> {
         let disk = MemoryDisk::new();
-        let clock = Clock::new(std::time::UNIX_EPOCH, None);
         let Recovered { log, writer, .. } =
-            recover(Arc::new(disk.clone()), clock, false).await.unwrap();
+            recover(Arc::new(disk.clone()), None, false).await.unwrap();
         disk.set_delay(delay);
         let writing = tokio::spawn(writer.run(false, Histogram::new([1.0])));
         log.set_caught_up();
@@ -198,9 +169,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_leaders_snapshot_that_has_gone_bad_on_its_way_does_not_replace_the_log() {
         for (received, is_stored) in [(b"sound", true), (b"round", false)] {
-            let clock = Clock::new(std::time::UNIX_EPOCH, None);
             let Recovered { writer, snapshots, .. } =
-                recover(Arc::new(MemoryDisk::new()), clock, false).await.unwrap();
+                recover(Arc::new(MemoryDisk::new()), None, false).await.unwrap();
             tokio::spawn(writer.run(false, Histogram::new([1.0])));
             let last_log_id = Some(LogId::new(Ballot { term: 1, node_id: AnchorId(0) }, 7));
             let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
@@ -211,9 +181,7 @@ mod tests {
     }
 
     async fn start(disk: &MemoryDisk) -> Recovered {
-        recover(Arc::new(disk.clone()), Clock::new(std::time::UNIX_EPOCH, None), false)
-            .await
-            .unwrap()
+        recover(Arc::new(disk.clone()), None, false).await.unwrap()
     }
 
     /// A disk with a log and a snapshot, of which `name` has just been copied into place.

@@ -5,28 +5,35 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use protocol::StreamId;
-use protocol::keys::{Grant, KeyLimits, Kind};
+use protocol::changes::{ChangeCount, ChangeId};
+use protocol::keys::{KeyAction, KeyChange, Kind};
 use protocol::serving::{FromGateway, OpenStream, Refusal, StreamAction};
 use tokio::time::sleep;
 use turmoil::SentRef;
 
-use crate::cluster::{Cluster, Gateway, host, opening};
+use crate::cluster::{Cluster, Gateway, host, key, opening};
 
 #[test]
 fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
-    let key = Grant::new("catalogue", Kind::ApiKey, KeyLimits::default(), "secret");
-    let (mut cluster, caller) = (Cluster::start(), key.caller());
+    let (mut cluster, caller) = (Cluster::start(), key("key", Kind::ApiKey).caller());
     let opening = move |stream| OpenStream::new(StreamId(stream), caller, opening(0).chat);
     cluster.with_gateway(0, async move |gateway| {
         gateway.open(opening(1)).await.unwrap();
-        gateway.send(FromGateway::Grants(vec![key.revoked()])).await;
+        let operator = key("operator", Kind::OperatorKey).caller();
+        let id = ChangeId { operator, after: ChangeCount(0), nonce: 0 };
+        gateway
+            .change_keys(KeyChange { id, action: KeyAction::Revoke("key".into()) })
+            .await
+            .unwrap();
         gateway.until(|gateway| gateway.grants.is_revoked(caller.into())).await;
     });
     for anchor in 0..3 {
         cluster.with_gateway(anchor, async move |gateway| {
             for action in [StreamAction::Find, StreamAction::Cancel, StreamAction::Erase] {
-                let (stream, caller) = (StreamId(1), Some(caller));
-                gateway.send(FromGateway::Act { request_id: 0, stream, action, caller }).await;
+                let stream = StreamId(1);
+                gateway
+                    .send(FromGateway::Act { request_id: 0, stream, action, caller, seal: None })
+                    .await;
                 assert_eq!(gateway.answer().await, Err(Refusal::Revoked), "{action:?}");
             }
             for stream in [1, 2] {
@@ -56,7 +63,13 @@ fn a_replica_that_still_awaits_a_streams_admission_does_not_find_it_once_it_has_
             current.answer().await.unwrap();
             let (id, action) = (StreamId(stream), StreamAction::Erase);
             current
-                .send(FromGateway::Act { request_id: 0, stream: id, action, caller: None })
+                .send(FromGateway::Act {
+                    request_id: 0,
+                    stream: id,
+                    action,
+                    caller: protocol::CallerId(1),
+                    seal: None,
+                })
                 .await;
             assert_eq!(current.answer().await, Err(Refusal::Erased));
 

@@ -1,14 +1,12 @@
 //! The connection to one anchor, dialled again whenever it breaks.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use link::{Error, Link, Links, Purpose};
-use protocol::cluster::{LedgerId, MembershipId};
+use protocol::keys::Grants;
 use protocol::serving::{FromGateway, Status, ToGateway};
-use protocol::{Address, AnchorId, GatewayId};
+use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,10 +26,12 @@ pub(super) struct ConnectionId(pub(super) usize);
 pub(super) struct AnchorConnection {
     pub(super) outbox: Option<mpsc::Sender<FromGateway>>,
     pub(super) status: Option<Status>,
-    /// When its anchor first said on this link that it serves.
-    pub(super) first_served: Option<Instant>,
+    /// When its link was made.
+    pub(super) linked: Option<Instant>,
     /// The last status instead, if that was of a ledger which the gateway does not follow.
     pub(super) disowned: Option<Status>,
+    /// The keys, as its anchor has them.
+    pub(super) keys: Option<Grants>,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<KnownPage>,
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
@@ -57,44 +57,18 @@ impl AnchorConnection {
         self.status.is_some() && !self.is_removed
     }
 
-    /// If this anchor holds a different ledger from `ours`, sets its status aside, so that no
-    /// request is sent to it.
-    pub(super) fn disown_unless_of(&mut self, ours: Option<LedgerId>) {
-        let is_foreign = |status: &mut Status| {
-            status.ledger.zip(ours).is_some_and(|(its, ours)| its != ours && !its.supersedes(ours))
-        };
-        let Some(status) = self.status.take_if(is_foreign) else { return };
+    /// Sets this anchor's status aside if it `is_foreign`, so that no request is sent to it.
+    pub(super) fn disown_if(&mut self, what: &str, is_foreign: impl FnOnce(&Status) -> bool) {
+        let Some(status) = self.status.take_if(|status| is_foreign(status)) else { return };
         if let Status { anchor, serving: true, .. } = status {
-            tracing::warn!(%anchor, "ignoring an anchor that serves another cluster's ledger");
+            tracing::warn!(%anchor, "ignoring {what}");
         }
         self.disowned = Some(status);
     }
 
-    /// Does the same if this anchor serves alone, from before the membership `latest`. It is then a
-    /// pilot that was restored from an old image, and its list of anchors would shut out the others.
-    pub(super) fn disown_if_outgrown(&mut self, latest: MembershipId) {
-        let is_earlier =
-            |id: MembershipId| id.precedes(latest) || latest.ledger.supersedes(id.ledger);
-        let is_outgrown = |status: &mut Status| {
-            status.serving && status.membership.is_some_and(|its| its.is_lone && is_earlier(its.id))
-        };
-        if let Some(status) = self.status.take_if(is_outgrown) {
-            let anchor = status.anchor;
-            tracing::warn!(%anchor, "ignoring an anchor that serves from before the cluster grew");
-            self.disowned = Some(status);
-        }
-    }
-
-    /// Does the same if this anchor serves under any membership from before `latest`.
-    pub(super) fn disown_if_earlier(&mut self, latest: MembershipId) {
-        let is_earlier = |status: &mut Status| {
-            status.serving && status.membership.is_some_and(|its| its.id.precedes(latest))
-        };
-        if let Some(status) = self.status.take_if(is_earlier) {
-            let anchor = status.anchor;
-            tracing::warn!(%anchor, "ignoring a retired anchor that this server's folder lists");
-            self.disowned = Some(status);
-        }
+    /// Whether its link has lasted since before `time`.
+    pub(super) fn predates(&self, time: Instant) -> bool {
+        self.linked.is_some_and(|linked| linked <= time)
     }
 
     /// Whether its queue is less than half full.
@@ -107,6 +81,16 @@ impl AnchorConnection {
     pub(super) fn send(&mut self, message: FromGateway) {
         self.outbox.take_if(|outbox| outbox.try_send(message).is_err());
     }
+}
+
+/// The connections whose anchors are serving, starting at index `first` and wrapping around.
+pub(super) fn serving(
+    connections: &[AnchorConnection],
+    first: usize,
+) -> impl Iterator<Item = ConnectionId> {
+    let circle = (0..connections.len())
+        .map(move |step| (first % connections.len() + step) % connections.len());
+    circle.filter(|&index| connections[index].serving().is_some()).map(ConnectionId)
 }
 
 /// Keeps one connection up, for ever.
@@ -123,8 +107,8 @@ pub(super) async fn maintain(
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
                 let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
-                greet(&upstream, connection, outbox);
-                let failure = pump(&upstream, &links, connection, link, queued).await;
+                upstream.router().connected(connection, outbox);
+                let failure = pump(&upstream, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
                 failure
             }
@@ -139,43 +123,18 @@ pub(super) async fn maintain(
     }
 }
 
-/// Holds the ids until the router has the link, so that the anchor cannot miss a new one.
-fn greet(upstream: &Upstream, connection: ConnectionId, outbox: mpsc::Sender<FromGateway>) {
-    let ids = upstream.ids();
-    outbox.try_send(ids.hello(connection)).expect("the queue is empty");
-    upstream.router().connected(connection, outbox);
-}
-
-/// Takes a new id in place of `shared`, unless that has been done. The anchors then have the new one
-/// hold every stream that is followed here.
-fn part_from_copy(upstream: &Upstream, links: &Links, shared: GatewayId, nonce: u64) {
-    let mut ids = upstream.ids();
-    if ids.gateway() == shared {
-        tracing::warn!("another process has this gateway's id, so it takes a new one");
-        ids.renew(nonce, links);
-        upstream.router().note_new_id();
-        upstream.router().send_to_all(|connection| ids.hello(connection));
-    }
-}
-
 /// Carries messages both ways until the link fails.
 async fn pump(
     upstream: &Upstream,
-    links: &Links,
     connection: ConnectionId,
     link: Link,
     mut queued: mpsc::Receiver<FromGateway>,
 ) -> Error {
     let (mut sender, mut receiver) = link.split::<FromGateway, ToGateway>();
-    let (in_ledger, recorded) = watch::channel(None);
     let (acknowledge, mut acknowledgement) = watch::channel((0, Duration::ZERO));
     let receiving = async {
         loop {
             match receiver.recv().await {
-                Ok(ToGateway::Grants(grants)) => {
-                    upstream.keys.merge(grants.iter().cloned());
-                    in_ledger.send_replace(Some(Arc::new(grants.into())));
-                }
                 Ok(tokens @ ToGateway::Deliveries(_)) => {
                     let began = Instant::now();
                     upstream.router().handle(connection, tokens);
@@ -184,28 +143,14 @@ async fn pump(
                     yield_now().await;
                     acknowledge.send_modify(|last| *last = (last.0 + 1, began.elapsed()));
                 }
-                Ok(ToGateway::Neighbours(gateways)) => {
-                    let exits = gateways.into_iter().filter_map(|it| links.exit_of(it)).collect();
-                    upstream.router().report_exits(connection, exits);
-                }
-                Ok(ToGateway::Copied { gateway, nonce }) => {
-                    part_from_copy(upstream, links, gateway, nonce);
-                }
-                Ok(ToGateway::Heard { gateway, ticks, nonce }) => {
-                    if !upstream.ids().has_said(&ticks) {
-                        part_from_copy(upstream, links, gateway, nonce);
-                    }
-                }
                 Ok(message) => upstream.router().handle(connection, message),
                 Err(failure) => return failure,
             }
         }
     };
     let sending = async {
-        let mut key_changes = pin!(upstream.keys.missing_from(recorded).map(FromGateway::Grants));
         while let Some(message) = tokio::select! {
             biased;
-            Some(changes) = key_changes.next() => Some(changes),
             // These skip the queue, or one caller's large requests would hold up everyone's tokens.
             Ok(()) = acknowledgement.changed() => {
                 let (messages, took) = *acknowledgement.borrow_and_update();

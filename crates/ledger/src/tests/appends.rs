@@ -62,7 +62,7 @@ fn an_anchor_that_was_cut_off_cannot_append_to_or_cancel_a_later_stream_with_the
         cancelled: vec![StreamId(1)],
         ..cluster.heartbeat(0)
     };
-    cluster.run(GRACE + RETENTION + TOMBSTONE_LIFE + 2 * SECOND, &[1, 2]);
+    cluster.run(SHORTEST_TIME_OUT + RETENTION + TOMBSTONE_LIFE + 2 * SECOND, &[1, 2]);
     // The ledger has forgotten the first stream, so its idempotency key may be used again.
     cluster.open(&OpenStream { stream: StreamId(1), ..opening(2) }).unwrap();
     cluster.apply(Command::Heartbeat(held_back));
@@ -116,7 +116,14 @@ fn each_token_has_one_log_probability_and_one_origin_even_if_appends_overlap() {
     for (next, length) in [(detailed(2..8), 8), (ending(Finish::Stop, detailed(7..9)), 9)] {
         cluster.append(next);
         let origin = |position| Origin { anchor: AnchorId(0), drafted_by: source(position) };
-        assert_eq!(cluster.state.origins(StreamId(1)), Vec::from_iter((0..length).map(origin)));
-        assert_eq!(cluster.state.logprobs(StreamId(1)), Some(&(0..length).map(logprobs).collect()));
+        let text = cluster
+            .state
+            .streams()
+            .get(StreamId(1))
+            .unwrap()
+            .read(None, Position(0), usize::MAX)
+            .unwrap();
+        assert_eq!(text.origins, Vec::from_iter((0..length).map(origin)));
+        assert_eq!(text.logprobs, Vec::from_iter((0..length).map(logprobs)));
     }
 }

@@ -31,7 +31,7 @@ pub(super) fn put(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// Puts a whole log in quarantine. It has all that earlier ones there had, so it replaces them.
-pub(super) fn replace(disk: &dyn Disk) -> io::Result<()> {
+pub(crate) fn replace(disk: &dyn Disk) -> io::Result<()> {
     delete(disk)?;
     put(disk)
 }

@@ -1,16 +1,15 @@
 //! Failures, as scenarios in a simulated cluster under load.
 
 mod branches;
-mod clocks;
 mod cluster;
-mod corrected_clocks;
+mod copying;
 mod dead_voters;
 mod disks;
 mod divergence;
 mod elections;
 mod erasure;
 mod founding;
-mod given_up;
+mod inheritance;
 mod lone_anchors;
 mod long_logs;
 mod membership;
@@ -27,3 +26,4 @@ mod restored_pilots;
 mod returning_voters;
 mod snapshots;
 mod sockets;
+mod splits;

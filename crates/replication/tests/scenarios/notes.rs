@@ -13,8 +13,6 @@ pub(crate) enum Command {
     /// Takes the next place.
     Note(u64),
     Keep(String),
-    /// Keeps a text that no client has asked for, as a reply that goes on by itself does.
-    KeepUnasked(String),
     EraseKept,
     Ignore(Vec<u8>),
     /// Does nothing, except in the release that runs on this anchor, which keeps [`LASTING_DAMAGE`].
@@ -107,7 +105,7 @@ impl Machine for Notes {
                 self.agreed.check(place, note);
                 state.notes.push(note);
             }
-            Command::Keep(text) | Command::KeepUnasked(text) => state.kept.push(text),
+            Command::Keep(text) => state.kept.push(text),
             Command::EraseKept => state.kept.clear(),
             Command::Misapply(anchor) if self.misapplies == Some(anchor) => {
                 state.kept.push(LASTING_DAMAGE.into());
@@ -115,11 +113,6 @@ impl Machine for Notes {
             Command::Ignore(_) | Command::Misapply(_) => {}
         }
         place
-    }
-
-    /// Notes stand for the heartbeats that every anchor commits all the time.
-    fn is_from_client(command: &Command) -> bool {
-        matches!(command, Command::Keep(_) | Command::EraseKept)
     }
 
     fn snapshot(&self) -> State {
