@@ -47,9 +47,9 @@ pub use state::Member;
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 
-/// The version of the commands, of the state, and of what each command does to the state. Replicas
-/// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 19;
+/// The newest version of the commands, of the state, and of what each command does to the state. The
+/// ledger moves to it once every anchor can run it. `scripts/record-ledger` raises it.
+pub const VERSION: u32 = 20;
 
 /// The oldest version that this release can still run, beside anchors that have not been upgraded.
-pub const OLDEST_VERSION: u32 = VERSION;
+pub const OLDEST_VERSION: u32 = 20;

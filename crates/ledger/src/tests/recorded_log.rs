@@ -1,4 +1,4 @@
-//! Replays a log that was recorded when [`VERSION`] was last raised.
+//! Replays a log that was recorded under each version that this release can run.
 //!
 //! Replicas of one version must all make the same state of the same log. So this fails if a command,
 //! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
@@ -7,6 +7,7 @@
 use protocol::export::{Export, ServerChange};
 use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind};
 use protocol::page::{Page, PageChange};
+use replication::Machine;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -14,12 +15,23 @@ use super::operator::{NEW, OLD, loaded};
 use super::*;
 use crate::command::LoadedModel;
 use crate::decision::{Decision, Expired, Records};
+use crate::local::{Applier, Replay};
 use crate::request::digest;
-use crate::{TerminalClaim, VERSION};
+use crate::{OLDEST_VERSION, TerminalClaim, VERSION};
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/recorded_log.bin");
-const ADVICE: &str = "releases with and without this change cannot share a ledger; \
-                      if it is intended, run scripts/record-ledger";
+const ADVICE: &str = "releases with and without this change cannot run this version together; \
+                      make the change only under a new one, with scripts/record-ledger";
+
+fn path(version: u32) -> String {
+    let suffix = if version == VERSION { String::new() } else { format!("_{version}") };
+    format!("{}/src/tests/recorded_log{suffix}.bin", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn machine_of(version: u32) -> Replay {
+    let mut machine = Replay(State::default());
+    machine.set_version(version);
+    machine
+}
 
 #[derive(Serialize, Deserialize)]
 struct Recording {
@@ -36,38 +48,45 @@ struct Entry {
 }
 
 impl Entry {
-    fn apply(command: Command, state: &mut State) -> Self {
-        let encoded = protocol::encode(&command);
-        let outcome = protocol::encode(&state.apply(command, &mut Vec::new()));
-        Self { command: encoded, outcome, state: digest("draftmesh recorded state", state) }
+    fn apply(command: Command, machine: &mut Replay, version: u32) -> Self {
+        let (encoded, mut state) = (protocol::encode(&command), Vec::new());
+        let outcome = protocol::encode(&machine.apply(command));
+        Applier::write_snapshot(&machine.0, version, &mut state).unwrap();
+        Self { command: encoded, outcome, state: digest("draftmesh recorded state", &state) }
     }
 }
 
 #[test]
 fn the_recorded_log_still_means_what_it_did() {
-    let recording: Recording = protocol::decode(&std::fs::read(PATH).unwrap()).unwrap();
-    assert_eq!((recording.version, recording.kinds), (VERSION, kinds()), "{ADVICE}");
-    let mut state = State::default();
-    for (index, recorded) in recording.entries.into_iter().enumerate() {
-        let command = protocol::decode(&recorded.command).expect(ADVICE);
-        assert!(Entry::apply(command, &mut state) == recorded, "entry {index} differs: {ADVICE}");
+    for version in OLDEST_VERSION..=VERSION {
+        let recording: Recording =
+            protocol::decode(&std::fs::read(path(version)).unwrap()).unwrap();
+        assert_eq!(recording.version, version, "{ADVICE}");
+        assert!(version < VERSION || recording.kinds == kinds(), "{ADVICE}");
+        let mut machine = machine_of(version);
+        for (index, recorded) in recording.entries.into_iter().enumerate() {
+            let command = protocol::decode(&recorded.command).expect(ADVICE);
+            let replayed = Entry::apply(command, &mut machine, version);
+            assert!(replayed == recorded, "entry {index} of version {version} differs: {ADVICE}");
+        }
     }
 }
 
 #[test]
 #[ignore = "run by scripts/record-ledger"]
 fn record() {
-    assert!(!std::fs::exists(PATH).unwrap(), "scripts/record-ledger raises the version first");
+    assert!(!std::fs::exists(path(VERSION)).unwrap(), "run scripts/record-ledger instead");
     let log = history();
     let shown = format!("{log:?}");
     for kind in kinds() {
         let is_used = shown.contains(&format!("{kind}(")) || shown.contains(&format!("{kind} {{"));
         assert!(is_used, "add a use of `{kind}` to `history`, in {}", file!());
     }
-    let mut state = State::default();
-    let entries = log.into_iter().map(|command| Entry::apply(command, &mut state)).collect();
+    let mut machine = machine_of(VERSION);
+    let entries =
+        log.into_iter().map(|command| Entry::apply(command, &mut machine, VERSION)).collect();
     let recording = Recording { version: VERSION, kinds: kinds(), entries };
-    std::fs::write(PATH, protocol::encode(&recording)).unwrap();
+    std::fs::write(path(VERSION), protocol::encode(&recording)).unwrap();
 }
 
 /// The names of the commands and decisions, as serde lists them when it meets an unknown one.
