@@ -38,6 +38,10 @@ begin an empty ledger in silence, which forgot which chats were private. It now 
 Three voters and four entries give 616,000 states. It also covers learners, and four and five voters. It catches each of three planted bugs: sending the live state, storing it, and
 taking silence for agreement. It does not model a sole voter, or two faulty replicas.
 
+On real processes, a lone anchor with a retention of 12 s was restarted twice from its snapshot under a light load, and no replay differed. One run of chaos gave three anchors an old, an empty and a
+corrupt disk, a pause, a blackout and a lost quorum. No state differed, and all 215 pieces of erased text left the disks. One reply paused for 1,255 ms when the leader was killed, which is over the limit.
+The load average was then about 128 on 32 cores, so that run says nothing of pauses.
+
 ## What it costs
 - Emptying one of two voters no longer ends a dispute, since the emptied one computes its own state again. A third anchor, a mended release or a recovery does.
 - A follower that catches up just after an outage can be sent text that was erased just before it. That text leaves at its next compaction.
