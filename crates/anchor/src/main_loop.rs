@@ -316,11 +316,12 @@ impl MainLoop {
     fn maintain(&mut self) {
         self.engine.tidy(now());
         // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
-        let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds(stream);
+        let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds_text(stream);
         self.engine.kv_cache().erase(is_erased, now());
         self.stand_by();
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
+        self.status.log_strikes(self.engine.take_strikes());
         self.status.close_round(&self.engine, now());
         self.report_load();
         self.share_peers();

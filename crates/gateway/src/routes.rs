@@ -26,7 +26,7 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
         ("/v1/models/{*name}", get(models::retrieve_model)),
         ("/v1/chat/completions", post(chat::complete).delete(chat::erase)),
         ("/v1/completions", post(chat::complete_text).delete(chat::erase_text)),
-        ("/v1/responses", post(responses::create)),
+        ("/v1/responses", post(responses::create).delete(responses::erase)),
         ("/v1/responses/{id}", get(responses::retrieve).delete(responses::delete)),
         ("/v1/responses/{id}/cancel", post(responses::cancel)),
         ("/tokenize", post(tokenize::tokenize)),
@@ -46,7 +46,10 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
     Router::new()
         .route("/operator/status", get(admin::status))
         .route("/operator/history", get(admin::history))
-        .route("/operator/keys", get(admin::keys::list).post(admin::keys::add))
+        .route(
+            "/operator/keys",
+            get(admin::keys::list).post(admin::keys::add).delete(admin::revoke_named),
+        )
         .route("/operator/keys/{name}", delete(admin::keys::revoke))
         .route("/operator/page", get(admin::page::read).put(admin::page::replace))
         .merge(pages::router())

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use protocol::serving::Refusal;
+use protocol::serving::{Limit, Refusal};
 use protocol::{AccountId, CallerId};
 use secrets::KeyLimits;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -128,7 +128,7 @@ impl Quotas {
         let (mut table, now) = (self.table(), Instant::now());
         table.sweep(now);
         if !table.has_room_for(owner) {
-            return Err(no_room(kind));
+            return Err(no_room(kind, Limit::GatewayRequests));
         }
         let account = table.accounts.entry(owner).or_insert_with(Account::new);
         let mut charge = |kind| account.usage(kind).charge(&allowance(limits, kind), now);
@@ -209,7 +209,7 @@ impl Permit {
     /// Sets `bytes` of the gateway's memory aside until the request has been answered.
     pub(crate) fn reserve_memory(&self, bytes: usize) -> Result<(), ApiError> {
         if !self.quotas.table().memory.reserve(self.account, bytes) {
-            return Err(no_room(self.kind));
+            return Err(no_room(self.kind, Limit::GatewayMemory));
         }
         self.reserved_bytes.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
@@ -243,8 +243,8 @@ impl Permit {
     }
 
     /// Waits for a turn to make a costly request to the ledger: reading a stored response or
-    /// running the tokenizer, whose answers are of unknown size until they have come, or opening a
-    /// completion's second or later choice. The limit on a key's requests does not bound these.
+    /// running the tokenizer, whose answers are of unknown size until they have come. The limit on a
+    /// key's requests does not bound these.
     pub(crate) async fn turn_at_ledger(&self) -> Result<OwnedSemaphorePermit, ApiError> {
         let ledger_turns = self.quotas.table().account(self).ledger_turns.clone();
         let turn = timeout(LEDGER_WAIT, ledger_turns.acquire_owned()).await;
@@ -314,15 +314,15 @@ fn allowance(limits: &KeyLimits, kind: RequestKind) -> KeyLimits {
     }
 }
 
-fn no_room(kind: RequestKind) -> ApiError {
+fn no_room(kind: RequestKind, limit: Limit) -> ApiError {
     match kind {
-        RequestKind::New => Refusal::Full { retry_after: RETRY_AFTER }.into(),
+        RequestKind::New => Refusal::Full { limit, retry_after: RETRY_AFTER }.into(),
         RequestKind::Repeat | RequestKind::Resume => busy("this gateway has no room"),
     }
 }
 
 fn asking_too_much() -> ApiError {
-    busy("you are asking for stored replies, tokens or choices too fast")
+    busy("you are asking for stored replies or tokens too fast")
 }
 
 fn busy(reason: &str) -> ApiError {

@@ -122,7 +122,7 @@ impl From<Refusal> for ApiError {
                 .about("Idempotency-Key"),
             Refusal::Revoked => error(StatusCode::UNAUTHORIZED, "invalid_api_key"),
             Refusal::Erased => error(StatusCode::GONE, "stream_erased"),
-            Refusal::Full { retry_after } => {
+            Refusal::Full { retry_after, .. } => {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
             }
             Refusal::OverQuota { .. } => Self::over_quota(&refusal, Duration::from_secs(1)),
@@ -135,9 +135,7 @@ impl From<Refusal> for ApiError {
 impl From<StreamError> for ApiError {
     fn from(broken: StreamError) -> Self {
         let (status, code) = match broken {
-            StreamError::Cancelled | StreamError::Abandoned => {
-                (StatusCode::GONE, "stream_cancelled")
-            }
+            StreamError::Cancelled => (StatusCode::GONE, "stream_cancelled"),
             StreamError::InvalidLogits => (StatusCode::INTERNAL_SERVER_ERROR, "invalid_logits"),
             // Not a 5xx, which OpenAI's SDKs would send again as a new stream.
             StreamError::Deadly => (StatusCode::UNPROCESSABLE_ENTITY, "stream_crashed_servers"),

@@ -1,6 +1,7 @@
 //! What runs on each host, and with which settings.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,18 +16,19 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use replication::MemoryDisk;
-use secrets::{Keyring, Kind};
+use secrets::{Export, Keyring, Kind};
 use stand_in::{StandInBatchDraft, Target, Weights};
 use tokio_util::sync::CancellationToken;
 
 use super::audit;
 use super::bad_copies::BadCopies;
 use super::monitor::Monitor;
-use super::scenario::CHANGING_KEY_SEEDS;
 use crate::faults::{GATEWAYS, Host};
 use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
 use crate::history::Setup;
 
+/// The seeds whose clusters also have an operator, who changes keys while faults are inflicted.
+pub const CHANGING_KEY_SEEDS: Range<u64> = 2_000_000..3_000_000;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 pub(super) const OPERATOR_KEY: &str = "yew";
 const JOIN_TOKEN: &str = "join";
@@ -95,7 +97,6 @@ fn anchor_settings(
     let (peer_address, retention) = (node.peer_address(), Duration::from_millis(setup.retention));
     // Any restart may be an upgrade or a downgrade, to a release that places streams differently.
     let placement = if seed % 5 < 2 { ledger::Policy::rival() } else { Default::default() };
-    let grace = Duration::from_millis(setup.grace);
     let found = launch.is_first;
     // Each run of an anchor has its own sizes, so that copies also fall behind and run out of room.
     let link_gbit = [25.0, 25.0, 10.0, 0.1][seed as usize % 4];
@@ -109,17 +110,16 @@ fn anchor_settings(
         ledger: ledger::Settings {
             peer_address,
             retention,
-            grace,
             seed,
             join,
             found,
+            export: Export::of(keyring(setup).grants()),
             placement,
             ..usual
         },
         listen: node.address(),
         peer_listen: node.peer_address(),
         identity: Identity::unchecked(),
-        keyring: keyring(setup),
         host_file: None,
         max_peers: 64,
         secrets: None,

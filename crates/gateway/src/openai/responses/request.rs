@@ -51,7 +51,7 @@ pub(crate) struct ResponseParams {
     /// Answer at once, and leave the response to be fetched.
     #[serde(default)]
     background: bool,
-    /// If false, the response is erased once it has been sent.
+    /// If false, the response cannot be fetched, and only a repeat of this request can read it.
     #[schema(default = true)]
     store: Option<bool>,
     /// Repeated in the response.
