@@ -1,6 +1,7 @@
 //! `draftmesh anchors`: founds a cluster, and lists, drains and removes its anchors.
 
 mod bootstrap;
+mod choice;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -76,7 +77,7 @@ pub(crate) async fn run(flags: Flags) -> Result<()> {
             return bootstrap::recover(&links, anchors, &secrets, yes, wait).await;
         }
         Verb::Choose { id, yes } => {
-            return bootstrap::choose(&links, anchors, AnchorId(id), yes, wait).await;
+            return choice::choose(&links, anchors, AnchorId(id), yes, wait).await;
         }
         Verb::List => AdminRequest::List,
         Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),

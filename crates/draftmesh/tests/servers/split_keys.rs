@@ -45,6 +45,13 @@ async fn bob_gains_nothing_on_a_copy_with(newcomers: &mut [Server]) {
     assert_eq!(pilot.http("DELETE /operator/keys/operator", &bob, "").await.0, 204);
 
     others.iter_mut().for_each(Server::start);
+    // With no answer to its question, the command only lists what would be lost.
+    until(async || {
+        let listed = String::from_utf8(others[0].try_run("anchors choose 1").await.stdout).unwrap();
+        let has = |change, name| listed.lines().any(|it| it.contains(change) && it.ends_with(name));
+        has("Added only there", "back door") && has("Revoked only there", "operator")
+    })
+    .await;
     until(async || others[0].try_run("anchors choose 1 --yes --wait 10s").await.status.success())
         .await;
     for server in others.iter().chain([&pilot]) {

@@ -18,6 +18,8 @@ use crate::rpc::messages::Order;
 pub struct Choice {
     /// The anchor whose ledger is kept.
     pub keeper: AnchorId,
+    /// Where it has answered.
+    pub address: Address,
     /// That ledger.
     pub kept: LedgerId,
     /// The other ledgers that anchors which answer hold.
@@ -25,12 +27,14 @@ pub struct Choice {
 }
 
 /// A ledger that would be given up.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Side {
     /// Which it is.
     pub ledger: LedgerId,
     /// The anchors that hold it.
     pub anchors: Vec<AnchorId>,
+    /// Where they have answered.
+    pub addresses: Vec<Address>,
     /// Whether it serves.
     pub is_serving: bool,
     /// How many entries it has in common with the ledger that is kept.
@@ -46,26 +50,27 @@ pub async fn plan_choice(
     keeper: AnchorId,
 ) -> Result<Choice, Refusal> {
     let mut answers = ask_everyone(links, addresses).await?;
-    let (kept, log) =
-        whole_log_of(keeper, &answers).map(|(id, it)| (id, it.report.summary.clone()))?;
+    let (kept, answer) = whole_log_of(keeper, &answers)?;
+    let (address, log) = (answer.address.clone(), answer.report.summary.clone());
     answers.sort_by_key(|answer| std::cmp::Reverse(answer.report.held().last));
     let mut given_up = Vec::<Side>::new();
-    for Answer { report, .. } in &answers {
+    for Answer { report, address } in &answers {
         let held = report.held();
         let is_other = |its: &LedgerId| its.cluster == kept.cluster && *its != kept;
         let Some(ledger) = held.ledger().filter(is_other) else { continue };
         if given_up.iter().all(|side| side.ledger != ledger) {
             let shared = shared_entries(held, &log);
             let lost = held.last.next_index() - shared;
-            given_up.push(Side { ledger, anchors: Vec::new(), is_serving: false, shared, lost });
+            given_up.push(Side { ledger, shared, lost, ..Side::default() });
         }
         for side in given_up.iter_mut().filter(|side| side.ledger == ledger) {
             side.anchors.push(report.id);
             side.anchors.sort();
+            side.addresses.push(address.clone());
             side.is_serving |= report.serving;
         }
     }
-    Ok(Choice { keeper, kept, given_up })
+    Ok(Choice { keeper, address, kept, given_up })
 }
 
 /// The length of the shorter log where the two leave their latest common ledger.

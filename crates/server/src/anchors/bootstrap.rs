@@ -1,13 +1,13 @@
-//! `draftmesh anchors found`, `recover` and `choose`: the orders that need no quorum.
+//! `draftmesh anchors found` and `recover`: the orders that found a ledger.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use link::Links;
+use protocol::Address;
 use protocol::cluster::names;
-use protocol::{Address, AnchorId};
-use replication::operator::{self, Choice, Recovery, Refusal, Side};
+use replication::operator::{self, Recovery, Refusal};
 use secrets::Folder;
 use tokio::time::{Instant, sleep};
 
@@ -31,12 +31,7 @@ there is any such thing, or how much. It could be:
   - revocations, so that a revoked key or join token works again;
   - new keys, and orders to drain or remove an anchor.";
 
-const ONLY_ON_ONE_SIDE: &str = "\
-Those entries hold all that clients and operators did there since the ledgers parted: replies,
-erasures, new keys, revocations and the page's settings. An idle ledger adds entries too. To keep a
-copy, first stop one of those anchors and copy its --data.";
-
-const AFTER_RECOVERY: &str = "\
+pub(super) const AFTER_RECOVERY: &str = "\
 Now undo what may have come back:
   - Run `draftmesh secrets list`, and revoke again whatever should not be there.
   - Have applications repeat their latest erasures. A stream that has come back is otherwise kept
@@ -177,42 +172,5 @@ fn describe(plan: &Recovery) -> String {
     if survivors.len() == 1 {
         lines.push("Until another anchor returns or joins, tokens will have no standby.".into());
     }
-    lines.join("\n")
-}
-
-/// Says what only the other ledgers hold, asks unless `yes`, and has their anchors copy that of `keeper`.
-pub(super) async fn choose(
-    links: &Links,
-    anchors: &[Address],
-    keeper: AnchorId,
-    yes: bool,
-    wait: Duration,
-) -> Result<()> {
-    let choice = operator::plan_choice(links, anchors, keeper).await?;
-    println!("{}", describe_choice(&choice));
-    confirm("give that up", yes || choice.given_up.is_empty())?;
-    operator::choose(links, anchors, &choice, wait).await?;
-    println!("The cluster is serving.");
-    if !choice.given_up.is_empty() {
-        println!("{AFTER_RECOVERY}");
-    }
-    Ok(())
-}
-
-fn describe_choice(Choice { keeper, kept, given_up }: &Choice) -> String {
-    let mut lines = vec![format!("Ledger {kept}, which {keeper} holds, would be kept.")];
-    for Side { ledger, anchors, is_serving, shared, lost } in given_up {
-        let state = if *is_serving { "IS SERVING" } else { "does not serve" };
-        lines.push(format!(
-            "Ledger {ledger} on {} {state}, and would be deleted. The two have their first {shared} \
-             entries in common, and only this one has the {lost} that follow.",
-            names(anchors)
-        ));
-    }
-    let consequence = match given_up.is_empty() {
-        true => "No anchor that answers holds another ledger.",
-        false => ONLY_ON_ONE_SIDE,
-    };
-    lines.push(consequence.into());
     lines.join("\n")
 }
