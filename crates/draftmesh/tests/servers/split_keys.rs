@@ -48,12 +48,17 @@ async fn bob_gains_nothing_on_a_copy_with(newcomers: &mut [Server]) {
     // With no answer to its question, the command only lists what would be lost.
     until(async || {
         let listed = String::from_utf8(others[0].try_run("anchors choose 1").await.stdout).unwrap();
+        eprintln!("LISTED {listed}");
         let has = |change, name| listed.lines().any(|it| it.contains(change) && it.ends_with(name));
         has("Added only there", "back door") && has("Revoked only there", "operator")
     })
     .await;
-    until(async || others[0].try_run("anchors choose 1 --yes --wait 10s").await.status.success())
-        .await;
+    // The order reaches only the anchors that answer, and the pilot restarts when it meets the others.
+    until(async || {
+        others[0].try_run("anchors choose 1 --yes --wait 10s").await;
+        serving(&others[0]).await == Some(3)
+    })
+    .await;
     for server in others.iter().chain([&pilot]) {
         until(async || status(server, &honest).await == 200).await;
         assert_eq!(status(server, &ann).await, 200, "an honest key is lost");

@@ -29,7 +29,7 @@ pub(super) async fn choose(
 ) -> Result<()> {
     let choice = operator::plan_choice(links, anchors, keeper).await?;
     let is_split = !choice.given_up.is_empty();
-    println!("Ledger {}, which {keeper} holds, would be kept.", choice.kept);
+    println!("Ledger {}, which {keeper} at {} holds, would be kept.", choice.kept, choice.address);
     for side in &choice.given_up {
         println!("{}", describe(side));
         match changes_of_keys(links, &choice, side).await {
