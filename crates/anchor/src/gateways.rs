@@ -50,6 +50,8 @@ pub struct GatewayService {
     pub model_name: String,
     /// The length of that model's context.
     pub context_tokens: u32,
+    /// The size of its KV cache.
+    pub cache_tokens: u64,
     /// The SIMD instructions that a real model runs with, for the operator.
     pub instructions: Option<String>,
     /// Its replica of the ledger.
@@ -362,6 +364,7 @@ impl Connection {
             boot_id,
             model,
             context_tokens,
+            cache_tokens: self.service.cache_tokens,
             serving,
             full,
             ledger,

@@ -255,6 +255,7 @@ impl Anchor {
             anchor: id,
             model_name,
             context_tokens: model.context_tokens() as u32,
+            cache_tokens,
             instructions,
             ledger: ledger.clone(),
             tokenizer,

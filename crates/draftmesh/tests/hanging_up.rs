@@ -97,8 +97,16 @@ async fn the_streams_that_a_caller_has_left_count_against_it_and_the_others_are_
     assert_eq!(Caller { host: 2, ..patron(3) }.hang_up(0).await, 429, "a new secret gained room");
     patron(4).assert_is_served(0).await;
 
-    // A key with no quota is held to its share of the cluster.
-    assert!(caller(&manifest.api_keys[0], 1).hang_up_until_refused().await > 0);
+    // A key with no quota may leave a twelfth of three caches of 400,000 tokens. The gateway may not have
+    // noticed its last hang-ups yet.
+    let unlimited = caller(&manifest.api_keys[0], 1);
+    let admitted = unlimited.hang_up_until_refused().await;
+    assert!((12..=20).contains(&admitted), "{admitted} were admitted");
+    assert_eq!(unlimited.hang_up(0).await, 200, "a repeat was refused");
+    for key in 0..admitted {
+        unlimited.read("DELETE /v1/chat/completions", key, Value::Null).await;
+    }
+    assert_eq!(unlimited.hang_up(TOO_MANY).await, 200);
     caller(&manifest.api_keys[1], 1).assert_is_served(0).await;
     patron(4).assert_is_served(1).await;
 }

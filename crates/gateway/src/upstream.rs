@@ -17,6 +17,7 @@ mod reports;
 mod retry;
 mod router;
 mod transcript;
+mod unread;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -43,7 +44,9 @@ pub(crate) use transcript::{PackedPiece, StreamError};
 
 use self::catch_up::CatchUps;
 use self::randomness::Randomness;
+use self::reply::HangUp;
 use self::router::AnchorRouter;
+use self::unread::Unread;
 use crate::Settings;
 use crate::metrics::Metrics;
 
@@ -57,6 +60,11 @@ const SWEEP_EVERY: Duration = Duration::from_millis(100);
 const MESSAGES_PER_STREAM: usize = 6;
 /// Further room in that queue, for reports and for the streams of clients that have just left.
 const SPARE_MESSAGES: usize = 4096;
+/// The part of the anchors' KV caches that a key's [unread](unread) streams may come to fill, for each
+/// gateway. With three anchors that is an eighth of what they admit, as for the patrons at one address.
+const UNREAD_SHARE: u64 = 12;
+/// How many of those streams one request may find still running before it is refused.
+const UNREAD_LOOKUPS: usize = 3;
 
 /// How a client reads the stream that it opens. Only the gateway needs to know this.
 #[derive(Clone, Copy, Default)]
@@ -72,6 +80,7 @@ pub(crate) struct Reading {
 /// The cluster's streams, as this gateway can reach them.
 pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
+    unread: Mutex<Unread>,
     keys: Keyring,
     catch_ups: CatchUps,
     randomness: Randomness,
@@ -87,6 +96,7 @@ impl Upstream {
     pub(crate) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
+            unread: Mutex::default(),
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
             randomness: Randomness::new(settings.seed),
@@ -185,6 +195,32 @@ impl Upstream {
         SealKey(self.randomness.draw())
     }
 
+    /// Whether `caller` has left so many streams running that it may start no more of that kind. Those that
+    /// have ended are found only now, and `pay` is told the size of each answer.
+    pub(crate) async fn has_left_too_many<E, F: Future<Output = Result<(), E>>>(
+        &self,
+        caller: CallerId,
+        pay: impl Fn(usize) -> F,
+    ) -> Result<bool, E> {
+        let two_chats = 2 * u64::from(self.context_tokens());
+        let most_tokens = two_chats.max(self.router().cache_tokens() / UNREAD_SHARE);
+        let mut running = 0;
+        while running < UNREAD_LOOKUPS {
+            let Some(stream) = self.unread().next_beyond(caller, most_tokens) else {
+                return Ok(false);
+            };
+            let found = self.act(stream, StreamAction::Find, caller, None).await;
+            pay(protocol::encoded_len(&found)).await?;
+            match found {
+                Ok(Opened { ended: false, .. }) => running += 1,
+                Ok(_) | Err(Refusal::Erased) => self.unread().remove(caller, stream),
+                // The request itself will meet the same refusal.
+                Err(_) => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
     /// Starts the choices that `opening` describes, or finds them, and follows each.
     ///
     /// `pay` is told how many tokens they have already, before any is fetched, and may refuse. It is
@@ -250,7 +286,13 @@ impl Upstream {
         let transcript = self.router().follow(stream, &opened);
         let mut reply =
             Reply::new(self.clone(), stream, &opening.chat.stop, opened, transcript, seen, began);
-        reply.cancelling_client = (!repeatable && !background).then_some(arrived);
+        let longest = opening.chat.max_tokens.unwrap_or_default().min(self.context_tokens());
+        reply.on_hang_up = match (repeatable, background) {
+            (_, true) => HangUp::Ignore,
+            (true, false) => HangUp::Count { max_tokens: longest },
+            (false, false) => HangUp::Cancel { arrived },
+        };
+        self.unread().remove(caller, stream);
         reply.charged_to = Some(caller.account());
         reply.caller = caller;
         reply
@@ -331,6 +373,10 @@ impl Upstream {
     /// Spreads requests over the anchors.
     fn round_robin(&self) -> usize {
         self.requests_sent.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn unread(&self) -> MutexGuard<'_, Unread> {
+        self.unread.lock().expect("no holder panics")
     }
 
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {

@@ -310,6 +310,8 @@ pub struct Status {
     pub model: String,
     /// The length of that model's context.
     pub context_tokens: u32,
+    /// The size of its KV cache.
+    pub cache_tokens: u64,
     /// It is in touch with a quorum, has caught up, and is not draining. If not, ask another.
     pub serving: bool,
     /// No anchor has room for even a short request from a caller who has nothing running.

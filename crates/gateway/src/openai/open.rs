@@ -1,5 +1,7 @@
 //! From a parsed request to a stream. Every API opens its streams here.
 
+use std::time::Duration;
+
 use model::{Chat, Message, PromptForm, Role};
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{Position, StreamId};
@@ -83,10 +85,15 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
 pub(super) async fn open(
     gateway: &Gateway,
     Caller { permit, arrived, .. }: &Caller,
-    opening: OpenStream,
+    mut opening: OpenStream,
     names: FieldNames,
     reading: Reading,
 ) -> Result<Vec<Reply>, ApiError> {
+    let could_be_left = reading.repeatable && !reading.background && !opening.resuming;
+    let pay_for_lookup = |bytes| permit.pay_for_read(bytes);
+    let is_held_back =
+        could_be_left && gateway.upstream.has_left_too_many(opening.caller, pay_for_lookup).await?;
+    opening.resuming |= is_held_back;
     let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
     let pay = move |committed| async move {
         // Only a request with an idempotency key can find earlier tokens to read again. Any other
@@ -98,6 +105,11 @@ pub(super) async fn open(
     let replies = replies.map_err(|refusal| match refusal {
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
+        Refusal::Erased if is_held_back => ApiError::over_quota(
+            "this key has hung up on too many long streams, which are still running; erase them by \
+             their Idempotency-Key, or wait until they end",
+            Duration::from_secs(1),
+        ),
         Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
         refusal => refusal.into(),
     })??;

@@ -19,12 +19,24 @@ use super::transcript::{PackedPiece, StreamError, Transcript};
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
 
+/// What the gateway does if a client hangs up before the end.
+pub(super) enum HangUp {
+    /// It cancels the stream, since the client, which arrived then, cannot find it again.
+    Cancel {
+        arrived: Instant,
+    },
+    /// It counts the stream as [unread](super::unread).
+    Count {
+        max_tokens: u32,
+    },
+    Ignore,
+}
+
 /// A stream that one client is reading. Dropping this stops following the stream.
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
-    /// When its client arrived, if that client cancels the stream by hanging up.
-    pub(super) cancelling_client: Option<Instant>,
+    pub(super) on_hang_up: HangUp,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
     /// Who reads it.
@@ -120,7 +132,7 @@ impl Reply {
             calls: 0,
             reasoning_tokens: 0,
             opened,
-            cancelling_client: None,
+            on_hang_up: HangUp::Ignore,
             charged_to: None,
             caller: CallerId::default(),
             upstream,
@@ -271,11 +283,17 @@ impl Reply {
 
 impl Drop for Reply {
     fn drop(&mut self) {
-        let mut router = self.upstream.router();
-        router.leave(self.stream, &self.transcript);
-        let is_running = self.transcript.borrow().end().is_none();
-        if let Some(arrived) = self.cancelling_client.filter(|_| is_running) {
-            router.cancel(self.stream, arrived);
+        self.upstream.router().leave(self.stream, &self.transcript);
+        if self.transcript.borrow().end().is_some() {
+            return;
+        }
+        match self.on_hang_up {
+            HangUp::Cancel { arrived } => self.upstream.router().cancel(self.stream, arrived),
+            HangUp::Count { max_tokens } => {
+                let to_come = max_tokens.saturating_sub(self.read.0);
+                self.upstream.unread().add(self.caller, self.stream, to_come);
+            }
+            HangUp::Ignore => {}
         }
     }
 }

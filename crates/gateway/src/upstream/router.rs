@@ -138,6 +138,12 @@ impl AnchorRouter {
         serving.filter_map(|it| it.status.as_ref()).all(|status| status.full)
     }
 
+    /// The size of the serving anchors' KV caches together.
+    pub(super) fn cache_tokens(&self) -> u64 {
+        let size = |it: &AnchorConnection| Some((it.serving()?, it.status.as_ref()?.cache_tokens));
+        BTreeMap::from_iter(self.connections.iter().filter_map(size)).into_values().sum()
+    }
+
     pub(super) fn is_awaited(&self, request_id: u64) -> bool {
         self.unanswered.get(&request_id).is_some_and(|(_, asker)| !asker.is_closed())
     }

@@ -292,6 +292,7 @@ pub(crate) fn status(anchor: usize, serving: bool) -> Status {
         boot_id: anchor.0.into(),
         model,
         context_tokens: 1 << 20,
+        cache_tokens: 1 << 21,
         serving,
         full: false,
         ledger: Some(Default::default()),

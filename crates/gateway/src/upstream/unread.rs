@@ -1,0 +1,41 @@
+//! The long streams whose clients have hung up here, and which run on in case they resume.
+//!
+//! Such a stream costs its caller nothing, and holds its place for minutes. So a key may leave only so
+//! many running before it is refused more. Its client may really be reading through another gateway.
+//! That mistake only delays the key's new streams, and ends or changes none.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use model::DEFAULT_MAX_TOKENS;
+use protocol::{AccountId, CallerId, StreamId};
+
+/// The streams of each key, with the tokens that each could still make. The one that has gone longest
+/// without being seen to run comes first.
+#[derive(Default)]
+pub(super) struct Unread(BTreeMap<CallerId, VecDeque<(StreamId, u32)>>);
+
+impl Unread {
+    /// Notes a stream, unless it will end soon. The ledger holds patrons to their address's share.
+    pub(super) fn add(&mut self, caller: CallerId, stream: StreamId, tokens_to_come: u32) {
+        if tokens_to_come > DEFAULT_MAX_TOKENS && !AccountId::from(caller).is_patrons() {
+            self.remove(caller, stream);
+            self.0.entry(caller).or_default().push_back((stream, tokens_to_come));
+        }
+    }
+
+    /// Forgets a stream that has ended, or is being read again.
+    pub(super) fn remove(&mut self, caller: CallerId, stream: StreamId) {
+        if let Some(streams) = self.0.get_mut(&caller) {
+            streams.retain(|(noted, _)| *noted != stream);
+        }
+    }
+
+    /// If the key's streams could still make more than `most_tokens`, the next to look up in the ledger.
+    pub(super) fn next_beyond(&mut self, caller: CallerId, most_tokens: u64) -> Option<StreamId> {
+        let streams = self.0.get_mut(&caller)?;
+        let tokens: u64 = streams.iter().map(|&(_, tokens)| u64::from(tokens)).sum();
+        let (next, _) = *streams.front().filter(|_| tokens > most_tokens)?;
+        streams.rotate_left(1);
+        Some(next)
+    }
+}
