@@ -49,7 +49,7 @@ pub use unreplicated::Unreplicated;
 
 /// The version of the commands, of the state, and of what each command does to the state. Replicas
 /// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 19;
+pub const VERSION: u32 = 20;
 
 /// The oldest version that this release can still run, beside anchors that have not been upgraded.
 pub const OLDEST_VERSION: u32 = VERSION;

@@ -302,8 +302,10 @@ impl Gateway {
     pub(crate) async fn change_keys(&mut self, change: KeyChange) -> Result<(), KeyRefusal> {
         self.send(FromGateway::ChangeKeys { request_id: 0, change }).await;
         loop {
-            if let ToGateway::KeysChanged { outcome, .. } = self.receiver.recv().await.unwrap() {
-                return outcome.unwrap();
+            match self.receiver.recv().await.unwrap() {
+                ToGateway::KeysChanged { outcome, .. } => return outcome.unwrap(),
+                ToGateway::Grants(grants) => self.grants = grants.into(),
+                _ => {}
             }
         }
     }

@@ -25,6 +25,7 @@ fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
             .change_keys(KeyChange { id, action: KeyAction::Revoke("key".into()) })
             .await
             .unwrap();
+        assert!(gateway.grants.is_revoked(caller.into()));
     });
     for anchor in 0..3 {
         cluster.with_gateway(anchor, async move |gateway| {

@@ -81,7 +81,8 @@ impl Server {
     pub(crate) fn command(&self, arguments: &str) -> Command {
         let secrets = self.path("/etc/draftmesh/secrets");
         let mut command = Command::new(PROGRAM);
-        command.args(arguments.replace("DIR", secrets.to_str().unwrap()).split_whitespace());
+        let secrets = secrets.to_str().unwrap();
+        command.args(arguments.split_whitespace().map(|it| if it == "DIR" { secrets } else { it }));
         command.env_clear().env("PATH", self.root.path()).kill_on_drop(true);
         let config = self.root.path().join("here.toml");
         command.envs(config.exists().then_some(("DRAFTMESH_CONFIG", config)));

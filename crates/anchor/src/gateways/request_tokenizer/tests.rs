@@ -426,7 +426,7 @@ async fn a_keyword_that_fails_its_trial_is_left_out_every_time_unless_its_tool_i
     chat.tools.offered.push(Tool { name: "find".into(), description: String::new(), parameters });
     let opening = |chat: &Chat| OpenStream::new(StreamId(0), CallerId(1), chat.clone());
     let seed = ledger::fallback_seed(StreamId(0));
-    let alone = chat.prepare(tokenizer.vocabulary(), 1 << 16, seed).unwrap();
+    let alone = chat.prepare(&*tokenizer.tokenizer, 1 << 16, seed).unwrap();
     assert!(!alone.processors.grammar.as_ref().unwrap().contains("gone"));
     let expected = StreamRequest::new(&opening(&chat), alone, 0);
     for _ in 0..2 {
