@@ -1,0 +1,3 @@
+//! Reads the data folders that earlier releases wrote.
+#![allow(dead_code)]
+mod old;
