@@ -111,9 +111,6 @@ pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
     println!(
         "New requests are refused until the change is complete. It goes on if you interrupt this."
     );
-    if !change.same_vocabulary {
-        println!("Stored replies will be erased, once their clients have had --grace to resume.");
-    }
     let anchors = sessions.into_iter().map(|session| session.address).collect();
     await_model(&links(&flags.cluster.secrets)?, anchors, change.to).await?;
     println!("Every anchor serves {}.", model::name(Some(&flags.file)));
@@ -130,9 +127,11 @@ impl TargetFlags {
         self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
         let files = files(Some(&self.file), self.draft_model.as_deref())?;
         check_room(sessions, files.iter().map(|(file, _)| file.as_path())).await?;
+        let mut draft = None;
         for (file, name) in files {
             println!("Sending {} to every anchor.", file.display());
             let digest = upload(sessions, &file).await?;
+            draft = draft.or((name == DRAFT_MODEL).then_some(digest));
             ask_all(sessions, Request::StageFile(name, digest)).await?;
         }
         println!("Each anchor is loading it, while the old model serves.");
@@ -143,7 +142,9 @@ impl TargetFlags {
             "the anchors compute different tokens with it; give them one release and the same settings"
         );
         let same_vocabulary = old.vocabulary == new.vocabulary;
-        Ok(ModelChange { from: old.model, to: new.model, same_vocabulary })
+        // With the present model, the draft model is installed as `draft-model` would.
+        let draft = draft.filter(|_| new.model != old.model);
+        Ok(ModelChange { from: old.model, to: new.model, same_vocabulary, draft })
     }
 }
 

@@ -1,0 +1,300 @@
+//! A running stream's record, and the rules for appending tokens to it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use imbl::Vector;
+use model::{Fingerprint, Finish, Logprobs, Token};
+use protocol::integrity::{Checked, checksum};
+use protocol::serving::{Opened, Origin};
+use protocol::{AnchorId, Append, Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use super::crashes::Crashes;
+use super::ended::Plain;
+use crate::StreamRequest;
+use crate::decision::{Destination, Placement};
+use crate::state::checksums::{Checksummed, Checksums};
+use crate::state::clocks::Clocks;
+use crate::text::{Excerpt, Text};
+
+/// A stream that some anchor is to run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Running {
+    pub request: Checked<StreamRequest>,
+    /// The vocabulary that its tokens belong to.
+    pub vocabulary: Fingerprint,
+    pub placement: Placement,
+    /// As in its latest [`Destination`].
+    pub cached_at: Option<AnchorId>,
+    /// The standby has caught up with its KV cache.
+    pub mirrored: bool,
+    /// The anchors that have been its owner or its standby, each with the number of tokens for
+    /// which it then had KV blocks. They keep those blocks in host memory, even through a crash.
+    pub earlier_copies: BTreeMap<AnchorId, u64>,
+    /// Its owner's session has ended, and it needs a new owner.
+    pub orphaned: bool,
+    pub epoch: Epoch,
+    pub reply: Vec<Token>,
+    /// One entry for each token of the reply, or none if the request did not ask for them. They can
+    /// be large, so snapshots share them.
+    pub logprobs: Vector<Logprobs>,
+    /// One entry for each token of the reply, or none if the request did not ask for them.
+    pub origins: Vec<Origin>,
+    pub checksums: Checksums,
+    /// Set while the stream waits for its first token under the present owner.
+    pub wait: Option<Wait>,
+    /// When it was admitted or last had a token, by the expiry clock.
+    pub last_token: Duration,
+    pub crashes: Crashes,
+}
+
+/// A stream's wait for its first token, or for the first after a migration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// When the wait began. If the stream migrates again before a token comes, this stays the same.
+    pub since: Duration,
+    /// As in the [`Destination`].
+    pub prefill_tokens: u64,
+    /// The owner's revision when it was given the stream.
+    pub revision: u64,
+}
+
+/// Why an append was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rejection {
+    /// It is not from the present owner and epoch, as is usual around a failover.
+    Stale,
+    /// It comes from the owner and cannot be right.
+    Alarm(Alarm),
+}
+
+/// An append that cannot be right, and that only a fault in the owning anchor can cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Alarm {
+    /// Tokens are missing before the append.
+    Gap,
+    /// Another token is committed at one of its positions.
+    DifferentToken,
+    /// It runs past `max_tokens`, or ends the reply where it cannot end.
+    WrongEnd,
+}
+
+impl Running {
+    pub(in crate::state) fn new(
+        request: StreamRequest,
+        vocabulary: Fingerprint,
+        to: Destination,
+        revision: u64,
+        clocks: &Clocks,
+    ) -> Self {
+        let checksums = Checksums::new(request.body, &describe(&request, to.placement.owner, &[]));
+        Self {
+            request: Checked::new(request),
+            vocabulary,
+            checksums,
+            placement: to.placement,
+            cached_at: to.cached_at,
+            mirrored: false,
+            earlier_copies: BTreeMap::new(),
+            orphaned: false,
+            epoch: Epoch::default(),
+            reply: Vec::new(),
+            logprobs: Vector::new(),
+            origins: Vec::new(),
+            wait: Some(Wait { since: clocks.now(), prefill_tokens: to.prefill_tokens, revision }),
+            last_token: clocks.expiry(),
+            crashes: Crashes::default(),
+        }
+    }
+
+    pub(in crate::state) fn opened(&self) -> Opened {
+        describe(&self.request, self.placement.owner, &self.reply)
+    }
+
+    pub(in crate::state) fn text(&self) -> Text<'_> {
+        Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins }
+    }
+
+    /// The length of its prompt and its reply so far.
+    pub(crate) fn text_tokens(&self) -> u64 {
+        self.request.prompt_tokens() + self.reply.len() as u64
+    }
+
+    /// How long its client has been waiting for a token.
+    pub(crate) fn waited(&self, now: Duration) -> Duration {
+        self.wait.map_or(Duration::ZERO, |wait| now - wait.since)
+    }
+
+    /// Whether `anchor` is its standby, and may run its text ahead of a failover. That waits until the
+    /// present owner has run the text and survived, or one that crashes anchors would crash two at once.
+    pub(crate) fn may_prefill_on(&self, anchor: AnchorId) -> bool {
+        self.placement.standby == Some(anchor) && self.wait.is_none()
+    }
+
+    /// How much of its text `anchor` should be able to import.
+    pub(crate) fn copied_tokens(&self, anchor: AnchorId) -> u64 {
+        if self.mirrored && self.placement.standby == Some(anchor) {
+            return self.text_tokens();
+        }
+        self.earlier_copies.get(&anchor).copied().unwrap_or(0)
+    }
+
+    /// Records which anchors have this stream's KV blocks. Call it before the placement changes.
+    fn remember_copies(&mut self) {
+        let owner = self.wait.is_none().then_some(self.placement.owner);
+        let standby = self.placement.standby.filter(|_| self.mirrored);
+        for anchor in owner.into_iter().chain(standby) {
+            self.earlier_copies.insert(anchor, self.text_tokens());
+        }
+    }
+
+    pub(in crate::state) fn orphan(&mut self, now: Duration) {
+        self.remember_copies();
+        self.orphaned = true;
+        self.wait.get_or_insert(Wait { since: now, ..Wait::default() });
+    }
+
+    pub(in crate::state) fn set_standby(&mut self, standby: Option<AnchorId>) {
+        self.remember_copies();
+        self.mirrored &= self.placement.standby == standby;
+        self.placement.standby = standby;
+    }
+
+    pub(in crate::state) fn migrate(&mut self, to: Destination, revision: u64, now: Duration) {
+        self.remember_copies();
+        (self.placement, self.mirrored, self.orphaned) = (to.placement, false, false);
+        self.cached_at = to.cached_at;
+        self.begin_epoch(to.prefill_tokens, revision, now);
+    }
+
+    /// Starts the next epoch, so that appends which the previous owner has already sent are
+    /// refused.
+    pub(in crate::state) fn begin_epoch(
+        &mut self,
+        prefill_tokens: u64,
+        revision: u64,
+        now: Duration,
+    ) {
+        self.epoch = Epoch(self.epoch.0 + 1);
+        let since = self.wait.map_or(now, |wait| wait.since);
+        self.wait = Some(Wait { since, prefill_tokens, revision });
+    }
+
+    /// Adds an append from `anchor` to the reply, either whole or not at all.
+    pub(in crate::state) fn append(
+        &mut self,
+        anchor: AnchorId,
+        append: &Append,
+        clocks: &Clocks,
+    ) -> Result<(), Rejection> {
+        // The epoch alone is not enough. A stream's id can be used again once the ledger has
+        // forgotten it, and an anchor that was cut off all that time still has the old tokens.
+        if append.epoch != self.epoch || anchor != self.placement.owner {
+            return Err(Rejection::Stale);
+        }
+        let fresh = self.fresh_tokens(append).map_err(Rejection::Alarm)?;
+        let repeated = append.tokens.len() - fresh.len();
+        let drafted_by = append.drafted_by.iter().skip(repeated);
+        self.extend(Excerpt {
+            tokens: fresh.to_vec(),
+            logprobs: append.logprobs.iter().skip(repeated).cloned().collect(),
+            origins: drafted_by.map(|&drafted_by| Origin { anchor, drafted_by }).collect(),
+        });
+        self.wait.take_if(|_| !self.orphaned);
+        if !fresh.is_empty() {
+            self.crashes.note_token(clocks.now());
+            self.last_token = clocks.expiry();
+        }
+        Ok(())
+    }
+
+    pub(in crate::state) fn extend(&mut self, fresh: Excerpt) {
+        let lengths = self.text().lengths();
+        self.reply.extend(fresh.tokens);
+        self.logprobs.extend(fresh.logprobs);
+        self.origins.extend(fresh.origins);
+        let text = Text { reply: &self.reply, logprobs: &self.logprobs, origins: &self.origins };
+        self.checksums.extend(text, lengths);
+    }
+
+    /// Whether its whole reply is as it was committed.
+    pub(crate) fn is_intact(&self) -> bool {
+        self.checksums.covers(self.text(), 0..self.reply.len())
+    }
+
+    fn fresh_tokens<'a>(&self, append: &'a Append) -> Result<&'a [Token], Alarm> {
+        let filled = self.reply.get(append.from.index()..).ok_or(Alarm::Gap)?;
+        let (repeated, fresh) = append.tokens.split_at(filled.len().min(append.tokens.len()));
+        if !filled.starts_with(repeated) {
+            return Err(Alarm::DifferentToken);
+        }
+        let length = self.reply.len() + fresh.len();
+        let longest = self.request.generation.max_tokens as usize;
+        let ends_rightly = match append.finish {
+            None => length < longest,
+            Some((Finish::Length, _)) => length == longest,
+            // A reply that stops must say so in the append that has its last token, because clients
+            // are promised the two together.
+            Some((Finish::Stop | Finish::InvalidLogits, _)) => {
+                length <= longest && !fresh.is_empty()
+            }
+            Some((Finish::GrammarLimit, _)) => length < longest,
+        };
+        if ends_rightly { Ok(fresh) } else { Err(Alarm::WrongEnd) }
+    }
+
+    /// What is kept of it once it has ended.
+    pub(in crate::state) fn into_reply(self) -> (Opened, Plain) {
+        let (opened, body, checksums) = (self.opened(), self.request.body, self.checksums.shrunk());
+        // Copy the reply to an allocation of the exact size. Shrinking the vector in place would
+        // fragment the heap.
+        let reply = self.reply.as_slice().into();
+        let (logprobs, origins) = (self.logprobs, self.origins.into());
+        (opened, Plain { body, reply, logprobs, origins, checksums })
+    }
+}
+
+impl Checksummed for Running {
+    /// Of the request, this takes only what is read after an owner has verified all of it.
+    fn checksum(&self) -> u64 {
+        let Self {
+            request,
+            vocabulary,
+            placement,
+            cached_at,
+            mirrored,
+            earlier_copies,
+            orphaned,
+            epoch,
+            reply,
+            wait,
+            last_token,
+            crashes,
+            logprobs: _,
+            origins: _,
+            checksums: _,
+        } = self;
+        let asked = (request.account, request.seal, request.generation.max_tokens, vocabulary);
+        let place = (placement, cached_at, mirrored, earlier_copies, orphaned, epoch);
+        checksum(&(asked, place, reply.len(), wait, last_token, crashes))
+    }
+}
+
+fn describe(request: &StreamRequest, owner: AnchorId, reply: &[Token]) -> Opened {
+    let generation = &request.generation;
+    Opened {
+        owner,
+        model: request.model_name.clone().unwrap_or_default(),
+        seed: generation.seed,
+        prompt_tokens: Position::after(&generation.prompt).0,
+        created: request.created,
+        committed: Position::after(reply),
+        ended: false,
+        privacy: request.privacy,
+        format: generation.format.clone(),
+        label: request.label.clone(),
+        sealed: request.seal.is_some(),
+        key: request.seal,
+    }
+}
