@@ -43,7 +43,7 @@ pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::Settings;
-pub use state::Member;
+pub use state::{Member, inherited};
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 

@@ -18,7 +18,7 @@ pub(crate) const STREAM_BYTES: u64 = 880;
 /// A digest of a request's body. It shows whether a request with a known `Idempotency-Key` is a
 /// true repeat or a different request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BodyDigest([u8; 16]);
+pub(crate) struct BodyDigest(pub(crate) [u8; 16]);
 
 /// All that is needed to find the stream that a request repeats. Making it needs no tokenizer.
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +62,9 @@ pub struct StreamRequest {
     pub(crate) choices: u8,
     pub(crate) body: BodyDigest,
     pub(crate) chat: ChatId,
+    /// The chat's id if its system messages count too. Disk format 5 recorded private chats under that,
+    /// and an upgrade cannot turn one digest into the other.
+    pub(crate) chat_with_instructions: ChatId,
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
@@ -90,22 +93,22 @@ impl StreamRequest {
         let OpenStream { stream, caller, privacy, resuming, seal, ref label, .. } = *opening;
         let chat = &callers_chat(opening);
         let first_question = chat.messages.iter().position(|message| message.role == Role::User);
-        // A later turn may change its instructions or leave them out, and still holds the same chat.
-        let first_turn = chat.messages.iter().take(first_question.map_or(0, |at| at + 1));
-        let first_turn: Vec<_> = first_turn.filter(|it| it.role != Role::System).collect();
-        let origins =
-            usize::from(generation.origins) * generation.max_tokens as usize * size_of::<Origin>();
-        let most_bytes = STREAM_BYTES
-            + (label.len() + protocol::encoded_len(&generation) + origins) as u64
-            + reply_bytes(generation.prompt.len(), None)
-            + reply_bytes(generation.max_tokens as usize, generation.logprobs.map(usize::from));
+        let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
+        let chat_id = |with_instructions: bool| {
+            let counted =
+                first_turn.iter().filter(|it| with_instructions || it.role != Role::System);
+            ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, Vec::from_iter(counted)))))
+        };
+        let most_bytes = most_bytes(label, &generation);
         Self {
             stream,
             account: opening.account,
             at_once: opening.at_once,
             choices: opening.choices.clamp(1, StreamId::MAX_CHOICES),
             body: BodyDigest::of(opening, chat),
-            chat: ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, first_turn)))),
+            // A later turn may change its instructions or leave them out, and still holds the same chat.
+            chat: chat_id(false),
+            chat_with_instructions: chat_id(true),
             cache_scope: CacheScope { id: Self::scope_of(opening), common_tokens },
             privacy,
             resuming,
@@ -165,6 +168,16 @@ impl StreamRequest {
         let longest = self.prompt_tokens() + u64::from(self.generation.max_tokens);
         longest.next_multiple_of(block_tokens.max(1))
     }
+}
+
+/// The most memory that one choice and its reply can come to need, without the model's name.
+pub(crate) fn most_bytes(label: &[u8], generation: &Request) -> u64 {
+    let longest = generation.max_tokens as usize;
+    let origins = usize::from(generation.origins) * longest * size_of::<Origin>();
+    STREAM_BYTES
+        + (label.len() + protocol::encoded_len(generation) + origins) as u64
+        + reply_bytes(generation.prompt.len(), None)
+        + reply_bytes(longest, generation.logprobs.map(usize::from))
 }
 
 /// The seed for a request that does not give one.

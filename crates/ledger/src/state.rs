@@ -17,7 +17,7 @@ mod compact_map;
 mod damage;
 mod decisions;
 mod expiring;
-mod inherited;
+pub mod inherited;
 mod model_change;
 mod settings;
 mod streams;
@@ -36,8 +36,6 @@ pub(crate) use self::charges::Charges;
 use self::checksums::{Checksummed, Guarded};
 use self::clocks::Clocks;
 pub(crate) use self::expiring::ENTRY_BYTES;
-#[cfg(test)]
-pub(crate) use self::inherited::Charged;
 use self::settings::Settings;
 pub(crate) use self::streams::{
     Alarm, BYTES_PER_TOMBSTONE, Cause, Loss, Owned, Running, Stream, Streams, Sum,

@@ -1,3 +1,151 @@
-//! Reads the data folders that earlier releases wrote.
-#![allow(dead_code)]
+//! Reads what earlier releases stored, so that an upgrade loses none of it.
+//!
+//! `old` reads a data folder of disk format 5 or 9, and replays its whole log. `convert` turns the result
+//! into today's types. `replication` then founds a new ledger from it. Nothing here writes to a ledger's files.
+
+mod convert;
+mod model_check;
 mod old;
+
+use std::sync::{Arc, Mutex};
+use std::{fmt, io};
+
+use model::{Fingerprint, Model};
+use protocol::cluster::LedgerId;
+use protocol::export::Export;
+use protocol::{AnchorId, ClusterId};
+use replication::{Disk, EntryId, Inheritance, Member, OldFormats};
+
+use crate::old::folder::{self, Found, Unread};
+use crate::old::keys::{Grant, Grants};
+
+/// The files in which a secrets folder held the keys. A gateway wrote the second.
+pub const KEY_FILES: [&str; 2] = ["grants.json", "gateway-grants.json"];
+
+/// Why an earlier release's files cannot be taken over. They are left as they are.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A build between two releases wrote the data folder.
+    #[error(
+        "the ledger has {0}, from a build that this release cannot upgrade. Nothing has been changed. \
+         Go back to that build, or see \"Other builds\" in docs/upgrading.md"
+    )]
+    OtherBuild(String),
+    /// The data folder is damaged.
+    #[error(
+        "the earlier release's ledger is damaged: {0}. Nothing has been changed. If other anchors have \
+         the ledger, move this folder's files to a safe place, and start again"
+    )]
+    Damaged(String),
+    /// The anchor has not loaded the model that made the stored replies.
+    #[error(
+        "the earlier release ran another model, or ran it with other settings. Nothing has been changed. \
+         Upgrade with that model, and change it afterwards. If it is gone, give --cancel-replies-of {0}, \
+         which gives up the replies that need it"
+    )]
+    OtherModel(Fingerprint),
+    /// The data folder cannot be read.
+    #[error("cannot read the ledger: {0}")]
+    Disk(#[from] io::Error),
+}
+
+/// The model that the upgraded anchor has loaded.
+pub struct LoadedModel<'a> {
+    /// The model itself, which is run if an old ledger does not say which model it had.
+    pub model: &'a mut dyn Model,
+    /// What clients call it.
+    pub name: String,
+    /// See [`ledger::Settings::cancel_replies_of`].
+    pub cancel_replies_of: Option<Fingerprint>,
+}
+
+/// Reads a data folder, for a replica that is about to start on it. `None` if it has no old ledger.
+pub fn read_data(
+    disk: &dyn Disk,
+    model: LoadedModel<'_>,
+) -> Result<Option<Arc<dyn OldFormats>>, Error> {
+    let Some(inheritance) = inherit(disk, model)? else { return Ok(None) };
+    Ok(Some(Arc::new(Handover(Mutex::new(Some(inheritance))))))
+}
+
+fn inherit(disk: &dyn Disk, model: LoadedModel<'_>) -> Result<Option<Inheritance>, Error> {
+    let names = disk.list()?;
+    let read = |name: &str| {
+        let file = disk.open(name)?;
+        let mut bytes = vec![0; file.len()? as usize];
+        file.read(0, &mut bytes)?;
+        Ok(bytes)
+    };
+    let files = Vec::from_iter(names.iter().filter(|name| folder::is_old_file(name)).cloned());
+    let mut old = match folder::read(&folder::Folder { names: &names, read: &read })? {
+        Found::Ledger(ledger) => *ledger,
+        Found::NothingOld => return Ok(None),
+        Found::EmptyLog => {
+            // The earlier release treats an empty log and a missing one alike, so this prevents no return to it.
+            files.iter().try_for_each(|name| disk.remove(name))?;
+            return Ok(None);
+        }
+    };
+    model_check::bind_to_model(&mut old.state, model)?;
+    let entry = |it: folder::EntryId| EntryId {
+        term: it.term,
+        leader: AnchorId(it.leader),
+        index: it.index,
+    };
+    Ok(Some(Inheritance {
+        ledger: LedgerId { cluster: ClusterId(old.cluster), generation: old.generation },
+        members: old
+            .members
+            .members
+            .into_iter()
+            .map(|(id, it)| (AnchorId(id), member(it)))
+            .collect(),
+        voters: old.members.voters.into_iter().flatten().map(AnchorId).collect(),
+        members_entry: entry(old.members_entry),
+        last: entry(old.last),
+        term: old.term,
+        is_cut_back: !old.is_whole,
+        state: convert::contents(old.state).into_snapshot(),
+        files,
+    }))
+}
+
+fn member(old: folder::Member) -> Member {
+    let folder::Member { address, founder, consulted, ever_consulted, leaving, removals } = old;
+    let removals = removals.into_iter().map(|(id, index)| (AnchorId(id), index)).collect();
+    Member { address, founder, consulted, ever_consulted, leaving, removals, ..Member::default() }
+}
+
+/// Gives an inheritance to the replica and keeps no copy, which would hold text after its erasure.
+struct Handover(Mutex<Option<Inheritance>>);
+
+impl OldFormats for Handover {
+    fn read(&self, _: &dyn Disk) -> Result<Option<Inheritance>, replication::Error> {
+        Ok(self.0.lock().expect("it is only ever taken").take())
+    }
+}
+
+impl fmt::Debug for Handover {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an earlier release's ledger")
+    }
+}
+
+/// The keys and revocations in a secrets folder's [`KEY_FILES`], which hold these texts. Some may have been
+/// made in an outage, and be in no log.
+pub fn read_keys(own: &str, gateways: &str) -> serde_json::Result<Export> {
+    let mut grants: Grants = serde_json::from_str(own)?;
+    grants.merge(serde_json::from_str::<Vec<Grant>>(gateways).unwrap_or_default());
+    Ok(convert::export(grants))
+}
+
+impl From<Unread> for Error {
+    fn from(unread: Unread) -> Self {
+        match unread {
+            Unread::Format(format) => Self::OtherBuild(format!("disk format {format}")),
+            Unread::Version(version) => Self::OtherBuild(format!("commands of version {version}")),
+            Unread::Damaged(reason) => Self::Damaged(reason),
+            Unread::Failed(error) => Self::Disk(error),
+        }
+    }
+}

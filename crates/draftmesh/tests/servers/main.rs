@@ -15,6 +15,7 @@ mod server_keys;
 mod setup;
 mod stalls;
 mod stolen;
+mod upgrades;
 
 use std::fs;
 use std::sync::Arc;

@@ -11,7 +11,7 @@ use protocol::operating::AdminError;
 use protocol::{Address, AnchorId, PeerSupply, StreamId};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::roster::Roster;
+pub use self::roster::Roster;
 use self::terminals::TerminalTable;
 use super::checksums::Checksummed;
 use super::clocks::Clocks;

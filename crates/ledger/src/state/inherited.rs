@@ -1,106 +1,183 @@
 //! Builds a state from what the ledger of an earlier release held.
-//!
-//! Add the target model and the anchors first, and the running streams before the ended ones.
-#![allow(dead_code, reason = "only an upgrade builds a state in this way")]
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::serving::{End, Opened};
-use protocol::{AccountId, AnchorId, ChatId, Privacy, StreamId};
+use model::{Fingerprint, Logprobs, Request, Token};
+use protocol::drafting::TicketKey;
+use protocol::export::Export;
+use protocol::serving::{End, Opened, Origin};
+use protocol::{AccountId, AnchorId, CacheScope, ChatId, Privacy, StreamId};
 
-use super::State;
-use super::anchors::Roster;
+pub use super::anchors::Roster;
 use super::checksums::Checksums;
 use super::settings::Target;
 use super::streams::{Plain, Running};
+use super::{Parts, State};
 use crate::StreamRequest;
 use crate::decision::{Destination, Placement};
-use crate::request::BodyDigest;
+use crate::request::{BodyDigest, most_bytes};
 use crate::text::{Excerpt, Text};
 
-/// Whose record it is, and how long ago it was written.
-#[derive(Clone, Copy)]
-pub(crate) struct Charged {
+/// All that a new ledger takes over from an old one.
+#[derive(Default)]
+pub struct Contents {
+    /// The keys and the page.
+    pub export: Export,
+    /// The fingerprints of the target model and of its vocabulary, if any anchor had joined.
+    pub model: Option<(Fingerprint, Fingerprint)>,
+    /// The names by which clients ask for that model.
+    pub model_names: BTreeSet<String>,
+    /// Each anchor that had joined, and whether the operator had drained it.
+    pub anchors: BTreeMap<AnchorId, bool>,
+    /// The anchors that had been invited or removed.
+    pub roster: Roster,
+    /// Every choice of every completion that was running or stored.
+    pub replies: Vec<Record<StreamId, Reply>>,
+    /// The completions that had been erased or had expired.
+    pub tombstones: Vec<Record<StreamId, ()>>,
+    /// The strictest privacy level that each chat had had.
+    pub private_chats: Vec<Record<ChatId, Privacy>>,
+}
+
+/// Something that expires, and is charged to an account until it does.
+pub struct Record<K, V> {
+    /// What it is found by.
+    pub key: K,
+    /// What is kept.
+    pub value: V,
+    /// Who is charged.
     pub account: AccountId,
+    /// How long the old ledger had kept it.
     pub age: Duration,
 }
 
-impl State {
-    /// An empty state that can take records of up to this age.
-    pub(crate) fn aged(age: Duration) -> Self {
-        let mut state = Self::default();
-        state.0.edit().clocks.advance(age, Duration::ZERO);
-        state
-    }
+/// One stream. It is never sealed, since no key for it is known.
+pub struct Reply {
+    /// The digest of its request's body.
+    pub body: [u8; 16],
+    /// What its client is told of it.
+    pub opened: Opened,
+    /// Its tokens so far.
+    pub tokens: Vec<Token>,
+    /// One for each token, if the request asked for them.
+    pub logprobs: Vec<Logprobs>,
+    /// One for each token, if the request asked for them.
+    pub origins: Vec<Origin>,
+    /// Whether it has ended.
+    pub progress: Progress,
+}
 
-    pub(crate) fn inherit_target(&mut self, target: Target) {
-        *self.0.edit().settings.target_mut() = target;
-    }
-
-    pub(crate) fn inherit_roster(&mut self, roster: Roster) {
-        *self.0.edit().anchors.roster_mut() = roster;
-    }
-
-    /// Lists an anchor that has yet to join.
-    pub(crate) fn inherit_anchor(&mut self, anchor: AnchorId, is_draining: bool) {
-        self.0.edit().anchors.list(anchor).member.draining = is_draining;
-    }
-
-    /// Adds one choice of a completion, as an orphan of `owner`.
-    pub(crate) fn inherit_running(
-        &mut self,
-        request: StreamRequest,
-        owner: AnchorId,
-        text: Excerpt,
-    ) {
-        let parts = &mut *self.0.edit();
-        parts.anchors.list(owner);
-        let revision = parts.anchors.assign(owner, request.stream);
-        let placement = Placement { owner, standby: None };
-        let to = Destination { placement, prefill_tokens: 0, cached_at: None, trial: None };
-        let vocabulary = parts.settings.target().served_vocabulary();
-        let mut stream = Running::new(request, vocabulary, to, revision, &parts.clocks);
-        stream.extend(text);
-        stream.orphan(parts.clocks.now());
-        parts.streams.start(stream);
-    }
-
-    /// Adds an ended stream. It does not age while another choice of its completion is running.
-    pub(crate) fn inherit_ended(
-        &mut self,
-        (id, charged): (StreamId, Charged),
-        (body, opened, end): (BodyDigest, Opened, End),
-        text: Excerpt,
-    ) {
-        let is_running = id.choices().any(|choice| self.streams.running().contains_key(&choice));
-        let written = if is_running { Duration::MAX } else { self.written(charged) };
-        let (reply, logprobs, origins) = (text.tokens, text.logprobs.into(), text.origins);
-        let mut checksums = Checksums::new(body, &opened);
-        checksums.extend(Text { reply: &reply, logprobs: &logprobs, origins: &origins }, [0; 3]);
-        let plain =
-            Plain { body, reply: reply.into(), logprobs, origins: origins.into(), checksums };
-        let vocabulary = self.settings.target().served_vocabulary();
-        let streams = &mut self.0.edit().streams;
-        streams.add_ended((id, charged.account, written), (opened, end, vocabulary), plain);
-    }
-
-    /// Adds a tombstone, in place of any ended choices of its completion.
-    pub(crate) fn inherit_tombstone(&mut self, id: StreamId, charged: Charged) {
-        let written = self.written(charged);
-        self.0.edit().streams.erase(id, charged.account, written);
-    }
-
-    pub(crate) fn inherit_private_chat(
-        &mut self,
+/// How far a [`Reply`] had come.
+pub enum Progress {
+    /// It had ended.
+    Ended(End),
+    /// It is to run on.
+    Running {
+        /// What fixes its tokens.
+        generation: Arc<Request>,
+        /// The chat that it belongs to.
         chat: ChatId,
-        privacy: Privacy,
-        charged: Charged,
-    ) {
-        let written = self.written(charged);
-        self.0.edit().settings.remember_privacy(chat, privacy, charged.account, written);
+        /// Whose KV blocks it may share.
+        cache_scope: CacheScope,
+        /// Signs the tickets of its peers.
+        ticket_key: TicketKey,
+        /// How many choices its completion has.
+        choices: u8,
+    },
+}
+
+impl Contents {
+    /// The encoded state of a ledger that holds these, and in which no anchor has joined yet.
+    pub fn into_snapshot(self) -> Vec<u8> {
+        let mut state = State::default();
+        state.0.edit().inherit(self);
+        protocol::encode(&state)
+    }
+}
+
+impl Parts {
+    fn inherit(&mut self, contents: Contents) {
+        let Contents { replies, tombstones, private_chats, .. } = contents;
+        let ages = replies.iter().map(|it| it.age).chain(tombstones.iter().map(|it| it.age));
+        let now = ages.chain(private_chats.iter().map(|it| it.age)).max().unwrap_or_default();
+        self.clocks.advance(now, Duration::ZERO);
+
+        self.settings.import(contents.export);
+        let ((model, vocabulary), names) = (contents.model.unzip(), contents.model_names);
+        *self.settings.target_mut() = Target { model, vocabulary, names, ..Target::default() };
+        *self.anchors.roster_mut() = contents.roster;
+        for (anchor, is_draining) in contents.anchors {
+            self.anchors.list(anchor).member.draining = is_draining;
+        }
+        for Record { key, value, account, age } in private_chats {
+            self.settings.remember_privacy(key, value, account, now - age);
+        }
+        for Record { key, account, age, .. } in tombstones {
+            self.streams.erase(key, account, now - age);
+        }
+        let running = replies.iter().filter(|it| !matches!(it.value.progress, Progress::Ended(_)));
+        let running = BTreeSet::from_iter(running.map(|it| it.key.completion()));
+        for Record { key, value, account, age } in replies {
+            // A resume needs every choice, so none of them ages until all have ended.
+            let written =
+                if running.contains(&key.completion()) { Duration::MAX } else { now - age };
+            self.inherit_reply((key, account, written), value);
+        }
     }
 
-    fn written(&self, Charged { age, .. }: Charged) -> Duration {
-        self.clocks.expiry().saturating_sub(age)
+    fn inherit_reply(&mut self, record: (StreamId, AccountId, Duration), reply: Reply) {
+        let Reply { body, opened, tokens, logprobs, origins, progress } = reply;
+        let (body, vocabulary) = (BodyDigest(body), self.settings.target().served_vocabulary());
+        match progress {
+            Progress::Ended(end) => {
+                let (logprobs, mut checksums) = (logprobs.into(), Checksums::new(body, &opened));
+                checksums.extend(
+                    Text { reply: &tokens, logprobs: &logprobs, origins: &origins },
+                    [0; 3],
+                );
+                let plain = Plain {
+                    body,
+                    reply: tokens.into(),
+                    logprobs,
+                    origins: origins.into(),
+                    checksums,
+                };
+                self.streams.add_ended(record, (opened, end, vocabulary), plain);
+            }
+            Progress::Running { generation, chat, cache_scope, ticket_key, choices } => {
+                let ((stream, account, _), owner) = (record, opened.owner);
+                let request = StreamRequest {
+                    stream,
+                    account,
+                    at_once: None,
+                    choices,
+                    body,
+                    chat,
+                    chat_with_instructions: chat,
+                    cache_scope,
+                    privacy: opened.privacy,
+                    resuming: false,
+                    seal: None,
+                    most_bytes: most_bytes(&opened.label, &generation) + opened.model.len() as u64,
+                    label: opened.label,
+                    generation,
+                    created: opened.created,
+                    submission: 0,
+                    ticket_key,
+                    model: self.settings.target().model,
+                    model_name: Some(opened.model),
+                };
+                self.anchors.list(owner);
+                let revision = self.anchors.assign(owner, stream);
+                let placement = Placement { owner, standby: None };
+                let to = Destination { placement, prefill_tokens: 0, cached_at: None, trial: None };
+                let mut running = Running::new(request, vocabulary, to, revision, &self.clocks);
+                running.extend(Excerpt { tokens, logprobs, origins });
+                running.orphan(self.clocks.now());
+                self.streams.start(running);
+            }
+        }
     }
 }

@@ -67,8 +67,9 @@ impl Settings {
 
     /// A request's privacy. A chat stays as private as it has ever been, since later turns repeat it.
     pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
-        let of_chat = self.private_chats.get(request.chat).map(|it| *it.verified());
-        request.privacy.max(of_chat.unwrap_or_default())
+        let records =
+            [request.chat, request.chat_with_instructions].map(|it| self.private_chats.get(it));
+        records.into_iter().flatten().map(|it| *it.verified()).fold(request.privacy, Ord::max)
     }
 
     /// Whether a request's privacy must be remembered for its chat's later turns. A key's own level

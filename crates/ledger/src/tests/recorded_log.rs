@@ -134,7 +134,8 @@ fn history() -> Vec<Command> {
         cluster.apply(Command::ChangeKeys(change));
     }
     let action = KeyAction::Add(operator("cy"));
-    let change = ServerChange { after: cluster.state.settings().change_count(), nonce: u128::MAX, action };
+    let change =
+        ServerChange { after: cluster.state.settings().change_count(), nonce: u128::MAX, action };
     cluster.apply(Command::ChangeKeysAsServer(change));
     for asker in ["ann", "bob"] {
         let page = Page { revision: 1, system_prompt: asker.into(), ..Page::default() };

@@ -6,8 +6,7 @@ use super::operator::{NEW, OLD, loaded};
 use super::*;
 use crate::TokenTable;
 use crate::command::{LoadedModel, ModelRefusal};
-use crate::state::Charged;
-use crate::text::Excerpt;
+use crate::inherited::{Contents, Progress, Record, Reply};
 
 /// A model with a vocabulary of its own.
 pub(super) fn speaking(model: Fingerprint) -> LoadedModel {
@@ -126,13 +125,11 @@ fn an_inherited_reply_waits_for_an_anchor_with_its_vocabulary() {
     let file = |model| LoadedModel { is_changeable: false, ..speaking(model) };
     let mut cluster = changed(3);
     let (body, opened) = (request(&opening(0)).body, cluster.act(0, StreamAction::Find).unwrap());
-    let mut target = cluster.state.settings().target().clone();
-    target.model = Some(OLD);
-    cluster.state = State::aged(SECOND);
-    cluster.state.inherit_target(target);
-    let charged = Charged { account: AccountId(0), age: SECOND };
-    let text = Excerpt { tokens: vec![Token(3)], ..Excerpt::default() };
-    cluster.state.inherit_ended((StreamId(0), charged), (body, opened, End::Cancelled), text);
+    let (tokens, progress) = (vec![Token(3)], Progress::Ended(End::Cancelled));
+    let value = Reply { body: body.0, opened, tokens, logprobs: vec![], origins: vec![], progress };
+    let replies = vec![Record { key: StreamId(0), value, account: AccountId(0), age: SECOND }];
+    let contents = Contents { model: Some((OLD, OLD)), replies, ..Contents::default() };
+    cluster.state = protocol::decode(&contents.into_snapshot()).unwrap();
 
     let refusal = ModelRefusal::Unfinished { streams: 1, model: OLD };
     assert_eq!(cluster.start(0, file(NEW)), Outcome::OtherModel(refusal));

@@ -281,7 +281,7 @@ impl State {
         }
     }
 
-    fn entry<V>(&self, value: V, account: AccountId, bytes: u64) -> Entry<V> {
+    pub(crate) fn entry<V>(&self, value: V, account: AccountId, bytes: u64) -> Entry<V> {
         Entry { value, account, bytes, written: self.retention_now, is_spared: false }
     }
 }

@@ -6,16 +6,17 @@ use protocol::maintenance::Survivors;
 use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
 
+/// The anchors that have been invited or removed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub struct Roster {
     /// No anchor has been invited or removed under this number, or any above it.
-    next_id: AnchorId,
+    pub next_id: AnchorId,
     /// The number that was given to each server that has been invited, until it is removed.
-    invited: BTreeMap<Address, AnchorId>,
+    pub invited: BTreeMap<Address, AnchorId>,
     /// How many orders to remove an anchor have been applied.
-    removals: u64,
+    pub removals: u64,
     /// See [`Survivors`].
-    survivors: Option<BTreeMap<AnchorId, Address>>,
+    pub survivors: Option<BTreeMap<AnchorId, Address>>,
 }
 
 impl Roster {

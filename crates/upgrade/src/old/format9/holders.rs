@@ -159,7 +159,7 @@ impl State {
     }
 
     /// Ends a stream for good, whether it is pending, running or abandoned.
-    pub(super) fn cancel(&mut self, stream: StreamId) {
+    pub(crate) fn cancel(&mut self, stream: StreamId) {
         self.end(stream, End::Cancelled);
         let Some(entry) = self.ended.entries.get_mut(&stream) else { return };
         let Ended { abandoned, end, .. } = &mut entry.value;

@@ -1,0 +1,130 @@
+//! Reads the data folders that earlier releases wrote. `draftmesh/tests/servers/upgrades.rs` serves from them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use draftmesh_upgrade::{Error, LoadedModel, read_data};
+use model::Fingerprint;
+use redb::{Database, TableDefinition};
+use replication::{Folder, Inheritance};
+use stand_in::{Target, Weights};
+use tempfile::TempDir;
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
+
+/// The data folder of each server in a fixture.
+fn unpack(fixture: impl AsRef<Path>) -> (TempDir, Vec<PathBuf>) {
+    let (root, archive) = (tempfile::tempdir().unwrap(), Path::new(FIXTURES).join(fixture));
+    let status = Command::new("tar").arg("-xJf").arg(archive).current_dir(&root).status();
+    assert!(status.unwrap().success());
+    let folders = (0..3).map(|server| root.path().join(format!("{server}/var/lib/draftmesh")));
+    let folders = folders.filter(|folder| folder.exists()).collect();
+    (root, folders)
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = folder.read_dir().unwrap().map(|file| file.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Reads a folder, and checks that no byte of it has changed.
+fn read_with(
+    folder: &Path,
+    weights: Arc<Weights>,
+    cancel_replies_of: Option<Fingerprint>,
+) -> Result<Option<Inheritance>, Error> {
+    let (before, disk, model) = (files(folder), Folder::new(folder), &mut Target::new(weights));
+    let found = read_data(&disk, LoadedModel { model, name: "stand-in".into(), cancel_replies_of });
+    assert!(files(folder) == before, "{} has changed", folder.display());
+    Ok(found?.map(|it| it.read(&disk).unwrap().unwrap()))
+}
+
+fn read(folder: &Path) -> Result<Option<Inheritance>, Error> {
+    read_with(folder, Weights::built_in(), None)
+}
+
+fn snapshot_in(folder: &Path) -> String {
+    let mut names =
+        folder.read_dir().unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    names.find(|name| name.starts_with("snapshot-")).unwrap()
+}
+
+#[test]
+fn every_folder_is_read_without_a_change_and_all_its_ledgers_files_are_named() {
+    for fixture in fs::read_dir(FIXTURES).unwrap() {
+        let (_root, folders) = unpack(fixture.unwrap().path());
+        for folder in &folders {
+            let mut named = read(folder).unwrap().unwrap().files;
+            named.sort();
+            let mut present = files(folder);
+            present.remove(&folder.join("server.pem"));
+            assert!(named.iter().map(|name| folder.join(name)).eq(present.into_keys()));
+        }
+    }
+}
+
+#[test]
+fn the_logs_of_a_crashed_cluster_are_of_one_ledger_and_show_which_is_ahead() {
+    for fixture in ["format-5-three-crashed.tar.xz", "format-9-three-crashed.tar.xz"] {
+        let (_root, folders) = unpack(fixture);
+        let [first, second, third] = [0, 1, 2].map(|index| read(&folders[index]).unwrap().unwrap());
+        assert_eq!([first.ledger, second.ledger], [third.ledger; 2]);
+        assert!(first.last.index < second.last.index.min(third.last.index));
+        assert_eq!((first.voters.len(), first.is_cut_back), (3, false));
+    }
+}
+
+#[test]
+fn another_model_is_refused_whether_or_not_the_ledger_names_its_own() {
+    let corpus = Weights::built_in().prose(1, 50_000);
+    let other = || Weights::from_corpus(&corpus).unwrap();
+    for fixture in ["5-pilot-crashed", "5-pilot-stopped", "9-pilot-crashed"] {
+        let (_root, folders) = unpack(format!("format-{fixture}.tar.xz"));
+        let Err(Error::OtherModel(old)) = read_with(&folders[0], other(), None) else {
+            panic!("{fixture} was taken over by another model");
+        };
+        let without_replies = read_with(&folders[0], other(), Some(old)).unwrap().unwrap().state;
+        let has = |text: &[u8]| without_replies.windows(text.len()).any(|it| it == text);
+        assert!(has(b"Be brief") && !has(b"What is stored?"));
+    }
+}
+
+#[test]
+fn a_format_that_no_release_wrote_is_refused_and_a_later_one_is_left_to_the_replica() {
+    let (_root, folders) = unpack("format-9-pilot-stopped.tar.xz");
+    for format in [6, 7, 8, 10, 11] {
+        let database = Database::open(folders[0].join("log")).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let header = TableDefinition::<(), (u32, &[u8])>::new("header");
+        transaction.open_table(header).unwrap().insert((), (format, &[][..])).unwrap();
+        transaction.commit().unwrap();
+        drop(database);
+        match read(&folders[0]) {
+            Ok(found) => assert!(found.is_none() && format > 9),
+            Err(error) => assert!(error.to_string().contains(&format!("disk format {format}"))),
+        }
+    }
+}
+
+#[test]
+fn a_folder_whose_snapshot_is_damaged_is_refused() {
+    let (_root, folders) = unpack("format-5-pilot-crashed.tar.xz");
+    let snapshot = folders[0].join(snapshot_in(&folders[0]));
+    let mut bytes = fs::read(&snapshot).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(snapshot, bytes).unwrap();
+    assert!(matches!(read(&folders[0]), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn a_log_that_the_old_release_had_set_aside_is_read_with_its_snapshot_under_either_name() {
+    let (_root, folders) = unpack("format-9-three-crashed.tar.xz");
+    let (folder, whole) = (&folders[2], read(&folders[2]).unwrap().unwrap());
+    for name in ["log".into(), snapshot_in(folder)] {
+        fs::rename(folder.join(&name), folder.join(format!("aside-{name}"))).unwrap();
+        assert!(read(folder).unwrap().unwrap().state == whole.state);
+    }
+}
