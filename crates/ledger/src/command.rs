@@ -56,30 +56,6 @@ pub(crate) enum Command {
     ChangePage(PageChange),
 }
 
-impl Command {
-    /// See [`replication::Machine::is_from_client`].
-    pub(crate) fn is_from_client(&self) -> bool {
-        match self {
-            Self::Submit(_)
-            | Self::Act(..)
-            | Self::ChangeKeys(..)
-            | Self::ChangeKeysAsServer(..)
-            | Self::ChangeModel(..)
-            | Self::ChangePage(_) => true,
-            Self::Join(_)
-            | Self::Heartbeat(_)
-            | Self::Decide(_)
-            | Self::ChangeAnchor(..)
-            | Self::Import(..)
-            | Self::ClaimTerminals(..)
-            | Self::Invite(..)
-            | Self::NoteRemoval(..)
-            | Self::ForgetSurvivors(_)
-            | Self::CheckModel(_) => false,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     Recorded,

@@ -3,6 +3,8 @@
 //! Every anchor holds a replica of the ledger, so a gateway may open or follow any stream through
 //! any anchor. Each message can be repeated without harm.
 
+mod limit;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::num::NonZeroU32;
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
+pub use self::limit::Limit;
 use crate::changes::ChangeCount;
 use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
@@ -380,8 +383,10 @@ pub enum Refusal {
     #[error("this stream has been erased")]
     Erased,
     /// There is no room, for anyone or for this caller.
-    #[error("the service is full")]
+    #[error("the service is full: {limit}")]
     Full {
+        /// What there is no more of.
+        limit: Limit,
         /// When there is likely to be room.
         retry_after: Duration,
     },

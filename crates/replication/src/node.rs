@@ -1,6 +1,7 @@
 //! What the parts of one replica share.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -9,38 +10,30 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, Membership, TokioInstant};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::ancestry::LogSummary;
 use crate::applier::{Applier, Raft};
 use crate::error::FatalError;
 use crate::membership::floor::Floor;
+use crate::membership::hearing::Hearing;
 use crate::membership::policy::Member;
-use crate::membership::silence::Hearing;
 use crate::metrics::Metrics;
 use crate::preview::Stored;
 use crate::rpc::callers::Callers;
 use crate::rpc::connections::Connections;
-use crate::rpc::messages::{Bootstrap, Digest, Report};
+use crate::rpc::messages::{Order, Report};
 use crate::storage::Log;
-use crate::{Disk, Listing, Settings, Status, raft};
+use crate::storage::pledges::Pledges;
+use crate::{Disk, Extensions, Listing, Settings, Status, lock, raft};
 
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The latest state that a replica has digested. See `divergence`.
-#[derive(Clone, Copy)]
-pub(crate) struct Checkpoint {
-    pub(crate) index: u64,
-    pub(crate) digest: Digest,
-    pub(crate) took: Duration,
-}
-
 pub(crate) struct Node {
     pub(crate) settings: Arc<Settings>,
-    pub(crate) machine_version: u32,
-    /// See [`Machine::is_from_client`](crate::Machine::is_from_client).
-    pub(crate) is_from_client: fn(&[u8]) -> bool,
+    pub(crate) machine_versions: RangeInclusive<u32>,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
     /// What the disk held at the start, until it has been previewed or the replica has rejoined.
@@ -48,9 +41,15 @@ pub(crate) struct Node {
     pub(crate) connections: Connections,
     pub(crate) callers: Callers,
     pub(crate) hearing: Hearing,
-    pub(crate) bootstrap: watch::Sender<Option<Bootstrap>>,
-    /// See [`Report::is_enlisted`].
-    pub(crate) is_enlisted: AtomicBool,
+    /// The way to `founding::orders`.
+    pub(crate) orders: mpsc::Sender<(Order, oneshot::Sender<()>)>,
+    pub(crate) pledges: Pledges,
+    /// See [`Report::is_founding`].
+    pub(crate) is_founding: AtomicBool,
+    /// See [`Report::awaits_choice`].
+    pub(crate) awaits_choice: AtomicBool,
+    /// See [`Replica::set_vetoed`](crate::Replica::set_vetoed).
+    pub(crate) is_vetoed: AtomicBool,
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
@@ -61,21 +60,18 @@ pub(crate) struct Node {
     pub(crate) confirmed: Mutex<Option<TokioInstant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
-    /// Whether this replica's state has agreed with a majority's since it was read from the disk.
-    pub(crate) has_agreed: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
     pub(crate) is_stopping: AtomicBool,
     /// Whether the others have admitted this replica since it started, or it has asked to be added.
     pub(crate) was_member: AtomicBool,
-    /// Whether the disk has a log that was set aside.
-    pub(crate) has_aside: AtomicBool,
+    /// The log that was set aside in this run, until its files have been deleted.
+    pub(crate) former: Mutex<Option<LogSummary>>,
     pub(crate) awaited: watch::Sender<Option<Awaited>>,
     /// The replicas that have lately called this one, and whose logs are rivals of its own.
     pub(crate) rivals: watch::Sender<Vec<AnchorId>>,
     /// The voters that have another model, while this replica has no leader.
     pub(crate) other_models: Mutex<Vec<AnchorId>>,
     pub(crate) crashed: watch::Sender<BTreeSet<AnchorId>>,
-    pub(crate) checkpoint: watch::Sender<Option<Checkpoint>>,
     /// The membership as of the last entry in the log. Until Raft runs, as the others report it.
     pub(crate) members: watch::Sender<Membership<AnchorId, Member>>,
     /// The same membership, in the form that other crates use.
@@ -91,43 +87,29 @@ pub(crate) struct Node {
 
 impl Node {
     pub(crate) fn report(&self) -> Report {
-        let serving = self.status.borrow().serving;
+        let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         Report {
             id: self.settings.id,
             anchors: self.settings.anchors.clone(),
             cluster: self.settings.cluster,
-            last_membership: self.settings.last_membership,
+            last_membership: self.settings.last_membership.clone(),
             serving,
-            has_aside: self.has_aside.load(Ordering::Relaxed),
-            is_enlisted: self.is_enlisted.load(Ordering::Relaxed),
+            is_founding: self.is_founding.load(Ordering::Relaxed),
+            pledges: self.pledges.given(),
+            awaits_choice: self.awaits_choice.load(Ordering::Relaxed),
+            chosen: self.log.chosen(),
             boot_id: self.settings.seed,
             model: self.settings.model,
             serves_model: serving && self.applier.has_own_model(),
             summary: self.log.summary(),
+            former: lock(&self.former).clone(),
+            extensions: Extensions::default(),
         }
-    }
-
-    /// This replica's digest at a checkpoint, once it has got there. `None` if it has already moved
-    /// on to a later one.
-    pub(crate) async fn digest_at(&self, index: u64) -> Option<Digest> {
-        let mut latest = self.checkpoint.subscribe();
-        let reached = latest.wait_for(|latest| latest.is_some_and(|it| it.index >= index));
-        let latest = (*reached.await.ok()?)?;
-        (latest.index == index).then_some(latest.digest)
     }
 
     /// Returns once the log would not count as lost after a restart.
     pub(crate) async fn until_whole(&self) {
         _ = self.is_cut_back.subscribe().wait_for(|is_cut_back| !is_cut_back).await;
-    }
-
-    pub(crate) fn is_disputed(&self) -> bool {
-        !self.log.dissenters().is_empty()
-    }
-
-    /// Whether this replica's state has been compared since it started, and is not in dispute.
-    pub(crate) fn is_in_agreement(&self) -> bool {
-        self.has_agreed.load(Ordering::Relaxed) && !self.is_disputed()
     }
 
     pub(crate) fn set_awaited(&self, awaited: Option<Awaited>) {

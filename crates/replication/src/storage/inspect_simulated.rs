@@ -4,9 +4,10 @@ use openraft::EntryPayload;
 use protocol::AnchorId;
 
 use super::memory_disk::{DiskCopy, MemoryDisk};
-use super::{Unread, read};
+use super::unread::Unread;
+use super::{read, take_back_if_unfinished};
 use crate::machine::ErasedMachine;
-use crate::{Error, Machine};
+use crate::{Error, Machine, versions};
 
 /// What a log says of its cluster.
 #[derive(Clone, Debug)]
@@ -25,6 +26,7 @@ impl DiskCopy {
     pub fn replay(&self, machine: &mut impl Machine) -> Result<Option<Replayed>, Error> {
         let disk = MemoryDisk::new();
         disk.roll_back(self);
+        take_back_if_unfinished(&disk)?;
         let found = read(&disk).map_err(|unread| match unread {
             Unread::Corrupt(reason) => Error::Disk(reason),
             Unread::Failed(error) => error,
@@ -33,8 +35,8 @@ impl DiskCopy {
         // Make all further writes fail, which saves the time that the database would take to close
         // cleanly.
         disk.fail_after(0);
-        if let Some(data) = &data {
-            ErasedMachine::restore(machine, data)?;
+        if let Some((data, file)) = data.zip(contents.header.snapshot.as_ref()) {
+            ErasedMachine::restore(machine, &data, versions::of_snapshot(&file.meta))?;
         }
         let mut memberships = Vec::new();
         memberships
@@ -42,7 +44,10 @@ impl DiskCopy {
         for entry in &contents.entries {
             match &entry.payload {
                 EntryPayload::Normal(command) => _ = ErasedMachine::apply(machine, &command.bytes)?,
-                EntryPayload::Membership(members) => memberships.push(members),
+                EntryPayload::Membership(members) => {
+                    Machine::set_version(machine, versions::in_force(members));
+                    memberships.push(members);
+                }
                 EntryPayload::Blank => {}
             }
         }
@@ -50,7 +55,7 @@ impl DiskCopy {
         let in_snapshot = contents.header.snapshot.as_ref().and_then(|it| it.meta.last_log_id);
         let last = contents.entries.iter().map(|entry| entry.log_id).max().max(in_snapshot);
         let last = last.map(|id| (id.leader_id.term, id.index));
-        let lineage = contents.header.lineage.as_ref().filter(|_| !memberships.is_empty());
-        Ok(lineage.map(|lineage| Replayed { cluster: lineage.cluster.0, last, voters }))
+        let ancestry = contents.header.ancestry.as_ref().filter(|_| !memberships.is_empty());
+        Ok(ancestry.map(|ancestry| Replayed { cluster: ancestry.id.cluster.0, last, voters }))
     }
 }

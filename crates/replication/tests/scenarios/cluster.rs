@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use draftmesh_replication::{Error, MemoryDisk, Replica, Settings, Status};
 use link::{Identity, Links, Simulated};
@@ -77,23 +77,6 @@ pub(crate) struct Cluster {
     hidden: Vec<usize>,
 }
 
-/// The most anchors that a simulated cluster may have.
-const MAX_ANCHORS: usize = 8;
-
-thread_local! {
-    /// How far behind each anchor's clock is.
-    static CLOCK_LAGS: RefCell<[Duration; MAX_ANCHORS]> = RefCell::default();
-}
-
-const CLOCKS: [fn() -> SystemTime; MAX_ANCHORS] = [
-    clock::<0>, clock::<1>, clock::<2>, clock::<3>, clock::<4>, clock::<5>, clock::<6>, clock::<7>,
-];
-
-fn clock<const ANCHOR: usize>() -> SystemTime {
-    let lag = CLOCK_LAGS.with_borrow(|lags| lags[ANCHOR]);
-    link::earliest_date() + Duration::from_hours(24) + now() - lag
-}
-
 fn name(anchor: usize) -> String {
     format!("anchor-{anchor}")
 }
@@ -114,7 +97,6 @@ impl Cluster {
     pub(crate) fn new(size: usize, seed: u64) -> Self {
         let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or("off".into());
         _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-        CLOCK_LAGS.take();
         let mut sim = turmoil::Builder::new()
             .rng_seed(seed)
             .max_message_latency(ms(2))
@@ -128,7 +110,8 @@ impl Cluster {
             let mut settings = Settings::new(id(anchor), anchors.clone(), Fingerprint([0; 16]));
             settings.seed = (seed << 32) + ((anchor as u64) << 16);
             settings.compact_every = COMPACT_EVERY;
-            let (disk, notes) = (MemoryDisk::new(), Notes::default());
+            let (disk, notes) =
+                (MemoryDisk::new(), Notes { misapplies: Some(anchor), ..Notes::default() });
             disk.set_delay(ms(2));
             let sockets = Sockets::default();
             let host = Host {
@@ -231,11 +214,6 @@ impl Cluster {
         self.world.borrow_mut().bulk_bytes = bytes;
     }
 
-    /// Sets an anchor's clock to `lag` before the true time.
-    pub(crate) fn set_clock_behind(&self, anchor: usize, lag: Duration) {
-        CLOCK_LAGS.with_borrow_mut(|lags| lags[anchor] = lag);
-    }
-
     pub(crate) fn set_idle(&self, idle: bool) {
         self.world.borrow_mut().idle = idle;
     }
@@ -292,9 +270,15 @@ impl Cluster {
         notes.state.lock().unwrap().kept.push(LASTING_DAMAGE.into());
     }
 
+    /// Commits a command that one anchor applies wrongly, even after a restart.
+    pub(crate) fn misapply(&mut self, anchor: usize) {
+        self.tell(anchor, Action::Propose(Command::Misapply(anchor)));
+        self.until(|cluster| !cluster.state(anchor).kept.is_empty());
+    }
+
     /// Takes effect at the anchor's next start.
-    pub(crate) fn install_faulty_release(&self, anchor: usize) {
-        self.world.borrow_mut().hosts[anchor].notes.is_faulty = true;
+    pub(crate) fn mend_release(&self, anchor: usize) {
+        self.world.borrow_mut().hosts[anchor].notes.misapplies = None;
     }
 
     /// Changes the command that ends in `text`, in one replica's log in memory.
@@ -370,6 +354,16 @@ impl Cluster {
         &mut self,
         command: impl AsyncFnOnce(&Links, &[Address]) -> T + 'static,
     ) -> T {
+        let outcome = self.begin_to_operate(command);
+        self.until(|_| outcome.borrow().is_some());
+        outcome.take().unwrap()
+    }
+
+    /// Starts such a command, and returns the place where it will leave its outcome.
+    pub(crate) fn begin_to_operate<T: 'static>(
+        &mut self,
+        command: impl AsyncFnOnce(&Links, &[Address]) -> T + 'static,
+    ) -> Rc<RefCell<Option<T>>> {
         let addresses = Vec::from_iter(self.anchors().map(|anchor| format!("{}:1", name(anchor))));
         let outcome = Rc::new(RefCell::new(None));
         let slot = outcome.clone();
@@ -382,8 +376,7 @@ impl Cluster {
         for &anchor in &self.hidden {
             self.sim.partition(operator.clone(), name(anchor));
         }
-        self.until(|_| outcome.borrow().is_some());
-        outcome.take().unwrap()
+        outcome
     }
 
     pub(crate) fn hide_from_operators(&mut self, anchors: &[usize]) {
@@ -464,12 +457,10 @@ async fn run_anchor(anchor: usize, world: Rc<RefCell<World>>) -> turmoil::Result
         let World { hosts, agreed, acknowledged, .. } = &mut *world.borrow_mut();
         let host = &mut hosts[anchor];
         host.settings.seed += 1;
-        host.settings.started = CLOCKS[anchor]();
-        host.settings.system_clock = Some(CLOCKS[anchor]);
         // The operator repeats the founding until the cluster has worked.
         host.settings.found = acknowledged.is_empty() && host.settings.join.is_empty();
-        let is_faulty = host.notes.is_faulty;
-        host.notes = Notes { agreed: agreed.clone(), is_faulty, ..Notes::default() };
+        let misapplies = host.notes.misapplies;
+        host.notes = Notes { agreed: agreed.clone(), misapplies, ..Notes::default() };
         host.sockets = Sockets::default();
         (host.settings.clone(), host.notes.clone(), host.disk.clone(), host.sockets.clone())
     };

@@ -48,7 +48,7 @@ pub(crate) struct ResponseParams {
     include: Vec<String>,
     #[schema(value_type = Option<u8>, maximum = 20)]
     top_logprobs: Option<Whole<u8>>,
-    /// Run to the end even if the client hangs up.
+    /// Answer at once, and leave the response to be fetched.
     #[serde(default)]
     background: bool,
     /// If false, the response cannot be fetched, and only a repeat of this request can read it.
