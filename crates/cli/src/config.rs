@@ -31,6 +31,9 @@ const OPERATORS_COMMANDS: [(&str, &str); 7] = [
     ("status", "status"),
 ];
 
+/// The settings that an earlier release had, each with its table and the reason why it has gone.
+const REMOVED: [(&str, &str, &str); 1] = [("anchor", "grace", "every reply now runs to its end")];
+
 /// The flag that names the file.
 pub(crate) fn flag() -> Arg {
     Arg::new("config")
@@ -171,6 +174,10 @@ impl File {
                 && let Some((name, value)) =
                     settings.iter().find(|(name, _)| !known.contains(&&***name))
             {
+                if let Some((.., reason)) = REMOVED.iter().find(|it| (it.0, it.1) == (role, name)) {
+                    let setting = file.origin(role, name, value);
+                    bail!("{setting} has been removed, since {reason}; delete that line");
+                }
                 let hint = hint(name, known.into_iter(), &format!("{role} "));
                 bail!("{} is not a setting; {hint}", file.origin(role, name, value));
             }

@@ -100,6 +100,9 @@ impl Heartbeater {
         if self.local.export(None).revision() == 0 {
             self.replica.propose(Command::Import(self.settings.export.clone())).await?;
         }
+        if let Some(old_keys) = self.settings.old_keys.clone() {
+            self.replica.propose(Command::Import(old_keys)).await?;
+        }
         let outcome = self.replica.propose(Command::Join(self.introduction())).await?;
         if outcome != Outcome::TableWanted {
             return Ok(outcome);

@@ -1,12 +1,14 @@
 //! How an anchor's ledger is set up.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
 use protocol::{Address, AnchorId, ClusterId};
+use replication::OldFormats;
 
 use crate::{Policy, TokenTable};
 
@@ -31,6 +33,10 @@ pub struct Settings {
     /// What the secrets folder held at the start. An anchor that founds a ledger by itself imports it.
     /// One whose ledger lacks some of it has an old copy of that ledger, and waits for a recovery.
     pub export: Export,
+    /// The keys that an earlier release left in the secrets folder, which this anchor commits before it joins.
+    pub old_keys: Option<Export>,
+    /// See [`replication::Settings::old_formats`].
+    pub old_formats: Option<Arc<dyn OldFormats>>,
     /// See [`replication::Settings::trust_disk`].
     pub trust_disk: bool,
     /// The operator can change the model while the cluster runs. Replicas with different models
@@ -92,6 +98,8 @@ impl Settings {
             last_membership: None,
             found: false,
             export: Export::default(),
+            old_keys: None,
+            old_formats: None,
             trust_disk: false,
             changeable_model: false,
             tried_models: Vec::new(),
@@ -126,6 +134,7 @@ impl Settings {
             last_membership: self.last_membership.clone(),
             found: self.found,
             trust_disk: self.trust_disk,
+            old_formats: self.old_formats.clone(),
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

@@ -149,8 +149,9 @@ impl fmt::Display for Awaited {
                 "waiting for the ledger to be converted to this release's format".into()
             }
             Self::Upgrade(missing) => format!(
-                "waiting for {} to run this release too, and then the ledger is converted to its \
-                 format; upgrade it, or if it is lost run `draftmesh anchors recover`",
+                "this upgrade cannot be rolled, so nothing has been changed yet; waiting for {} to \
+                 run this release too. Restart every server with it, or go back to the old release \
+                 here. If a server is lost, run `draftmesh anchors recover`",
                 names(missing)
             ),
             Self::Keys => "this server's secrets folder has changes of the keys or the page that \

@@ -55,12 +55,12 @@ pub use rpc::messages::Removal;
 pub use settings::Settings;
 pub use status::Status;
 pub use storage::disk::{Disk, Folder, IoMode};
-pub use storage::has_no_ledger;
 pub use storage::inheritance::{EntryId, Inheritance, OldFormats};
 #[cfg(feature = "simulation")]
 pub use storage::inspect_simulated::Replayed;
 #[cfg(feature = "simulation")]
 pub use storage::memory_disk::{DiskCopy, MemoryDisk};
+pub use storage::{has_no_ledger, take_back_if_unfinished};
 pub use uptime::within_uptime;
 
 /// The format of the files that a replica writes.

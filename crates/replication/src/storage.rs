@@ -107,8 +107,9 @@ pub fn has_no_ledger(disk: &dyn Disk) -> Result<bool, Error> {
 
 type Found = (LogFile, Contents, Option<Vec<u8>>);
 
-/// Takes back the files that were set aside, unless the log that was to replace them is whole.
-fn take_back_if_unfinished(disk: &dyn Disk) -> Result<(), Error> {
+/// Takes back the files that were set aside, unless the log that was to replace them is whole. A
+/// replica does this as it starts, so only someone who reads its disk before then need do so.
+pub fn take_back_if_unfinished(disk: &dyn Disk) -> Result<(), Error> {
     if former::exists(disk)? {
         match read(disk) {
             Ok(Some((_, log, _))) if log.is_whole() => return Ok(()),

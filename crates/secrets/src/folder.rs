@@ -252,7 +252,7 @@ impl Folder {
 
     /// Reads a file that must not be a gateway's. A gateway can make a file that is missing, and so
     /// pin a server of its choice, or give the anchor's key a second name for `invite` to send.
-    fn read_own(&self, name: &str) -> Result<String, Error> {
+    pub fn read_own(&self, name: &str) -> Result<String, Error> {
         let path = self.0.join(name);
         match durable::is_made_by_group(&path).map_err(|reason| Error::Read(path, reason))? {
             true => Err(self.damaged(name, "it does not belong to the folder's owner")),

@@ -219,7 +219,10 @@ async fn run(flags: Flags) -> Result<()> {
     if let Some(hardware) = flags.choice.hardware() {
         tracing::info!("loading the model, which will run on {hardware}");
     }
-    let (settings, target, cost) = flags.load()?;
+    let (mut settings, mut target, cost) = flags.load()?;
+    let disk = Arc::new(Folder::new(&flags.data));
+    crate::upgrade::inherit(&*disk, &mut *target, &mut settings)?;
+    tokio::spawn(crate::upgrade::remove_old_keys(flags.secrets.clone()));
     // Only a revocation needs this key, so the anchor serves without it.
     if let Err(error) = secrets::load_server_key(&flags.data, &settings.identity) {
         tracing::warn!(%error, "this server has no key, so `rotate --revoke-old` cannot reach it");
@@ -229,7 +232,6 @@ async fn run(flags: Flags) -> Result<()> {
 
     let mut registry = Registry::default();
     let models = flags.models(target, cost, &settings);
-    let disk = Arc::new(Folder::new(flags.data));
     let anchor = Anchor::start(settings, models, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
     Ok(anchor.run(stop).await?)
@@ -285,11 +287,13 @@ impl Flags {
     /// may lose its secrets folder along with its disk, and must then come back with the same id.
     fn name_new_pilot(&self) -> Result<()> {
         let secrets = secrets::Folder::at(&self.secrets);
+        let disk = Folder::new(&self.data);
         let is_pilot =
             self.no_standby && self.model_folder.is_some() && secrets.anchors().len() <= 1;
         if is_pilot
             && secrets.cluster()?.is_none()
-            && replication::has_no_ledger(&Folder::new(&self.data))?
+            && !::upgrade::has_old_ledger(&disk)?
+            && replication::has_no_ledger(&disk)?
         {
             secrets.set_cluster(ClusterId(rand::random()))?;
         }
@@ -415,7 +419,9 @@ impl Flags {
             join.extend(recorded.into_iter().filter(|address| address != own));
         }
         // A lone anchor may be about to found its ledger from the folder.
-        let export = if self.no_standby { secrets.close() } else { secrets.export() };
+        let old_keys = crate::upgrade::old_keys(&self.secrets).context("cannot use --secrets")?;
+        let may_found = self.no_standby && old_keys.is_none();
+        let export = if may_found { secrets.close() } else { secrets.export() };
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
@@ -423,6 +429,7 @@ impl Flags {
             join,
             cluster,
             export: export.context("cannot use --secrets")?,
+            old_keys,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),
             tried_models: tried.context("cannot use --model")?.unwrap_or_default(),

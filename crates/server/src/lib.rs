@@ -14,6 +14,7 @@ mod secrets;
 mod self_draft;
 mod setup;
 mod status;
+mod upgrade;
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;

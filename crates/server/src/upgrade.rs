@@ -4,12 +4,32 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anchor::Settings;
 use anyhow::{Context, Result};
+use model::Model;
+use replication::Disk;
 use secrets::{Export, Folder};
 use tokio::time::sleep;
-use upgrade::KEY_FILES;
+use upgrade::{KEY_FILES, LoadedModel};
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
+
+/// Has the anchor start from the ledger that an earlier release left on `disk`, if there is one.
+pub(crate) fn inherit(
+    disk: &dyn Disk,
+    model: &mut dyn Model,
+    settings: &mut Settings,
+) -> Result<()> {
+    replication::take_back_if_unfinished(disk).map_err(anchor::Error::Ledger)?;
+    let (name, cancel_replies_of) =
+        (settings.model_name.clone(), settings.ledger.cancel_replies_of);
+    settings.ledger.old_formats =
+        upgrade::read_data(disk, LoadedModel { model, name, cancel_replies_of })?;
+    if settings.ledger.old_formats.is_some() {
+        tracing::info!("--data holds an earlier release's ledger, which will be upgraded");
+    }
+    Ok(())
+}
 
 /// The keys that an earlier release left in the secrets folder at `path`, unless a ledger has them by now.
 pub(crate) fn old_keys(path: &Path) -> Result<Option<Export>> {

@@ -25,7 +25,7 @@ pub const KEY_FILES: [&str; 2] = ["grants.json", "gateway-grants.json"];
 /// Why an earlier release's files cannot be taken over. They are left as they are.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// A build between two releases wrote the data folder.
+    /// A later release wrote the data folder, or a build between two releases.
     #[error(
         "the ledger has {0}, from a build that this release cannot upgrade. Nothing has been changed. \
          Go back to that build, or see \"Other builds\" in docs/upgrading.md"
@@ -68,16 +68,28 @@ pub fn read_data(
     Ok(Some(Arc::new(Handover(Mutex::new(Some(inheritance))))))
 }
 
-fn inherit(disk: &dyn Disk, model: LoadedModel<'_>) -> Result<Option<Inheritance>, Error> {
-    let names = disk.list()?;
+/// Whether a data folder has the ledger of an earlier release.
+pub fn has_old_ledger(disk: &dyn Disk) -> Result<bool, Error> {
+    Ok(matches!(find(disk)?, Found::Ledger(_)))
+}
+
+fn find(disk: &dyn Disk) -> Result<Found, Error> {
     let read = |name: &str| {
         let file = disk.open(name)?;
-        let mut bytes = vec![0; file.len()? as usize];
-        file.read(0, &mut bytes)?;
+        let mut bytes = vec![0; file.len().map_err(io::Error::from)? as usize];
+        file.read(0, &mut bytes).map_err(io::Error::from)?;
         Ok(bytes)
     };
-    let files = Vec::from_iter(names.iter().filter(|name| folder::is_old_file(name)).cloned());
-    let mut old = match folder::read(&folder::Folder { names: &names, read: &read })? {
+    match folder::read(&folder::Folder { names: &disk.list()?, read: &read }) {
+        Err(Unread::Format(replication::DISK_FORMAT)) => Ok(Found::NothingOld),
+        found => Ok(found?),
+    }
+}
+
+fn inherit(disk: &dyn Disk, model: LoadedModel<'_>) -> Result<Option<Inheritance>, Error> {
+    let mut files = disk.list()?;
+    files.retain(|name| folder::is_old_file(name));
+    let mut old = match find(disk)? {
         Found::Ledger(ledger) => *ledger,
         Found::NothingOld => return Ok(None),
         Found::EmptyLog => {
@@ -113,7 +125,8 @@ fn inherit(disk: &dyn Disk, model: LoadedModel<'_>) -> Result<Option<Inheritance
 fn member(old: folder::Member) -> Member {
     let folder::Member { address, founder, consulted, ever_consulted, leaving, removals } = old;
     let removals = removals.into_iter().map(|(id, index)| (AnchorId(id), index)).collect();
-    Member { address, founder, consulted, ever_consulted, leaving, removals, ..Member::default() }
+    let (version, extensions) = (ledger::VERSION, Default::default());
+    Member { address, founder, consulted, ever_consulted, leaving, removals, version, extensions }
 }
 
 /// Gives an inheritance to the replica and keeps no copy, which would hold text after its erasure.

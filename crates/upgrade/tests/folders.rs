@@ -9,7 +9,7 @@ use std::sync::Arc;
 use draftmesh_upgrade::{Error, LoadedModel, read_data};
 use model::Fingerprint;
 use redb::{Database, TableDefinition};
-use replication::{Folder, Inheritance};
+use replication::{DISK_FORMAT, Folder, Inheritance};
 use stand_in::{Target, Weights};
 use tempfile::TempDir;
 
@@ -93,9 +93,9 @@ fn another_model_is_refused_whether_or_not_the_ledger_names_its_own() {
 }
 
 #[test]
-fn a_format_that_no_release_wrote_is_refused_and_a_later_one_is_left_to_the_replica() {
+fn the_present_format_is_left_to_the_replica_and_any_unknown_one_is_refused() {
     let (_root, folders) = unpack("format-9-pilot-stopped.tar.xz");
-    for format in [6, 7, 8, 10, 11] {
+    for format in [4, 6, 7, 8, DISK_FORMAT, DISK_FORMAT + 1] {
         let database = Database::open(folders[0].join("log")).unwrap();
         let transaction = database.begin_write().unwrap();
         let header = TableDefinition::<(), (u32, &[u8])>::new("header");
@@ -103,8 +103,11 @@ fn a_format_that_no_release_wrote_is_refused_and_a_later_one_is_left_to_the_repl
         transaction.commit().unwrap();
         drop(database);
         match read(&folders[0]) {
-            Ok(found) => assert!(found.is_none() && format > 9),
-            Err(error) => assert!(error.to_string().contains(&format!("disk format {format}"))),
+            Ok(found) => assert!(found.is_none() && format == DISK_FORMAT),
+            Err(error) => {
+                assert_ne!(format, DISK_FORMAT);
+                assert!(error.to_string().contains(&format!("disk format {format}")));
+            }
         }
     }
 }

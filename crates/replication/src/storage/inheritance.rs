@@ -40,6 +40,8 @@ pub struct Inheritance {
     pub last: EntryId,
     /// The highest term that its replica has heard of.
     pub term: u64,
+    /// It is known to lack entries that its replica may have acknowledged, so it counts as a lost disk.
+    pub is_cut_back: bool,
     /// The machine's encoded snapshot, after all its entries.
     pub state: Vec<u8>,
     /// All its files. They are deleted once the new ledger has committed.
@@ -82,6 +84,7 @@ impl Inheritance {
             ancestry: Some(Ancestry { id: self.ledger, start, ancestors: Vec::new() }),
             ballot: Some(Ballot { term: self.term.max(self.last.term), ..start.leader_id }),
             snapshot: Some(SnapshotFile::of(meta, &self.state)),
+            is_cut_back: self.is_cut_back,
             ..Header::default()
         };
         Ok((header, Inherited { state: self.state.into(), files: self.files }))

@@ -42,6 +42,7 @@ impl OldFormats for Counts {
         let (count, entry) =
             (bytes[MAGIC.len()], |index| EntryId { term: 3, leader: id(0), index });
         Ok(Some(Inheritance {
+            is_cut_back: false,
             ledger: LedgerId::default(),
             members: (0..self.anchors).map(|anchor| (id(anchor), member(anchor))).collect(),
             voters: (0..self.anchors.min(3)).map(id).collect(),

@@ -18,7 +18,7 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
 
 /// The secrets folder at `path`, for whatever needs its keys.
 pub(crate) fn open(path: &Path) -> Result<Folder> {
-    Ok(Folder::at(path))
+    Ok(Folder::at(path).inheriting(crate::upgrade::old_keys(path)?))
 }
 
 /// Where a change was made.

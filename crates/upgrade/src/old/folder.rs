@@ -55,7 +55,7 @@ pub(crate) struct Ledger {
 
 /// What [`read`] found.
 pub(crate) enum Found {
-    /// There is no log, or one that the present program must judge.
+    /// There is no log, or one that is too damaged to show its format.
     NothingOld,
     /// The old program ran here, and never had a ledger.
     EmptyLog,
@@ -177,9 +177,8 @@ pub(crate) fn read(folder: &Folder<'_>) -> Result<Found, Unread> {
         folder.names.iter().any(|it| it == name).then(|| LogFile::read((folder.read)(name)?))
     };
     let own = match open(LOG) {
-        // The present program knows best what to do about a log of its own that is damaged.
+        // It may be of the present format, and a replica keeps any damaged log until it has another.
         Some(Err(Unread::Damaged(_))) => return Ok(Found::NothingOld),
-        Some(Ok(log)) if log.format > NEWEST_OLD_FORMAT => return Ok(Found::NothingOld),
         log => log.transpose()?,
     };
     let aside = open(&format!("{ASIDE}{LOG}"));
