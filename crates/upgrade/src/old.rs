@@ -32,6 +32,7 @@ pub(crate) type StreamId = u128;
 pub(crate) type Token = u32;
 
 /// A value that is decoded only to get past it.
+#[derive(Clone)]
 pub(crate) struct Skip<T>(PhantomData<T>);
 
 impl<T> Default for Skip<T> {

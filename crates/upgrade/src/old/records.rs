@@ -2,7 +2,6 @@
 //! format 9's layout.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -27,7 +26,7 @@ pub(crate) struct Request {
     pub(crate) account: AccountId,
     pub(crate) gateway: GatewayId,
     pub(crate) reader: Option<ReaderId>,
-    pub(crate) at_once: Option<NonZeroU32>,
+    pub(crate) _at_once: Skip<Option<u32>>,
     pub(crate) choices: u8,
     pub(crate) body: [u8; 16],
     pub(crate) chat: ChatId,
@@ -35,7 +34,7 @@ pub(crate) struct Request {
     pub(crate) cache_scope: (u128, u32),
     pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
-    pub(crate) background: bool,
+    pub(crate) _background: Skip<bool>,
     pub(crate) label: Vec<u8>,
     pub(crate) generation: Generation,
     pub(crate) created: u64,

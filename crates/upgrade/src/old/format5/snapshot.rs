@@ -1,7 +1,6 @@
 //! Format 5's stored types where they differ from format 9's, and how each becomes the other.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -50,13 +49,13 @@ struct Expiring<K, V> {
 pub(crate) struct Request {
     stream: StreamId,
     account: AccountId,
-    at_once: Option<NonZeroU32>,
+    _at_once: Skip<Option<u32>>,
     body: [u8; 16],
     chat: ChatId,
     cache_scope: (u128, u32),
     privacy: Privacy,
     resuming: bool,
-    background: bool,
+    _background: Skip<bool>,
     label: Vec<u8>,
     generation: Generation,
     created: u64,
@@ -151,7 +150,7 @@ impl From<Request> for records::Request {
             account: old.account,
             gateway: 0,
             reader: None,
-            at_once: old.at_once,
+            _at_once: Skip::default(),
             // Only the label told how many there were.
             choices: 1,
             body: old.body,
@@ -159,7 +158,7 @@ impl From<Request> for records::Request {
             cache_scope: old.cache_scope,
             privacy: old.privacy,
             resuming: old.resuming,
-            background: old.background,
+            _background: Skip::default(),
             label: old.label,
             generation: old.generation,
             created: old.created,
