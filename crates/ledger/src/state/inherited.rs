@@ -175,7 +175,7 @@ impl Parts {
                 let to = Destination { placement, prefill_tokens: 0, cached_at: None, trial: None };
                 let mut running = Running::new(request, vocabulary, to, revision, &self.clocks);
                 running.extend(Excerpt { tokens, logprobs, origins });
-                running.orphan(self.clocks.now());
+                running.orphan(&self.clocks);
                 self.streams.start(running);
             }
         }
