@@ -6,6 +6,8 @@
 mod convert;
 mod model_check;
 mod old;
+#[cfg(test)]
+mod tests;
 
 use std::sync::{Arc, Mutex};
 use std::{fmt, io};

@@ -192,12 +192,7 @@ impl Server {
 
     /// The status and the body of this gateway's answer.
     pub(crate) async fn http(&self, request: &str, key: &str, body: &str) -> (u16, Value) {
-        let output = self.curl(request, key, body).output().await.unwrap();
-        let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
-        (
-            str::from_utf8(status).unwrap().parse().unwrap(),
-            serde_json::from_slice(body).unwrap_or_default(),
-        )
+        answer_to(self.curl(request, key, body)).await
     }
 
     /// The body of the answer to a request that only sets a test up, and so is repeated after a 503.
@@ -236,6 +231,16 @@ impl Server {
         let peer = format!("peer --join {name}:7401 --join-token {token} --cache {cache} {flags}");
         self.command(&peer).spawn().unwrap()
     }
+}
+
+/// The status and the body that a [`Server::curl`] gets.
+pub(crate) async fn answer_to(mut curl: Command) -> (u16, Value) {
+    let output = curl.output().await.unwrap();
+    let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
+    (
+        str::from_utf8(status).unwrap().parse().unwrap(),
+        serde_json::from_slice(body).unwrap_or_default(),
+    )
 }
 
 pub(crate) fn signal(node: &Child, signal: Signal) {

@@ -1,7 +1,8 @@
 //! Upgrades of servers that earlier releases have left. `scripts/make-upgrade-fixtures` made their folders.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::env;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,9 +15,10 @@ use protocol::{Privacy, StreamId};
 use secrets::{Grant, KeyLimits, Kind, Role};
 use serde_json::Value;
 use tokio::process::Command;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::rig::{Server, until};
+use crate::rig::{Server, answer_to, until};
 
 const DATA: &str = "/var/lib/draftmesh";
 
@@ -24,10 +26,12 @@ const DATA: &str = "/var/lib/draftmesh";
 struct Site {
     servers: Vec<Server>,
     record: Value,
+    /// The files name the servers' addresses, so tests that use one fixture take turns.
+    _addresses: File,
 }
 
 impl Site {
-    /// The files exactly as they were left, apart from the servers' addresses.
+    /// The files exactly as they were left.
     async fn as_left(fixture: &str) -> Self {
         let archive =
             format!("{}/../upgrade/fixtures/{fixture}.tar.xz", env!("CARGO_MANIFEST_DIR"));
@@ -40,24 +44,23 @@ impl Site {
         };
         let record = unpack("told.json", &["-O"], "/".as_ref()).await;
         let record: Value = serde_json::from_slice(&record).unwrap();
-        let names = record["names"].as_array().unwrap();
-        let servers = Vec::from_iter(names.iter().map(|_| Server::bare()));
-        for (index, server) in servers.iter().enumerate() {
+        let mut servers = Vec::new();
+        for (index, name) in record["names"].as_array().unwrap().iter().enumerate() {
+            let server = servers.push_mut(Server::bare());
+            server.name = name.as_str().unwrap().into();
             unpack(&index.to_string(), &["--strip-components=1"], server.root.path()).await;
-            for file in ["draftmesh.toml", "secrets/anchors"] {
-                for (old, new) in names.iter().zip(&servers) {
-                    edit(server, file, |text| text.replace(old.as_str().unwrap(), &new.name));
-                }
-            }
         }
-        Self { servers, record }
+        let lock = File::create(env::temp_dir().join(format!("draftmesh-{fixture}.lock"))).unwrap();
+        let _addresses = spawn_blocking(move || lock.lock().map(|()| lock)).await.unwrap().unwrap();
+        Self { servers, record, _addresses }
     }
 
     /// The same, after the one edit of the settings that the guide asks for.
     async fn of(fixture: &str) -> Self {
         let site = Self::as_left(fixture).await;
         for server in &site.servers {
-            edit(server, "draftmesh.toml", |text| text.replace("grace = \"3s\"\n", ""));
+            let settings = server.read("draftmesh.toml").replace("grace = \"3s\"\n", "");
+            fs::write(server.path("/etc/draftmesh/draftmesh.toml"), settings).unwrap();
         }
         site
     }
@@ -115,34 +118,17 @@ fn files(server: &Server, folder: &str) -> Files {
     paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
 }
 
-fn edit(server: &Server, file: &str, change: impl FnOnce(String) -> String) {
-    fs::write(server.path("/etc/draftmesh").join(file), change(server.read(file))).unwrap();
-}
-
-/// Sends a request over plain HTTP, since the certificates name the servers' former addresses.
 async fn ask(server: &Server, request: &Value) -> (u16, Value) {
-    let (method, path) = request["line"].as_str().unwrap().split_once(' ').unwrap();
-    let mut curl = Command::new("curl");
-    curl.args(["-s", "--noproxy", "*", "-w", "%{http_code}", "-X", method]);
-    curl.args(["-H", &format!("Authorization: Bearer {}", request["key"].as_str().unwrap_or(""))]);
+    let [line, key] = ["line", "key"].map(|field| request[field].as_str().unwrap());
+    let mut curl = server.curl(line, key, &request["body"].to_string());
     for (name, value) in request["headers"].as_object().into_iter().flatten() {
         curl.args(["-H", &format!("{name}: {}", value.as_str().unwrap())]);
     }
-    curl.args([
-        "--data",
-        &request["body"].to_string(),
-        &format!("http://{}:8443{path}", server.name),
-    ]);
-    let output = curl.kill_on_drop(true).output().await.unwrap().stdout;
-    let (body, status) = output.split_at(output.len() - 3);
-    (
-        str::from_utf8(status).unwrap().parse().unwrap(),
-        serde_json::from_slice(body).unwrap_or_default(),
-    )
+    answer_to(curl).await
 }
 
 async fn health(server: &Server) -> Value {
-    ask(server, &serde_json::json!({"line": "GET /health"})).await.1
+    server.http("GET /health", "", "").await.1
 }
 
 /// Whether `answer` has all that `told` has. A later release may add fields.

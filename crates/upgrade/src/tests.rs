@@ -6,12 +6,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use draftmesh_upgrade::{Error, LoadedModel, read_data};
+use ledger::inherited::Progress;
 use model::Fingerprint;
 use redb::{Database, TableDefinition};
 use replication::{DISK_FORMAT, Folder, Inheritance};
 use stand_in::{Target, Weights};
 use tempfile::TempDir;
+
+use crate::old::folder::Found;
+use crate::{Error, LoadedModel, convert, find, read_data};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
 
@@ -129,5 +132,20 @@ fn a_log_that_the_old_release_had_set_aside_is_read_with_its_snapshot_under_eith
     for name in ["log".into(), snapshot_in(folder)] {
         fs::rename(folder.join(&name), folder.join(format!("aside-{name}"))).unwrap();
         assert!(read(folder).unwrap().unwrap().state == whole.state);
+    }
+}
+
+#[test]
+fn replies_that_were_running_or_abandoned_run_on_from_their_tokens() {
+    for fixture in fs::read_dir(FIXTURES).unwrap().map(|it| it.unwrap().path()) {
+        let (_root, folders) = unpack(&fixture);
+        let Ok(Found::Ledger(old)) = find(&Folder::new(folders.last().unwrap())) else { panic!() };
+        let name = fixture.file_name().unwrap().to_str().unwrap();
+        // Only the reply in the background outlasted a gateway that hung.
+        let had_abandoned = name.starts_with("format-9") && name.contains("crashed");
+        assert_eq!(old.state.running.len(), if had_abandoned { 1 } else { 5 }, "{name}");
+        let replies = convert::contents(old.state).replies.into_iter().map(|it| it.value);
+        let running = replies.filter(|it| matches!(it.progress, Progress::Running { .. }));
+        assert_eq!(running.filter(|it| !it.tokens.is_empty()).count(), 5, "{name}");
     }
 }
