@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use link::{Links, Purpose, Tcp};
+use link::{Links, Network, Purpose, Tcp};
 use model::{Chat, Message};
 use protocol::serving::{FromGateway, OpenStream, ToGateway};
 use protocol::{Privacy, StreamId};
 use secrets::{Grant, KeyLimits, Kind, Role};
 use serde_json::Value;
+use tokio::io::AsyncWriteExt;
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -179,6 +180,21 @@ async fn privacy_of(server: &Server, turn: &Value) -> Privacy {
     privacy.unwrap()
 }
 
+/// Stands in for an anchor that still runs the release of format 9, as far as the new one can see it.
+async fn greet_as_the_old_release(server: &Server) -> impl Future<Output = ()> + use<> {
+    let tls = server.secrets().identity(Role::Anchor).unwrap().acceptor();
+    let mut listener = Tcp.listen(&server.address()).await.unwrap();
+    async move {
+        let mut answered = Vec::new();
+        while let Ok(io) = listener.accept().await {
+            if let Ok(mut io) = tls.accept(io).await {
+                _ = (io.write_all(b"draftmesh\x0d").await, io.flush().await);
+                answered.push(io);
+            }
+        }
+    }
+}
+
 async fn assert_opens_whole(fixture: &str) {
     let mut site = Site::of(fixture).await;
     let old = site.data();
@@ -219,6 +235,10 @@ async fn nothing_changes_until_the_last_voter_is_upgraded_and_the_operator_is_to
     for server in site.running() {
         until(async || health(server).await.to_string().contains("cannot be rolled")).await;
     }
+    let old_anchor = tokio::spawn(greet_as_the_old_release(&site.servers[2]).await);
+    let refusal = site.servers[0].refusal("anchors recover --yes").await;
+    assert!(refusal.contains("runs another release"), "{refusal}");
+    old_anchor.abort();
     site.stop().await;
     assert!(site.servers.iter().map(folders).eq(before));
 

@@ -22,6 +22,12 @@ pub enum Refusal {
     /// Some of the anchors that are needed did not answer.
     #[error("no answer from {}; start it, or check its address", names(.0))]
     Missing(Vec<AnchorId>),
+    /// An anchor runs a release that cannot be asked, and may well be serving.
+    #[error(
+        "the anchor at {0} runs another release, and may hold a later ledger; upgrade it as \
+         docs/upgrading.md says, or stop it"
+    )]
+    OtherRelease(Address),
     /// One anchor would have no standby.
     #[error("a cluster needs at least two anchors; give the addresses of three")]
     TooFew,
@@ -81,6 +87,7 @@ pub(super) async fn ask_everyone(
             match report {
                 Ok(report) if answers.iter().any(|it| it.report.id == report.id) => {}
                 Ok(report) => answers.push(Answer { address, report }),
+                Err(link::Error::Version(_)) => return Err(Refusal::OtherRelease(address)),
                 Err(error) => silence = Refusal::NoAnswer(address, error.to_string()),
             }
         }
