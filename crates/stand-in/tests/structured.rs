@@ -55,7 +55,7 @@ fn with_tools(question: &str, choice: ToolChoice, parallel: bool) -> Chat {
         parameters: schema.to_string(),
     };
     let offered = [("renew", loan()), ("renew_all", json!({}))].map(tool).into();
-    Chat { tools: Tools { offered, choice, parallel }, ..ask(question) }
+    Chat { tools: Tools { offered, choice, parallel, strict: Vec::new() }, ..ask(question) }
 }
 
 fn prepare(chat: &Chat, seed: i64) -> Result<Request, Unservable> {
@@ -70,7 +70,7 @@ fn assert_calls_fit(calls: &[model::ToolCall]) {
     for call in calls {
         match &*call.name {
             "renew" => assert_fits(&loan(), &call.arguments),
-            name => assert_eq!((name, &*call.arguments), ("renew_all", "{}")),
+            name => assert_eq!((name, call.arguments.parse().unwrap()), ("renew_all", json!({}))),
         }
     }
 }
@@ -112,6 +112,16 @@ fn reasoning_comes_before_and_apart_from_a_constrained_answer() {
 }
 
 #[test]
+fn stop_strings_change_nothing_in_a_reply_of_reasoning_and_calls() {
+    let reasoning_effort = Some("low".into());
+    let chat = Chat { reasoning_effort, ..with_tools("Hello", ToolChoice::Required, true) };
+    let stop = ["\n", " ", "\"", "}", "<", "e"].map(String::from).into();
+    let reply = answer(&Chat { stop, ..chat.clone() }, 1);
+    assert!(!reply.reasoning.is_empty() && !reply.tool_calls.is_empty());
+    assert_eq!(reply, answer(&chat, 1));
+}
+
+#[test]
 fn a_call_that_is_cut_short_is_dropped() {
     let chat =
         Chat { max_tokens: Some(25), ..with_tools("", ToolChoice::Named("renew".into()), false) };
@@ -139,6 +149,7 @@ fn an_unsupported_schema_is_refused_with_its_reason() {
     for (schema, reason) in [
         (json!({"type": "array", "uniqueItems": true}), "uniqueItems"),
         (json!({"type": "integer", "minimum": 5, "maximum": 1}), "Unsatisfiable"),
+        (json!({"type": "string", "pattern": "^(?!x)[a-z]+$"}), "look-around"),
         (json!({"$ref": "https://example.org/schema"}), "$ref"),
         (json!({"const": 9_007_199_254_740_993_u64}), "2^53"),
         (
@@ -155,10 +166,30 @@ fn an_unsupported_schema_is_refused_with_its_reason() {
     }
     let mut chat = with_tools("Hello", ToolChoice::Auto, true);
     chat.tools.offered[1].parameters = json!({"not": {}}).to_string();
+    chat.tools.strict.push("renew_all".into());
     let error = prepare(&chat, 1).unwrap_err();
     assert!(error.field == "tools" && error.message.contains("`renew_all`"), "{error}");
     chat.tools.offered[1].parameters = json!({"type": "array"}).to_string();
+    chat.tools.strict.clear();
     assert!(prepare(&chat, 1).unwrap_err().message.contains("must be an object"));
+}
+
+#[test]
+fn a_keyword_that_takes_too_much_memory_is_left_out_unless_its_tool_is_strict() {
+    let named = ToolChoice::Named("renew".into());
+    for costly in [
+        json!({"type": "number", "multipleOf": 86_400}),
+        json!({"type": "string", "pattern": "^[a-z ]*[aeiou ][a-z ]{40}$"}),
+    ] {
+        let cheap = json!({"type": "integer", "minimum": 1, "maximum": 9, "multipleOf": 7});
+        let schema = json!({"properties": {"a": costly, "b": cheap}, "required": ["a", "b"]});
+        let mut chat = with_tools("Hello", named.clone(), false);
+        chat.tools.offered[0].parameters = schema.to_string();
+        let arguments: Value = answer(&chat, 1).tool_calls[0].arguments.parse().unwrap();
+        assert_eq!(arguments["b"], 7);
+        chat.tools.strict.push("renew".into());
+        assert!(prepare(&chat, 1).unwrap_err().message.contains("too much memory"));
+    }
 }
 
 #[test]
@@ -179,7 +210,7 @@ fn a_number_below_zero_is_never_negative_zero() {
     let schema = json!({"type": "number", "exclusiveMinimum": -0.5, "exclusiveMaximum": 0});
     for seed in 0..40 {
         let text = answer(&with_schema(&schema), seed).text;
-        assert!(text.parse::<f64>().unwrap() < 0.0, "{text}");
+        assert!(text.trim_start().parse::<f64>().unwrap() < 0.0, "{text}");
     }
 }
 
