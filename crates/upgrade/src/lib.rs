@@ -4,6 +4,7 @@
 //! into today's types. `replication` then founds a new ledger from it. Nothing here writes to a ledger's files.
 
 mod convert;
+mod error;
 mod model_check;
 mod old;
 #[cfg(test)]
@@ -12,54 +13,18 @@ mod tests;
 use std::sync::{Arc, Mutex};
 use std::{fmt, io};
 
-use model::{Fingerprint, Model};
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::{AnchorId, ClusterId};
 use replication::{Disk, EntryId, Inheritance, Member, OldFormats};
 
+pub use crate::error::Error;
+pub use crate::model_check::LoadedModel;
 use crate::old::folder::{self, Found, Unread};
 use crate::old::keys::{Grant, Grants};
 
 /// The files in which a secrets folder held the keys. A gateway wrote the second.
 pub const KEY_FILES: [&str; 2] = ["grants.json", "gateway-grants.json"];
-
-/// Why an earlier release's files cannot be taken over. They are left as they are.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// A later release wrote the data folder, or a build between two releases.
-    #[error(
-        "the ledger has {0}, from a build that this release cannot upgrade. Nothing has been changed. \
-         Go back to that build, or see \"Other builds\" in docs/upgrading.md"
-    )]
-    OtherBuild(String),
-    /// The data folder is damaged.
-    #[error(
-        "the earlier release's ledger is damaged: {0}. Nothing has been changed. If other anchors have \
-         the ledger, move this folder's files to a safe place, and start again"
-    )]
-    Damaged(String),
-    /// The anchor has not loaded the model that made the stored replies.
-    #[error(
-        "the earlier release ran another model, or ran it with other settings. Nothing has been changed. \
-         Upgrade with that model, and change it afterwards. If it is gone, give --cancel-replies-of {0}, \
-         which gives up the replies that need it"
-    )]
-    OtherModel(Fingerprint),
-    /// The data folder cannot be read.
-    #[error("cannot read the ledger: {0}")]
-    Disk(#[from] io::Error),
-}
-
-/// The model that the upgraded anchor has loaded.
-pub struct LoadedModel<'a> {
-    /// The model itself, which is run if an old ledger does not say which model it had.
-    pub model: &'a mut dyn Model,
-    /// What clients call it.
-    pub name: String,
-    /// See [`ledger::Settings::cancel_replies_of`].
-    pub cancel_replies_of: Option<Fingerprint>,
-}
 
 /// Reads a data folder, for a replica that is about to start on it. `None` if it has no old ledger.
 pub fn read_data(
@@ -152,15 +117,4 @@ pub fn read_keys(own: &str, gateways: &str) -> serde_json::Result<Export> {
     let mut grants: Grants = serde_json::from_str(own)?;
     grants.merge(serde_json::from_str::<Vec<Grant>>(gateways).unwrap_or_default());
     Ok(convert::export(grants))
-}
-
-impl From<Unread> for Error {
-    fn from(unread: Unread) -> Self {
-        match unread {
-            Unread::Format(format) => Self::OtherBuild(format!("disk format {format}")),
-            Unread::Version(version) => Self::OtherBuild(format!("commands of version {version}")),
-            Unread::Damaged(reason) => Self::Damaged(reason),
-            Unread::Failed(error) => Self::Disk(error),
-        }
-    }
 }

@@ -10,14 +10,25 @@ use std::time::Duration;
 
 use model::{Fingerprint, Model, Request};
 
+use crate::convert;
+use crate::error::Error;
 use crate::old::expiring::Expired;
 use crate::old::records::Running;
 use crate::old::state::{Records, State};
-use crate::{Error, LoadedModel, convert};
 
 /// All of a ledger's running replies have one model, so the few longest can speak for the rest.
 const CHECKED_REPLIES: usize = 4;
 const CHECKED_TOKENS: usize = 64;
+
+/// The model that the upgraded anchor has loaded.
+pub struct LoadedModel<'a> {
+    /// The model itself, which is run if an old ledger does not say which model it had.
+    pub model: &'a mut dyn Model,
+    /// What clients call it.
+    pub name: String,
+    /// See [`ledger::Settings::cancel_replies_of`].
+    pub cancel_replies_of: Option<Fingerprint>,
+}
 
 /// Makes `loaded` the state's model, and cancels the unfinished replies of any other. Fails if the ledger
 /// served another, unless the operator has given that one up.

@@ -9,10 +9,13 @@
 
 pub(crate) mod expiring;
 pub(crate) mod folder;
-pub(crate) mod format5;
-pub(crate) mod format9;
+mod format5;
+mod format9;
 pub(crate) mod keys;
+mod liveness;
+mod readers;
 pub(crate) mod records;
+mod settings;
 pub(crate) mod state;
 
 use std::marker::PhantomData;

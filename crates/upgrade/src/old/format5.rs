@@ -9,8 +9,8 @@ use serde::Deserialize;
 pub(crate) use self::snapshot::Snapshot;
 use self::snapshot::{End, Grant, Refusal, Request};
 use super::format9::TerminalClaims;
-use super::format9::settings::ModelChange;
 use super::records::{self, Append, Page, Privacy, Running};
+use super::settings::ModelChange;
 use super::state::{AnchorChange, Intent, Load, Records, State};
 use super::{AccountId, AnchorId, CallerId, Epoch, Fingerprint, Skip, StreamId, expiring, keys};
 

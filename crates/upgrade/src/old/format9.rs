@@ -1,13 +1,13 @@
 //! Format 9's commands, and what each did to the state.
 //!
 //! That release stopped a stream that no gateway followed, and decided from what it knew of the
-//! gateways whether to revive it, cancel it or erase it. `holders`, `gateways` and `readers` repeat
+//! gateways whether to revive it, cancel it or erase it. `holders`, `gateways` and `unstored` repeat
 //! those decisions, since clients were told their results.
 
-pub(crate) mod gateways;
+mod gateways;
 mod holders;
-pub(crate) mod readers;
-pub(crate) mod settings;
+mod model_change;
+mod unstored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,11 +15,12 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use self::gateways::GatewayNews;
-use self::readers::Sent;
-use self::settings::{ChangeId, Join, ModelChange};
+use self::model_change::Join;
 use super::expiring::Expired;
 use super::keys::{Grant, KeyAction, Voters};
-use super::records::{Append, End, Page, Request, Running, Trial};
+use super::readers::Sent;
+use super::records::{Append, End, Page, Refusal, Request, Running, Trial};
+use super::settings::{ChangeId, ModelChange};
 use super::state::{AnchorChange, Intent, Load, Records, State};
 use super::{
     AccountId, AnchorId, Epoch, Fingerprint, GatewayId, ReaderId, Skip, StreamId, choices,
@@ -112,19 +113,6 @@ struct Destination {
     _hints: Skip<(Option<AnchorId>, u64, Option<AnchorId>, Trial)>,
 }
 
-#[derive(Deserialize)]
-pub(crate) enum Refusal {
-    Invalid(Skip<[String; 2]>),
-    TooLong(Skip<[String; 2]>),
-    UnknownModel(Skip<String>),
-    Conflict,
-    Erased,
-    Full(Skip<Duration>),
-    OverQuota(Skip<u32>),
-    Unavailable,
-    Revoked,
-}
-
 impl State {
     pub(crate) fn apply_format_9(&mut self, command: Command) {
         match command {
@@ -143,13 +131,14 @@ impl State {
             Command::ChangeAnchor(anchor, change) => self.change_anchor(anchor, change),
             Command::RecordGrants(grants, voters) => self.grants.record(grants, voters),
             Command::ChangeKeys(id, action, voters) => {
-                if self.accept_change(id) {
+                if self.changes.accept(id, &self.grants) {
                     self.grants.change(id.operator, action, voters);
                 }
             }
             Command::ChangePage(id, replaces, page) => {
                 let revision = self.page.revision;
-                if self.accept_change(id) && replaces.is_none_or(|it| it == revision) {
+                if self.changes.accept(id, &self.grants) && replaces.is_none_or(|it| it == revision)
+                {
                     self.page = Page { revision: revision + 1, ..page };
                 }
             }

@@ -202,6 +202,19 @@ pub(crate) struct Description {
     pub(crate) label: Vec<u8>,
 }
 
+#[derive(Deserialize)]
+pub(crate) enum Refusal {
+    Invalid(Skip<[String; 2]>),
+    TooLong(Skip<[String; 2]>),
+    UnknownModel(Skip<String>),
+    Conflict,
+    Erased,
+    Full(Skip<Duration>),
+    OverQuota(Skip<u32>),
+    Unavailable,
+    Revoked,
+}
+
 #[derive(Default, Deserialize)]
 pub(crate) struct Page {
     pub(crate) revision: u64,

@@ -9,12 +9,11 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use super::expiring::{Charges, ENTRY_BYTES, Entry, Expired, Expiring};
-use super::format9::Refusal;
-use super::format9::gateways::{Delivery, Liveness};
-use super::format9::readers::Readers;
-use super::format9::settings::{Changes, Roster, Target};
 use super::keys::Grants;
-use super::records::{Append, End, Ended, Page, Privacy, Request, Running};
+use super::liveness::{Delivery, Liveness};
+use super::readers::Readers;
+use super::records::{Append, End, Ended, Page, Privacy, Refusal, Request, Running};
+use super::settings::{Changes, Roster, Target};
 use super::{
     AccountId, AnchorId, ChatId, Epoch, GatewayId, Skip, StreamId, Variant, choices, completion,
 };

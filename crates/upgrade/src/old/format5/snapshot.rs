@@ -6,12 +6,12 @@ use std::time::Duration;
 use serde::Deserialize;
 
 use crate::old::expiring::{self, Charges, Entry};
-use crate::old::format9::settings::ModelChange;
 use crate::old::keys::{self, Kind, Limits, Status};
 use crate::old::records::{
     self, Copies, Description, DraftCounts, Finish, Generation, Page, Privacy, ReplyFormat, Text,
     Wait,
 };
+use crate::old::settings::ModelChange;
 use crate::old::state::{Anchor, Incidents, State, Terminals};
 use crate::old::{AccountId, AnchorId, ChatId, Epoch, Fingerprint, Skip, StreamId};
 

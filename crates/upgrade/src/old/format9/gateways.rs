@@ -1,50 +1,16 @@
-//! What the ledger knew of each gateway: whether it had exited, and whether it had fetched its replies.
+//! How the ledger judged whether a gateway had exited, and whether it had fetched its replies.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Deserialize;
 
+use crate::old::liveness::{Delivery, Exit, Fate, Liveness, SILENCE, STEADY_AFTER};
 use crate::old::records::End;
 use crate::old::state::State;
 use crate::old::{GatewayId, StreamId};
 
-const SILENCE: Duration = Duration::from_secs(1);
-const STEADY_AFTER: Duration = Duration::from_secs(2);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 const LONGEST_BACKLOG: Duration = Duration::from_secs(60);
-
-#[derive(Default, Deserialize)]
-pub(crate) struct Liveness {
-    heard: Duration,
-    /// When it was last heard again after a silence.
-    returned: Option<Duration>,
-    closed: Option<Duration>,
-    timed_out: Option<Duration>,
-    /// The highest count that was heard on each of its connections.
-    ticks: BTreeMap<u64, u64>,
-    /// The count that was reported with its exit.
-    reached: Option<u64>,
-    fate: Fate,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
-enum Fate {
-    #[default]
-    Unseen,
-    /// Its exit was seen at this time, and its clients may still come back.
-    InGrace(Duration),
-    Final(Duration),
-    /// It may have been copied, so an exit shows nothing.
-    Disproved,
-}
-
-/// When the latest reply that a gateway held was finished, by each of the two clocks.
-#[derive(Clone, Copy, Deserialize)]
-pub(crate) struct Delivery {
-    finished: Duration,
-    written: Duration,
-}
 
 /// The part of a heartbeat that is about gateways.
 #[derive(Deserialize)]
@@ -63,41 +29,9 @@ enum LinkEnd {
     TimedOut,
 }
 
-#[derive(Deserialize)]
-struct Exit {
-    gateway: GatewayId,
-    was_linked: bool,
-    ticks: Option<u64>,
-}
-
-impl Liveness {
-    fn hear(&mut self, now: Duration) {
-        if now - self.heard > SILENCE {
-            self.returned = Some(now);
-        }
-        self.heard = now;
-        if let Fate::InGrace(seen) | Fate::Final(seen) = self.fate
-            && now > seen.max(self.returned.unwrap_or_default()) + STEADY_AFTER
-        {
-            self.fate = Fate::Disproved;
-        }
-    }
-
-    fn has_reached_every_count(&self) -> bool {
-        self.ticks.values().all(|&heard| self.reached >= Some(heard))
-    }
-
-    fn was_heard_to_the_end(&self, exit: &Exit, now: Duration) -> bool {
-        let is_recent = |time: Option<Duration>, by| time.is_some_and(|it| self.heard <= it + by);
-        (now - self.heard <= SILENCE || exit.was_linked && is_recent(self.closed, SILENCE / 2))
-            && !is_recent(self.timed_out, SILENCE / 2)
-            && !is_recent(self.returned, STEADY_AFTER)
-    }
-}
-
 impl State {
     pub(super) fn watch(&mut self, gateway: GatewayId) -> &mut Liveness {
-        self.gateways.entry(gateway).or_insert(Liveness { heard: self.now, ..Liveness::default() })
+        self.gateways.entry(gateway).or_insert(Liveness::new(self.now))
     }
 
     pub(super) fn is_in_grace(&self, gateway: GatewayId) -> bool {
