@@ -1,7 +1,8 @@
 //! Reads what earlier releases stored, so that an upgrade loses none of it.
 //!
 //! `old` reads a data folder of disk format 5 or 9, and replays its whole log. `convert` turns the result
-//! into today's types. `replication` then founds a new ledger from it. Nothing here writes to a ledger's files.
+//! into today's types. `replication` then founds a new ledger from it. Nothing here changes a folder that
+//! holds an old ledger.
 
 mod convert;
 mod error;
@@ -58,14 +59,15 @@ fn inherit(disk: &dyn Disk, model: LoadedModel<'_>) -> Result<Option<Inheritance
     files.retain(|name| folder::is_old_file(name));
     let mut old = match find(disk)? {
         Found::Ledger(ledger) => *ledger,
-        Found::NothingOld => return Ok(None),
-        Found::EmptyLog => {
-            // The earlier release treats an empty log and a missing one alike, so this prevents no return to it.
-            files.iter().try_for_each(|name| disk.remove(name))?;
-            return Ok(None);
+        Found::EmptyLog => return remove(disk, files).map(|()| None),
+        Found::NothingOld => {
+            // These outlast a log that was lost or damaged, and hold text that must not stay for ever.
+            files.retain(|name| folder::is_history(name));
+            return remove(disk, files).map(|()| None);
         }
     };
     model_check::bind_to_model(&mut old.state, model)?;
+    let folder::Membership { voters, members } = old.members;
     let entry = |it: folder::EntryId| EntryId {
         term: it.term,
         leader: AnchorId(it.leader),
@@ -73,13 +75,8 @@ fn inherit(disk: &dyn Disk, model: LoadedModel<'_>) -> Result<Option<Inheritance
     };
     Ok(Some(Inheritance {
         ledger: LedgerId { cluster: ClusterId(old.cluster), generation: old.generation },
-        members: old
-            .members
-            .members
-            .into_iter()
-            .map(|(id, it)| (AnchorId(id), member(it)))
-            .collect(),
-        voters: old.members.voters.into_iter().flatten().map(AnchorId).collect(),
+        members: members.into_iter().map(|(id, it)| (AnchorId(id), member(it))).collect(),
+        voters: voters.into_iter().flatten().map(AnchorId).collect(),
         members_entry: entry(old.members_entry),
         last: entry(old.last),
         term: old.term,
@@ -87,6 +84,11 @@ fn inherit(disk: &dyn Disk, model: LoadedModel<'_>) -> Result<Option<Inheritance
         state: convert::contents(old.state).into_snapshot(),
         files,
     }))
+}
+
+/// The earlier release needs none of these files, so this does not prevent a return to it.
+fn remove(disk: &dyn Disk, files: Vec<String>) -> Result<(), Error> {
+    Ok(files.iter().try_for_each(|name| disk.remove(name))?)
 }
 
 fn member(old: folder::Member) -> Member {

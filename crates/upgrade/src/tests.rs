@@ -149,3 +149,16 @@ fn replies_that_were_running_or_abandoned_run_on_from_their_tokens() {
         assert_eq!(running.filter(|it| !it.tokens.is_empty()).count(), 5, "{name}");
     }
 }
+
+#[test]
+fn a_folder_that_has_lost_its_log_keeps_its_snapshot_but_no_history() {
+    let (_root, folders) = unpack("format-9-three-stopped.tar.xz");
+    let (folder, model) = (&folders[0], &mut Target::new(Weights::built_in()));
+    fs::write(folder.join("log"), "damaged").unwrap();
+    fs::write(folder.join("history-7"), "a patron's question").unwrap();
+    let model = LoadedModel { model, name: String::new(), cancel_replies_of: None };
+    assert!(read_data(&Folder::new(folder), model).unwrap().is_none());
+    let left =
+        ["log".into(), "server.pem".into(), snapshot_in(folder)].map(|name| folder.join(name));
+    assert!(files(folder).into_keys().eq(left));
+}

@@ -12,12 +12,13 @@ use serde::de::DeserializeOwned;
 use super::state::State;
 use super::{AnchorId, Skip, decode, format5, format9};
 
-pub(crate) const LOG: &str = "log";
+const LOG: &str = "log";
 /// Format 9 set its log and its snapshot aside under this prefix while it copied another's.
 const ASIDE: &str = "aside-";
-/// What the name of each file of an old ledger begins with, apart from the log.
-const PREFIXES: [&str; 8] =
-    ["log.next", "snapshot-", "history-", "agreed-", ASIDE, "given-up-", "age-of-", "discarded"];
+/// What the names of format 9's files of past commands begin with. They only helped others to catch up.
+const HISTORY: [&str; 2] = ["history-", "agreed-"];
+/// What the names of an old ledger's other files begin with, apart from the log.
+const PREFIXES: [&str; 6] = ["log.next", "snapshot-", ASIDE, "given-up-", "age-of-", "discarded"];
 
 const HEADER: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("header");
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -168,7 +169,11 @@ struct LogFile {
 
 /// Whether a file of this name belongs to an old ledger, if the folder holds one.
 pub(crate) fn is_old_file(name: &str) -> bool {
-    name == LOG || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+    name == LOG || is_history(name) || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+}
+
+pub(crate) fn is_history(name: &str) -> bool {
+    HISTORY.iter().any(|prefix| name.starts_with(prefix))
 }
 
 /// Reads and replays whatever old ledger a folder holds.
