@@ -63,5 +63,5 @@ On real processes:
 
 ## Left as it is
 - Old replies with `store: false` stay unsealed until they expire. No key for them exists, and one made from their body's digest would protect little.
-- A revocation that only a gateway's own machine holds does not reach the new ledger, since gateways no longer change keys.
+- A revocation that only a gateway's own machine holds does not reach the new ledger, since gateways no longer change keys. That gateway goes on refusing the key.
 - The time to read a folder of the peak's size was not measured.

@@ -47,13 +47,8 @@ pub use state::{Member, inherited};
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 
-<<<<<<< HEAD
 /// The newest version of the commands, of the state, and of what each command does to the state. The
 /// ledger moves to it once every anchor can run it. `scripts/record-ledger` raises it.
-=======
-/// The version of the commands, of the state, and of what each command does to the state. Replicas
-/// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
->>>>>>> keys
 pub const VERSION: u32 = 20;
 
 /// The oldest version that this release can still run, beside anchors that have not been upgraded.

@@ -17,12 +17,19 @@ const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// The keys and tokens that a running node accepts. They are a copy of one ledger's, and never a
 /// mixture of two. Clones change together.
 #[derive(Clone, Debug, Default)]
-pub struct Keyring(watch::Sender<Export>);
+pub struct Keyring(watch::Sender<Export>, Arc<Grants>);
 
 impl Keyring {
     /// A keyring that accepts `grants` until it follows a ledger.
     pub fn of(grants: impl IntoIterator<Item = Grant>) -> Self {
-        Self(watch::Sender::new(Export::of(grants)))
+        Self(watch::Sender::new(Export::of(grants)), Arc::default())
+    }
+
+    /// Refuses the keys that `export` has revoked, whichever ledger it comes to follow.
+    pub fn keeping_revocations(self, export: &Export) -> Self {
+        let revoked = export.revocations().keys;
+        self.merge(revoked.iter().cloned());
+        Self(self.0, Arc::new(revoked))
     }
 
     /// Also accepts `secret`, with no limits.
@@ -48,7 +55,8 @@ impl Keyring {
 
     /// Accepts exactly the keys that `ledger` has.
     pub fn replace(&self, ledger: Option<LedgerId>, grants: &Grants) {
-        let new = Export { ledger, keys: grants.clone(), ..Export::default() };
+        let mut new = Export { ledger, keys: grants.clone(), ..Export::default() };
+        new.keys.merge(self.1.iter().cloned());
         self.0.send_if_modified(|known| std::mem::replace(known, new) != *known);
     }
 

@@ -106,6 +106,9 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
     let secrets = crate::secrets::keys::open(&flags.secrets).context("cannot use --secrets")?;
     let identity = secrets.followed_identity(Role::Gateway).context("cannot use --secrets")?;
     let keys = Keyring::of(secrets.operator_keys().context("cannot use --secrets")?);
+    // An earlier release may have left a revocation here that no ledger has, and a gateway cannot commit it.
+    let old_keys = crate::upgrade::old_keys(&flags.secrets).context("cannot use --secrets")?;
+    let keys = keys.keeping_revocations(&old_keys.unwrap_or_default());
     tokio::spawn(record_keys(keys.clone(), secrets.clone()));
     let settings = Settings {
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),

@@ -81,7 +81,11 @@ impl Site {
             assert!(is_same, "{told}\nwas answered with {} {}", answer.0, answer.1);
         }
         for turn in self.record["private_chats"].as_array().unwrap() {
-            assert_eq!(privacy_of(server, turn).await, Privacy::Private, "{turn}");
+            assert_eq!(
+                privacy_of(self.running().next().unwrap(), turn).await,
+                Privacy::Private,
+                "{turn}"
+            );
         }
     }
 
@@ -250,10 +254,14 @@ async fn nothing_changes_until_the_last_voter_is_upgraded_and_the_operator_is_to
 async fn a_recovery_upgrades_without_a_voter_which_then_joins_by_itself() {
     let mut site = Site::of("format-5-three-stopped").await;
     let old = site.data();
-    site.servers[..2].iter_mut().for_each(Server::start);
-    until(async || site.servers[0].try_run("anchors recover --yes").await.status.success()).await;
+    // Only the first server's secrets folder has the last revocation. Its gateway honours that at once.
+    site.servers[0].start();
+    site.stop().await;
+    site.servers[0].gateway = site.servers[0].command("gateway").spawn().ok();
+    site.servers[1..].iter_mut().for_each(Server::start);
+    until(async || site.servers[1].try_run("anchors recover --yes").await.status.success()).await;
     site.assert_nothing_is_lost(0).await;
-    site.servers[2].start();
+    site.servers[0].anchor = site.servers[0].command("anchor").spawn().ok();
     site.assert_nothing_is_lost(2).await;
     site.assert_old_files_go(&old).await;
 }
