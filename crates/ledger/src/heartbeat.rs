@@ -103,6 +103,9 @@ impl Heartbeater {
             sleep(IDLE_INTERVAL).await;
             return Err(Unavailable);
         }
+        if let Some(old_keys) = self.settings.old_keys.clone() {
+            self.replica.propose(Command::Import(old_keys)).await?;
+        }
         let outcome = self.replica.propose(Command::Join(self.introduction())).await?;
         if outcome != Outcome::TableWanted {
             return Ok(outcome);

@@ -16,6 +16,7 @@ mod setup;
 mod split_keys;
 mod stalls;
 mod stolen;
+mod upgrades;
 
 use std::fs;
 use std::sync::Arc;
