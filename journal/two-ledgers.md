@@ -50,6 +50,10 @@ bound by those that the other voters report, just as it takes their ballots.
 The scenario tests found that a survivor which copies a ledger forgot how long it had waited to compact, so recoveries in a row kept erased text on the
 disks. A copied log now counts as overdue.
 
+A test on real processes restored a pilot and grew it again, so that both ledgers had an anchor 1. `choose 1` took whichever answered, and now refuses
+unless the operator's own list names that anchor. In the same test the honest servers' gateways, which had just started, followed the first ledger that
+served. They now begin with the one that their server has recorded.
+
 ## What is left
 If the survivors of a recovery are all restored from images, they and the missing voters may resume the old ledger. A later term in it keeps its logs from
 giving way. But if its old leader was only paused all that time, nothing shows that it went on.

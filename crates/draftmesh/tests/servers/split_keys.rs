@@ -48,7 +48,6 @@ async fn bob_gains_nothing_on_a_copy_with(newcomers: &mut [Server]) {
     // With no answer to its question, the command only lists what would be lost.
     until(async || {
         let listed = String::from_utf8(others[0].try_run("anchors choose 1").await.stdout).unwrap();
-        eprintln!("LISTED {listed}");
         let has = |change, name| listed.lines().any(|it| it.contains(change) && it.ends_with(name));
         has("Added only there", "back door") && has("Revoked only there", "operator")
     })

@@ -54,6 +54,20 @@ async fn nor_does_one_that_starts_after_its_server_has_served_the_later_ledger()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gateway_that_starts_waits_for_the_recorded_ledger_although_a_rival_serves_first() {
+    let ledger = LedgerId { generation: 5, ..LedgerId::default() };
+    let recorded = MembershipId { ledger, replaced: vec![0], ..membership(9) };
+    let rig = Rig::with(|settings| settings.last_membership = Some(recorded)).await;
+    (1..3).for_each(|anchor| rig.set_serving(anchor, false));
+    rig.say(0, serving(0, 0, 6, &[]));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 0);
+    (1..3).for_each(|anchor| rig.say(anchor, serving(anchor, 0, 5, &[])));
+    settle().await;
+    assert_eq!(anchors_serving(&rig).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn neither_a_rival_that_serves_nor_an_election_makes_a_gateway_leave_its_ledger() {
     let rig = following(5, &[4]).await;
     rig.say(2, serving(2, 0, 6, &[4]));

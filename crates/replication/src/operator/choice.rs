@@ -1,5 +1,6 @@
 //! The operator's choice between ledgers of one cluster, of which none gives way to another.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -52,6 +53,13 @@ pub async fn plan_choice(
     let mut answers = ask_everyone(links, addresses).await?;
     let (kept, answer) = whole_log_of(keeper, &answers)?;
     let (address, log) = (answer.address.clone(), answer.report.summary.clone());
+    // Two ledgers may each have given this number to an anchor of their own.
+    let listed = answers.iter().filter_map(|it| it.report.held().members.get_node(&keeper));
+    if BTreeSet::from_iter(listed.map(|member| &member.address)).len() > 1
+        && !addresses.contains(&address)
+    {
+        return Err(Refusal::Ambiguous(keeper));
+    }
     answers.sort_by_key(|answer| std::cmp::Reverse(answer.report.held().last));
     let mut given_up = Vec::<Side>::new();
     for Answer { report, address } in &answers {
@@ -110,8 +118,12 @@ async fn try_to_choose(
     addresses: &[Address],
     agreed: &Choice,
 ) -> Result<(), Refusal> {
-    let answers = ask_everyone(links, addresses).await?;
+    let addresses = [std::slice::from_ref(&agreed.address), addresses].concat();
+    let answers = ask_everyone(links, &addresses).await?;
     let (kept, keeper) = whole_log_of(agreed.keeper, &answers)?;
+    if keeper.address != agreed.address {
+        return Err(Refusal::Missing(vec![agreed.keeper]));
+    }
     let order = || Order::Choose(kept, keeper.report.address().clone());
     let losers = || agreed.given_up.iter().flat_map(|side| side.anchors.iter().copied());
     let has_lost = |it: &&Answer| losers().any(|id| id == it.report.id);

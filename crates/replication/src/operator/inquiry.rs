@@ -47,6 +47,11 @@ pub enum Refusal {
     /// The anchor whose ledger is to be kept has none, or only part of one.
     #[error("{0} has no whole ledger to keep; name another anchor")]
     NothingToKeep(AnchorId),
+    /// Two ledgers list different anchors under one number, and the operator has named neither's address.
+    #[error(
+        "two ledgers each have their own {0}; start the one that you mean, and name it in --anchors"
+    )]
+    Ambiguous(AnchorId),
     /// The anchors have a ledger, and none serves yet.
     #[error("the anchors have a ledger and do not serve yet; `draftmesh status` says why")]
     NotServing,

@@ -54,7 +54,8 @@ impl AnchorRouter {
     /// Whether to serve from the ledger of the anchor that says `status` from now on.
     ///
     /// A ledger that serves is left only for one that an operator has ordered to replace it. Any other is
-    /// left only once most of its anchors hold the new one, since it may just be electing a leader.
+    /// left only once most of its anchors hold the new one, since it may just be electing a leader. A
+    /// gateway that has just started counts the ledger that its server has recorded as its own.
     fn should_move_to(&self, status: &Status, from: ConnectionId) -> bool {
         let is_of_cluster = |its: &LedgerId| self.cluster.is_none_or(|ours| ours == its.cluster);
         let Some(its) = status.ledger.filter(is_of_cluster) else { return false };
@@ -63,7 +64,8 @@ impl AnchorRouter {
             return false;
         }
         let ours = self.ledger.or(known.map(|known| known.ledger));
-        if status.membership.as_ref().zip(ours).is_some_and(|(it, ours)| it.id.replaces(ours)) {
+        let is_ordered = |ours| status.membership.as_ref().is_some_and(|it| it.id.replaces(ours));
+        if ours.is_none_or(|ours| ours.cluster != its.cluster || ours == its || is_ordered(ours)) {
             return true;
         }
         let others = self.connections.iter().enumerate().filter(|(index, _)| *index != from.0);
@@ -73,11 +75,14 @@ impl AnchorRouter {
             .chain([status]);
         let holders =
             BTreeSet::from_iter(holders.filter(|it| it.ledger == Some(its)).map(|it| it.anchor));
-        let moved = self.listed.keys().filter(|id| holders.contains(id)).count();
-        let has_grown = known.is_some_and(|known| Some(known.ledger) == self.ledger);
+        let (moved, anchors) = match self.listed.len() {
+            0 => (holders.len(), self.configured.len()),
+            listed => (self.listed.keys().filter(|id| holders.contains(id)).count(), listed),
+        };
+        let has_grown = known.is_some_and(|known| Some(known.ledger) == ours);
         !is_served
             && !known.is_some_and(|known| known.replaces(its))
-            && (!has_grown || 2 * moved > self.listed.len())
+            && (!has_grown || 2 * moved > anchors)
     }
 
     fn disown_strangers(&mut self) {
