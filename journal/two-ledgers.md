@@ -54,6 +54,8 @@ A test on real processes restored a pilot and grew it again, so that both ledger
 unless the operator's own list names that anchor. In the same test the honest servers' gateways, which had just started, followed the first ledger that
 served. They now begin with the one that their server has recorded.
 
+Fresh seeds found that an anchor which was told to copy an ancestor accepted any ledger founded from it, another loser's included. Only a pilot's restarts count now.
+
 ## What is left
 If the survivors of a recovery are all restored from images, they and the missing voters may resume the old ledger. A later term in it keeps its logs from
 giving way. But if its old leader was only paused all that time, nothing shows that it went on.

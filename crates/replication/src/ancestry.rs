@@ -89,6 +89,12 @@ impl Ancestry {
         self.generations().any(|own| own == generation)
     }
 
+    /// Whether this is `ledger`, or only a lone replica's restarts have come between the two.
+    pub(crate) fn continues(&self, ledger: LedgerId) -> bool {
+        let mut restarts = self.ancestors.iter().rev().take_while(|it| it.order.is_none());
+        self.id == ledger || restarts.any(|it| it.generation == ledger.generation)
+    }
+
     /// The generations of the ancestors that an operator's order replaced.
     pub(crate) fn replaced(&self) -> impl Iterator<Item = u64> {
         self.ancestors.iter().filter(|it| it.order.is_some()).map(|it| it.generation)

@@ -17,7 +17,7 @@ pub(crate) fn successor<'a>(own: &Report, answers: &[&'a Report]) -> Option<&'a 
     let may_follow = |Report { summary: its, .. }: &&Report| match (&its.ancestry, own.chosen) {
         (None, _) => false,
         (Some(next), _) if Some(next.id) == log.ledger() => false,
-        (Some(next), Some(chosen)) => its.is_whole() && next.includes(chosen.generation),
+        (Some(_), Some(_)) => its.is_whole() && own.has_chosen(its),
         (Some(_), None) => log.last.is_none() || (log.follows(its) && !is_served),
     };
     let candidates = Vec::from_iter(answers.iter().copied().filter(may_follow));

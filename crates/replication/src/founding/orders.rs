@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::{EntryPayload, LogIdOptionExt};
-use protocol::ClusterId;
+use protocol::cluster::LedgerId;
+use protocol::{Address, ClusterId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -53,7 +54,7 @@ pub(crate) async fn obey(
         Order::Found(founding) => return found(node, founding).await,
         Order::Pledge(next) if !pledge(node, &next).await? => return Ok(false),
         Order::Pledge(_) => {}
-        Order::Choose(ledger, address) => node.log.choose(ledger, address).await,
+        Order::Choose(ledger, address) => _ = choose(node, ledger, address).await?,
     }
     _ = obeyed.send(());
     Ok(false)
@@ -67,15 +68,22 @@ pub(crate) async fn await_restart(node: &Node, orders: &mut Orders) -> Result<In
             Order::Found(Founding { ancestry: next, .. }) | Order::Pledge(next) => {
                 !node.report().serving && pledge(node, &next).await?
             }
-            Order::Choose(ledger, address) => {
-                node.log.choose(ledger, address).await;
-                node.log.chosen().is_some()
-            }
+            Order::Choose(ledger, address) => choose(node, ledger, address).await?,
         };
         if must_restart {
             return Err(Error::Recovering);
         }
     }
+}
+
+/// Returns whether this replica must give up its ledger.
+async fn choose(node: &Node, ledger: LedgerId, address: Address) -> Result<bool, Error> {
+    let has_lost = node.log.summary().ledger() != Some(ledger);
+    node.log.set_chosen(has_lost.then_some((ledger, address))).await;
+    if has_lost {
+        node.pledges.clear().await?;
+    }
+    Ok(has_lost)
 }
 
 async fn pledge(node: &Node, next: &Ancestry) -> Result<bool, Error> {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join_all, join3};
 use protocol::AnchorId;
-use protocol::cluster::{Awaited, LedgerId};
+use protocol::cluster::Awaited;
 use tokio::time::timeout;
 
 use crate::ancestry::{Ancestry, LogSummary};
@@ -233,11 +233,9 @@ impl<'a> Survey<'a> {
         let rivals = voters.keys().filter(|id| self.rivals.contains_key(id)).count();
         let is_opposed =
             (rivals > 0 && 2 * rivals >= voters.len()) || self.rivals.values().any(|it| *it);
-        let is_chosen =
-            |it: LedgerId| self.best.ancestry.iter().any(|own| own.includes(it.generation));
         (self.is_served || !is_opposed)
             && !self.has_met_the_others()
-            && self.node.log.chosen().is_none_or(is_chosen)
+            && (self.node.log.chosen().is_none() || self.node.report().has_chosen(&self.best))
     }
 
     /// Whether this replica could vote on the word of its own disk, if that were trusted.

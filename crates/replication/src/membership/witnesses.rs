@@ -57,14 +57,14 @@ impl Witnesses<'_> {
         Some(if silent.is_empty() { Awaited::Consent } else { Awaited::Voters(silent) })
     }
 
-    /// Whether a member may have lost what it had of this ledger. One that is pledged to it has yet to
-    /// copy it, and one with a log of an ancestor is like any other with an old disk.
+    /// Whether a member may have lost what it had of this ledger. One that an operator has ordered to copy
+    /// it is expected to be empty, and one with a log of an ancestor is like any other with an old disk.
     pub(super) fn is_empty(&self, report: &Report) -> bool {
         let held = report.held();
         if report.summary.ledger() == self.log.ledger() && report.summary.last.is_some() {
             return report.summary.is_cut_back;
         }
         let is_old_copy = held.is_whole() && held.has_grown() && held.follows(self.log);
-        !is_old_copy && !report.is_pledged_to(self.log)
+        !is_old_copy && !report.is_pledged_to(self.log) && !report.has_chosen(self.log)
     }
 }

@@ -121,8 +121,9 @@ async fn try_to_choose(
     let addresses = [std::slice::from_ref(&agreed.address), addresses].concat();
     let answers = ask_everyone(links, &addresses).await?;
     let (kept, keeper) = whole_log_of(agreed.keeper, &answers)?;
-    if keeper.address != agreed.address {
-        return Err(Refusal::Missing(vec![agreed.keeper]));
+    let is_agreed = keeper.report.summary.ancestry.iter().any(|it| it.continues(agreed.kept));
+    if keeper.address != agreed.address || !is_agreed {
+        return Err(Refusal::Changed(agreed.keeper));
     }
     let order = || Order::Choose(kept, keeper.report.address().clone());
     let losers = || agreed.given_up.iter().flat_map(|side| side.anchors.iter().copied());

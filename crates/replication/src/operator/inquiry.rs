@@ -52,6 +52,9 @@ pub enum Refusal {
         "two ledgers each have their own {0}; start the one that you mean, and name it in --anchors"
     )]
     Ambiguous(AnchorId),
+    /// The anchor whose ledger was to be kept now holds another.
+    #[error("{0} no longer holds the ledger that was to be kept; run this again")]
+    Changed(AnchorId),
     /// The anchors have a ledger, and none serves yet.
     #[error("the anchors have a ledger and do not serve yet; `draftmesh status` says why")]
     NotServing,

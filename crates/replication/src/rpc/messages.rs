@@ -144,6 +144,13 @@ impl Report {
         self.former.as_ref().filter(|_| !self.summary.is_whole()).unwrap_or(&self.summary)
     }
 
+    /// Whether an operator has chosen the ledger of `log` for it. A choice ends its pledges, so one that it
+    /// has now is for a later order.
+    pub(crate) fn has_chosen(&self, log: &LogSummary) -> bool {
+        let both = self.chosen.zip(log.ancestry.as_ref());
+        both.is_some_and(|(chosen, its)| its.continues(chosen) || self.is_pledged_to(log))
+    }
+
     pub(crate) fn is_pledged_to(&self, log: &LogSummary) -> bool {
         let generation = log.ledger().map(|ledger| ledger.generation);
         self.pledges.iter().any(|pledge| Some(pledge.generation) == generation)

@@ -58,8 +58,9 @@ impl Pledges {
 
     pub(crate) async fn clear(&self) -> io::Result<()> {
         for pledge in self.given() {
-            on_disk(&self.disk, move |disk| disk.remove(&pledge.name())).await?;
-            lock(&self.given).remove(&pledge);
+            if lock(&self.given).remove(&pledge) {
+                on_disk(&self.disk, move |disk| disk.remove(&pledge.name())).await?;
+            }
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use draftmesh_replication::Disk;
 use draftmesh_replication::operator::{Recovery, recover};
 use protocol::cluster::Awaited;
 use rand::rngs::SmallRng;
@@ -132,7 +133,11 @@ impl Search {
     /// If the ledger has split, gives up every side but one, as the operator is told to.
     fn choose_a_side(&mut self) {
         let cluster = &mut self.cluster;
-        let chosen = cluster.anchors().max_by_key(|&it| cluster.status(it).serving).unwrap();
+        // An anchor that is still copying a ledger has none that could be kept.
+        let whole = cluster
+            .anchors()
+            .filter(|&it| cluster.disk(it).list().unwrap().iter().all(|name| name != "former"));
+        let chosen = whole.max_by_key(|&it| cluster.status(it).serving).unwrap();
         let is_apart = |&anchor: &usize| cluster.ledger(anchor) != cluster.ledger(chosen);
         let apart = Vec::from_iter(cluster.anchors().filter(is_apart));
         if apart.is_empty() {
@@ -244,4 +249,11 @@ fn recoveries_on_two_of_three_anchors_lose_nothing_however_they_fail() {
 #[test]
 fn recoveries_lose_only_what_the_missing_anchors_alone_held_at_the_order() {
     for_seeds("0..24", with_any_anchors);
+}
+
+/// The operator keeps a ledger from which two others were founded, or one whose other voters must all copy it.
+#[test]
+fn a_choice_brings_every_anchor_to_the_ledger_that_was_chosen() {
+    after_a_split(101).resume();
+    [142, 186].into_iter().for_each(with_voters_that_must_copy);
 }

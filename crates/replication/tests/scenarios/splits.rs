@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use draftmesh_replication::operator::{self, plan_choice};
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
@@ -109,5 +110,34 @@ fn a_voter_that_restarts_rejoins_a_side_that_still_serves_beside_a_recovered_one
     cluster.restart_after(1, |_| {});
     cluster.commits_through(&[0, 1, 2]);
     assert_ne!(cluster.ledger(1), cluster.ledger(0));
+    cluster.take_restarts();
+}
+
+#[test]
+fn the_operator_can_keep_a_ledger_from_which_two_others_were_founded() {
+    let mut cluster = Cluster::serving(3, 14);
+    cluster.allow_splits();
+    cluster.anchors().for_each(|anchor| cluster.isolate(anchor));
+    let ancestor = cluster.ledger(2);
+    for anchor in 0..2 {
+        cluster.hide_from_operators(&Vec::from_iter(cluster.others(anchor)));
+        force_recovery(&mut cluster);
+        keep(&mut cluster, anchor, "given up");
+    }
+    cluster.hide_from_operators(&[]);
+    cluster.begin_to_operate(async |links, all| {
+        let choice = plan_choice(links, all, id(2)).await.unwrap();
+        operator::choose(links, all, &choice, ms(10_000)).await
+    });
+    cluster.run(ms(1_000));
+    // The two that lose hear each other first.
+    cluster.heal();
+    cluster.isolate(2);
+    cluster.run(ms(2_000));
+    assert_ne!(cluster.ledger(0), cluster.ledger(1));
+    cluster.heal();
+    cluster.until(|cluster| cluster.anchors().all(|it| cluster.ledger(it) == ancestor));
+    cluster.commits_through(&[0, 1, 2]);
+    assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
     cluster.take_restarts();
 }

@@ -126,9 +126,8 @@ impl Log {
         lock(&self.0.memory).header.chosen
     }
 
-    /// Returns once it is durable that the operator has chosen `ledger`, which is held at `address`.
-    pub(crate) async fn choose(&self, ledger: LedgerId, address: Address) {
-        let other = (self.summary().ledger() != Some(ledger)).then_some((ledger, address));
+    /// Records that ledger and where it is held, or that this one is kept. Returns once that is durable.
+    pub(crate) async fn set_chosen(&self, other: Option<(LedgerId, Address)>) {
         self.change(|memory| {
             (memory.header.chosen, memory.header.lead) = other.unzip();
             memory.unwritten.header = true;
