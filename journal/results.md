@@ -53,6 +53,54 @@ With peers, timed alternately against 0.1 on an idle 32-core machine, at `e75cc2
 
 10,000 simulation seeds pass at `46d4e22`.
 
+## What stood out at 240f09c and 27b6de4
+- **Light loads and the fast cost are slower than they were at 702bd48 and 993ebbe**, when each run had a VM to itself. With both kinds of drafts, the p99 speed-up was then 2.36 on `quiet`,
+  2.22 on `trace at 14/s` and 2.02 on `quiet, fast`. Peers alone gave 0.97 on `peak, fast`. A rehearsal of `quiet` in virtual time has not changed, so the shared machine is the
+  likely cause. But the two versions have not been timed side by side on these loads.
+- **Using both kinds of drafts is not always as good as the better kind alone.** It is behind peers alone at p50 on `quiet`, `trace at 14/s` and the replay, and
+  on `slow-peers`. It is behind the anchors' own drafts on `sparse`, and at the fast cost.
+- **An anchor's own drafts gain less at the peak than an earlier, special-purpose drafter did**, which gave 1.31 at p50 and 1.29 at p99. That one ran only
+  with the stand-in, and obeyed neither of the scheduler's hard limits. So the peers' lead over an anchor alone is smaller than these tables suggest.
+- **Eight cores are too few for `slow-peers`**, whose 2,400 simulated peers take processor time from the anchors. One run with both kinds of drafts was slower
+  than with none. The next table has `slow-peers` on 32 cores.
+- **At the fast cost, handling peers takes longer than their drafts save.** The scheduler prices passes, but not the time between them.
+- **`trace-peak` is at the limit on the first token**, and several runs are just over it.
+- In `pilot` at 993ebbe, every reply was at least a third faster, in every arm that drafts.
+
+## Runs that broke a rule at those commits
+
+|  | seed | arm | rule | found |
+| --- | --- | --- | --- | --- |
+| trace-peak | 101 | both (the default) | TTFT at p50 | 345.5 ms, at most 342.1 |
+| trace-peak | 102 | peers alone | TTFT at p50 | 355.3 ms, at most 348.7 |
+| trace-peak | 102 | anchors' own drafts | TTFT at p50 | 362.6 ms, at most 348.7 |
+| trace-peak | 102 | both (the default) | TTFT at p50 | 352.3 ms, at most 348.7 |
+| trace-peak | 103 | peers alone | TTFT at p50 | 342.0 ms, at most 336.6 |
+| peak, fast | 101 | no drafts | as fast as predicted at p50 | 16.5 ms, within a tenth of 14.9 |
+| quiet, compute-bound | 101 | no drafts | as fast as predicted at p50 | 1.9 ms, within a tenth of 1.7 |
+| all-bad peak, fast | 101 | no drafts | as fast as predicted at p50 | 16.5 ms, within a tenth of 14.9 |
+| all-bad quiet, compute-bound | 101 | no drafts | as fast as predicted at p50 | 1.9 ms, within a tenth of 1.7 |
+| slow-peers † | 102 | both (the default) | TTFT at p50 | 304.8 ms, at most 170.2 |
+
+## Against earlier versions
+Peers alone, in milliseconds a token, timed alternately with 993ebbe on an idle machine with 32 cores. Each is the median of three runs.
+
+| scenario | earlier version | its p50 | its p99 | 993ebbe, p50 | 993ebbe, p99 |
+|---|---|---|---|---|---|
+| peak | 9f69e83 | 32.2 | 35.7 | 32.2 | 35.5 |
+| full-pool | 9f69e83 | 30.3 | 33.5 | 29.9 | 33.1 |
+| slow-peers | 9f69e83 | 34.9 | 40.0 | 34.1 | 37.7 |
+| peak | 0.1 (4a15a92) | 31.5 | 34.3 | 32.3 | 35.5 |
+
+So the peak with peers alone is still about 3% slower than in 0.1, which did not mirror KV caches.
+
+The first whole version, a3610f1, was timed in the same way against 0462d86, three times each. It served the median stream faster, and the slowest much more slowly.
+
+| version | p50 in each run | p99 in each run |
+|---|---|---|
+| a3610f1 | 28.6, 28.5, 28.3 | 44.0, 42.3, 43.2 |
+| 0462d86 | 32.0, 32.0, 32.1 | 35.4, 35.4, 35.4 |
+
 # Results of version 0.1
 
 ## The release
