@@ -166,6 +166,18 @@ fn a_node_that_dies_at_the_start_is_quoted() {
     assert!(complaint.contains("anchor-") && complaint.contains("daring"), "{complaint}");
 }
 
+#[test]
+fn what_a_node_logged_in_an_earlier_run_is_not_quoted() {
+    let folder = tempfile::tempdir().unwrap();
+    let complain_of = |policy| {
+        let flags = ["--listen", "127.0.0.1:0", "--anchors", "1", "--policy", policy];
+        String::from_utf8(up_command(folder.path(), &flags).output().unwrap().stderr).unwrap()
+    };
+    assert!(complain_of(r#"{"daring": 1}"#).contains("daring"));
+    let second = complain_of(r#"{"caution": 1}"#);
+    assert!(second.contains("caution") && !second.contains("daring"), "{second}");
+}
+
 /// This is why no accepted stream is too large for an anchor (bug 193).
 #[test]
 fn an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat() {
@@ -181,12 +193,14 @@ fn an_anchor_starts_only_with_a_cache_that_holds_the_longest_chat() {
 
     let up = Up::start(folder.path(), &["--fleet", "none", "--cost", &cost(8_192)]);
     let Manifest { url, api_key, .. } = &up.manifest;
-    let too_long = r#"{"model": "default", "input": "Hello.", "max_output_tokens": 8192}"#;
+    let longest =
+        r#"{"model": "default", "input": "Hello.", "max_output_tokens": 9000, "ignore_eos": true}"#;
     let mut curl = Command::new("curl");
-    curl.args(["-s", "--data", too_long, "-H", &format!("Authorization: Bearer {api_key}")]);
+    curl.args(["-s", "--data", longest, "-H", &format!("Authorization: Bearer {api_key}")]);
     let answer = curl.arg(format!("{url}/v1/responses")).output().unwrap().stdout;
-    let answer = String::from_utf8(answer).unwrap();
-    assert!(answer.contains("maximum context length is 8192"), "{answer}");
+    let answer: serde_json::Value = serde_json::from_slice(&answer).unwrap();
+    assert_eq!(answer["incomplete_details"]["reason"], "max_output_tokens", "{answer}");
+    assert_eq!(answer["usage"]["total_tokens"], 8192);
 }
 
 #[test]

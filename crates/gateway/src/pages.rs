@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::request::Parts;
 use axum::http::{HeaderName, StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use secrets::Kind;
@@ -27,6 +27,17 @@ pub struct PageOptions {
     pub erase_after: Duration,
     /// The page's texts in further languages, or changes to the built-in ones.
     pub languages: BTreeMap<String, BTreeMap<String, String>>,
+}
+
+impl PageOptions {
+    /// Whether the page has a text of this name, for a language to replace.
+    pub fn has_text(name: &str) -> bool {
+        built_in_languages()["en"].contains_key(name)
+    }
+}
+
+fn built_in_languages() -> BTreeMap<String, BTreeMap<String, String>> {
+    serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages")
 }
 
 impl Default for PageOptions {
@@ -50,11 +61,15 @@ const ASSETS: &[(&str, &str)] = &ours![
     "icon.svg",
     "chat/chat.css",
     "chat/chat.js",
+    "chat/clipboard.js",
     "chat/conversation.js",
+    "chat/eraser.js",
     "chat/idle.js",
     "chat/markdown.js",
     "chat/service.js",
     "chat/settings.js",
+    "chat/status.js",
+    "chat/storage.js",
     "chat/turns.js",
     "dashboard/api.js",
     "dashboard/charts.js",
@@ -81,6 +96,8 @@ pub(crate) fn router() -> Router<Arc<Gateway>> {
         .zip(ours!["chat/chat.html", "dashboard/dashboard.html"]);
     let assets = ASSETS.iter().chain(LIBRARIES).map(|&file| (format!("/assets/{}", file.0), file));
     let router = Router::new()
+        // The dashboard's links are relative, so it works only at the address with no slash.
+        .route("/operator/", get(async || Redirect::permanent("../operator")))
         .route("/assets/logo", get(logo))
         .route("/assets/settings.json", get(settings));
     pages.chain(assets).fold(router, |router, (path, (name, text))| {
@@ -136,8 +153,7 @@ async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
 async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl IntoResponse {
     let (status, known) = latest_page(&gateway).await;
     let page = &known.settings;
-    let mut languages: BTreeMap<String, BTreeMap<String, String>> =
-        serde_json::from_str(LANGUAGES).expect("a test reads the built-in languages");
+    let mut languages = built_in_languages();
     for (tag, texts) in gateway.page.languages.clone() {
         languages.entry(tag).or_default().extend(texts);
     }
@@ -163,8 +179,7 @@ mod tests {
 
     #[test]
     fn every_built_in_language_has_every_text() {
-        let languages: BTreeMap<String, BTreeMap<String, String>> =
-            serde_json::from_str(LANGUAGES).unwrap();
+        let languages = built_in_languages();
         for (tag, texts) in &languages {
             assert!(texts.keys().eq(languages["en"].keys()), "{tag}");
         }
