@@ -37,8 +37,16 @@ since changed; [a table below](#old-words) translates them.
 - [real-model.md](real-model.md): the llama.cpp backend, since removed, and when peers help an anchor that runs on a
   CPU.
 - [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
-- [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
   libraries compared.
+- [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
+
+## Serving clients
+- [clients-requests.md](clients-requests.md): taking requests as real clients write them, and other servers' fields.
+- [jinja2.md](jinja2.md): rendering chat templates as Jinja2 does, and where the two still differ.
+- [white-space-in-json.md](white-space-in-json.md): why forbidding white space gave junk, and how much is allowed.
+- [tools-that-are-not-strict.md](tools-that-are-not-strict.md): serving a tool whose schema cannot be wholly enforced.
+- [cut-replies.md](cut-replies.md): keeping a cut reply from looking complete behind a proxy.
+- [ending-a-chat.md](ending-a-chat.md): how End chat reaches other tabs and the clipboard, and why a long system prompt can bring a 429.
 
 ## Surviving failures
 - [ledger.md](ledger.md): why Raft runs inside the anchors, and the first design of leases and admission.
@@ -48,6 +56,10 @@ since changed; [a table below](#old-words) translates them.
 - [least-speed.md](least-speed.md): why replies were slow under overload, admitting streams by the time that they cost, and waiting briefly for room.
 - [metering.md](metering.md): limiting the bytes that each account can store, bounding uncommitted tokens, and finding a
   stream that crashes its anchors.
+- [costs-of-inputs.md](costs-of-inputs.md): the full list of what each input could cost, and what bounded it.
+- [streams-run-to-their-end.md](streams-run-to-their-end.md): why the ledger knows nothing of who reads a stream, and sealing unstored replies.
+- [gateway-without-guesses.md](gateway-without-guesses.md): the gateway's and the clients' side of that.
+- [confirmed-snapshots.md](confirmed-snapshots.md): keeping only snapshots that two replicas computed.
 - [replication.md](replication.md): keeping slow disks and elections from delaying tokens.
 - [rejoining.md](rejoining.md): how a replica whose disk may be empty or old can safely vote again.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.
@@ -66,6 +78,9 @@ since changed; [a table below](#old-words) translates them.
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
+- [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
+- [backups.md](backups.md): what a backup holds, and what a restore asks.
+- [rolling-versions.md](rolling-versions.md): versions of the link and the ledger that can be changed one server at a time.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
@@ -91,6 +106,7 @@ since changed; [a table below](#old-words) translates them.
 - [outside-tools.md](outside-tools.md): testing the API with llm-comply and aiperf.
 - [loosened-limits.md](loosened-limits.md): the limits and tests that had been loosened, and which have been put back.
 - [bugs.md](bugs.md): the earlier bugs, and what found each.
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes after efa2275 cost in speed and behaviour.
 - [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.
 
 ## Single bugs

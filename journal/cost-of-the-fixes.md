@@ -1,6 +1,6 @@
 # What the fixes cost
 
-An independent check of efa2275 found 79 bugs, and the attempts to break their fixes found more. [Each has a file](README.md#one-file-for-each-bug). This entry adds up what the fixes cost.
+An independent check of efa2275 found 79 bugs, and the attempts to break their fixes found more. [Each has a file](bugs/README.md). This entry adds up what the fixes cost.
 The 79 scripts that showed those bugs were run again on 4db5eef. All held but one for bug 79, in which only two anchors return from a power cut. Six were first started without the model or the clients that they need, and held when they were run again, on 7912d4a.
 
 ## Speed

@@ -1,6 +1,15 @@
 # One file for each bug
 [cost-of-the-fixes.md](../cost-of-the-fixes.md) adds up what these fixes cost. Bugs 1 to 79 were found at efa2275, and the rest while their fixes were checked. Not every number is used.
 
+Each file describes its bug as it stood at 5c974819 or earlier, and many of the mechanisms that they name have since been removed. 58 bugs were open then, and are marked here:
+
+| mark | meaning |
+|---|---|
+| open | It is still open, and is in [the known issues](../../docs/known-issues.md). |
+| closed since | A later design removed its cause: [streams that run to their end](../streams-run-to-their-end.md), ledgers that are never merged, [keys that only the ledger changes](../keys.md) or [confirmed snapshots](../confirmed-snapshots.md). Bugs 589 and 590 had local fixes. |
+| outside the promises | [No system could tell](../../docs/promises.md#what-no-system-could-tell) it from a harmless fault. The behaviour is unchanged. |
+| promise restated | The promise had left out a premise, and now states it. The behaviour is unchanged. |
+
 - [1](bug-01-test-waits-for-lies.md): the test with a real model waited for lies that never came.
 - [2](bug-02-snapshot-test-hangs.md): the test of a stalled snapshot failed and never exited.
 - [3](bug-03-returning-anchor.md): an anchor that had missed a forced recovery returned, and the two that served erased their disks.
@@ -91,7 +100,7 @@
 - [89](bug-89-crash-beside-a-hung-voter.md) (open): two of three serve nothing if one restarts while the third is hung.
 - [90](bug-90-trusted-disk-lost-beside-a-dead-voter.md) (open): with `--trust-disk`, an anchor that loses its disk waits for a third that is long dead.
 - [91](bug-91-returning-voters-split-the-ledger.md): voters that returned together served beside the learner that had been recovered.
-- [93](bug-93-wrong-clock-in-a-recovery.md) (open): a wrong clock made anchors give up what they had committed after a recovery's order.
+- [93](bug-93-wrong-clock-in-a-recovery.md) (closed since): a wrong clock made anchors give up what they had committed after a recovery's order.
 - [94](bug-94-recovery-overlooks-a-log-set-aside.md): a recovery overlooked a survivor's log that had been set aside.
 - [95](bug-95-good-pilot-taken-for-an-old-copy.md): a pilot with a good disk was taken for an old copy, and lost its commits.
 - [97](bug-97-sdk-test-races-the-grace.md): a test of the resuming transports failed on a busy machine.
@@ -106,8 +115,8 @@
 - [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
 - [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
 - [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md): returning voters served beside a recovered learner whose clock was slow.
-- [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gave up what it had confirmed, and still answers from its old image while it is cut off.
-- [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that had no record of their successors formed a second cluster.
+- [137](bug-137-restored-pilot-gives-up-its-commits.md) (outside the promises): a restored pilot gave up what it had confirmed, and still answers from its old image while it is cut off.
+- [138](bug-138-retired-anchors-with-no-record.md) (outside the promises): retired anchors that had no record of their successors formed a second cluster.
 - [139](bug-139-restart-with-another-file-cuts-replies.md): restarting every anchor with another model's file cut the running replies.
 - [140](bug-140-going-back-erases-stored-replies.md): going back to the old model erased the replies that the new one had stored.
 - [141](bug-141-cpu-time-decides-a-costly-reply.md): a machine's speed decided whether a very costly schema ended its reply.
@@ -119,7 +128,7 @@
 - [147](bug-147-interrupted-founding-needs-an-operator.md): a founding that was interrupted just after its first command waited for an operator.
 - [148](bug-148-sdk-test-races-its-replies.md): a test of the Responses API raced its own replies.
 - [149](bug-149-live-gateway-taken-for-dead.md): a gateway that was only cut off was taken for dead, and its client lost its reply.
-- [150](bug-150-lost-gateway-leaves-responses-in-progress.md) (open): the responses of a gateway whose machine is lost stay in progress.
+- [150](bug-150-lost-gateway-leaves-responses-in-progress.md) (closed since): the responses of a gateway whose machine is lost stay in progress.
 - [151](bug-151-change-of-model-cuts-a-paused-gateways-reply.md): a change of model cut the replies of a paused gateway.
 - [152](bug-152-text-erased-early-after-a-stall.md): a reply that ended during a stall of the disks was erased seconds early.
 - [153](bug-153-supervisor-cancels-the-old-models-replies.md): a supervisor's restarts cancelled the replies that were kept for the old model.
@@ -130,10 +139,10 @@
 - [158](bug-158-thief-at-the-first-meeting.md): a thief who was the first to be met at a server's address got the new certificates.
 - [159](bug-159-old-disk-proves-a-server.md): an old disk of a server could still prove that it was that server.
 - [163](bug-163-two-voters-that-differ-both-serve.md): two voters that differed both went on serving.
-- [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (open): a corrupt replica serves until the next checkpoint.
+- [164](bug-164-corrupt-replica-serves-until-a-checkpoint.md) (outside the promises): a corrupt replica serves until the next checkpoint.
 - [165](bug-165-full-records-lose-tombstones.md): when the tombstones were full, an erased request could start again.
-- [166](bug-166-stopped-anchor-keeps-text.md) (open): a stopped anchor keeps text past the retention.
-- [167](bug-167-gateway-misses-every-replacement.md) (open): a gateway that is away while all its anchors are replaced never finds the cluster.
+- [166](bug-166-stopped-anchor-keeps-text.md) (outside the promises): a stopped anchor keeps text past the retention.
+- [167](bug-167-gateway-misses-every-replacement.md) (outside the promises): a gateway that is away while all its anchors are replaced never finds the cluster.
 - [168](bug-168-returning-anchor-gets-no-share.md) (open): with very few peers, an anchor that returns gets no new streams.
 - [169](bug-169-accepted-replies-give-way.md): an accepted stream was ended when no anchor was large enough for it.
 - [170](bug-170-lulls-between-bursts-end-a-stream.md): lulls between crashes with another cause still ended innocent streams.
@@ -150,11 +159,11 @@
 - [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
 - [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild. One costly schema now leaves a thread for the key's other schemas.
-- [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (open): crashes with another cause can mimic a deadly stream, or hide one.
+- [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (outside the promises): crashes with another cause can mimic a deadly stream, or hide one.
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.
 - [189](bug-189-short-stall-refuses-requests.md): a stall of half a second had requests refused with 503.
-- [193](bug-193-stranded-stream-waits-without-limit.md) (open): a stream waits without limit for room in caches that have shrunk.
+- [193](bug-193-stranded-stream-waits-without-limit.md) (promise restated): a stream waits without limit for room in caches that have shrunk.
 - [194](bug-194-slow-disks-stretch-the-grace.md): on slow disks, a stream that no one read ran on long after its grace.
 - [195](bug-195-hung-gateway-is-killed.md): a client that waited on a hung gateway lost its reply when that gateway was killed.
 - [200](bug-200-reader-is-not-a-holder.md): a client that resumed a response by its id lost the rest when its new gateway was cut off.
@@ -171,18 +180,18 @@
 - [217](bug-217-gateway-copied-while-it-runs.md): a gateway that was running when its virtual machine was copied could be taken for dead.
 - [220](bug-220-liars-slow-one-anchor.md): at peak, peers that drafted far ahead could slow one anchor's replies by over 1.2 times.
 - [223](bug-223-late-resume-restarts-a-stream.md): a resume that came too late could restart a stream that a silent gateway still held.
-- [227](bug-227-client-that-left-a-hung-gateway.md) (open): a client that left a hung gateway can resume long after its grace.
-- [228](bug-228-hung-gateway-dies-unseen.md) (open): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
-- [229](bug-229-copy-speaks-for-a-silent-gateway.md) (open): the copy of a running gateway can end the original's streams, if that falls silent as the copy is made.
-- [230](bug-230-late-resume-at-the-same-gateway.md) (open): a late resume can restart a stream if it waits on the gateway that its client had left.
-- [231](bug-231-grace-ends-late-on-very-slow-disks.md) (open): where commits take seconds, a stream that no one reads still stops late.
-- [232](bug-232-revoked-operator-revokes-honest-keys.md) (open): a revoked operator key can revoke honest keys through a restored pilot.
+- [227](bug-227-client-that-left-a-hung-gateway.md) (closed since): a client that left a hung gateway can resume long after its grace.
+- [228](bug-228-hung-gateway-dies-unseen.md) (closed since): a client that waited on a hung gateway is refused until that gateway's exit has been seen.
+- [229](bug-229-copy-speaks-for-a-silent-gateway.md) (closed since): the copy of a running gateway can end the original's streams, if that falls silent as the copy is made.
+- [230](bug-230-late-resume-at-the-same-gateway.md) (closed since): a late resume can restart a stream if it waits on the gateway that its client had left.
+- [231](bug-231-grace-ends-late-on-very-slow-disks.md) (closed since): where commits take seconds, a stream that no one reads still stops late.
+- [232](bug-232-revoked-operator-revokes-honest-keys.md) (closed since): a revoked operator key can revoke honest keys through a restored pilot.
 - [233](bug-233-power-cut-during-a-promotion.md): a loss of all power during a promotion could leave no anchor that could be elected.
-- [234](bug-234-honest-key-falls-with-its-author.md) (open): an honest key from a pilot is revoked if a cluster that never had it revokes its author.
-- [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (open): a revoked operator key could add a key through a restored pilot that had grown again, and still can if its clock is slow.
+- [234](bug-234-honest-key-falls-with-its-author.md) (closed since): an honest key from a pilot is revoked if a cluster that never had it revokes its author.
+- [235](bug-235-revoked-operator-on-a-regrown-pilot.md) (closed since): a revoked operator key could add a key through a restored pilot that had grown again, and still can if its clock is slow.
 - [236](bug-236-damage-that-a-replay-repeats.md): damage that a replay repeats could overwrite a sound voter that was away.
 - [237](bug-237-a-replay-doubles-the-memory.md): the replay of the disk doubled an anchor's memory.
-- [238](bug-238-damaged-voter-returns-to-a-copy.md) (open): a damaged voter that returns to a leader and its copy stops the service.
+- [238](bug-238-damaged-voter-returns-to-a-copy.md) (closed since): a damaged voter that returns to a leader and its copy stops the service.
 - [239](bug-239-unchecked-state-becomes-the-baseline.md): a state that could not be checked was taken for sound by later replays.
 - [240](bug-240-timed-trials-end-a-harmless-stream.md): an attempt at bug 186 ended harmless streams, and was taken out.
 - [241](bug-241-placement-hides-damage.md): an anchor kept running when placement found damage in its memory.
@@ -195,7 +204,7 @@
 - [250](bug-250-empty-calls-fill-the-tokenizers-queue.md): chats with thousands of empty tool calls did the same.
 - [251](bug-251-right-anchor-exits.md): the anchor with the right model exited when the other two had the wrong one.
 - [252](bug-252-peers-exit-for-the-anchors-mistake.md): peers exited when the anchors were started with the wrong model.
-- [253](bug-253-long-unstreamed-replies.md) (open): an unstreamed reply can take over 90 s.
+- [253](bug-253-long-unstreamed-replies.md) (promise restated): an unstreamed reply can take over 90 s.
 - [254](bug-254-gateway-follows-an-old-folder.md): a running gateway followed retired anchors that its folder listed.
 - [255](bug-255-peer-keeps-a-refused-model.md): a peer kept a draft model that the anchors refused.
 - [257](bug-257-commands-give-up-at-a-stall.md): an operator's command gave up at an election, or at a stall of a second.
@@ -219,11 +228,11 @@
 - [311](bug-311-slower-anchor-is-crowded.md): beside very good peers, an anchor that fell behind the others was crowded.
 - [315](bug-315-late-reads-of-many-streams.md): late reads of many streams could shut out a gateway's other callers.
 - [316](bug-316-fifth-reader-is-turned-away.md): a fifth reader of a dead gateway's stream was told that it had stopped.
-- [317](bug-317-anchors-that-wake-in-turn.md) (open): anchors that wake in turn can have a gateway's real exit disbelieved.
+- [317](bug-317-anchors-that-wake-in-turn.md) (closed since): anchors that wake in turn can have a gateway's real exit disbelieved.
 - [328](bug-328-recovery-waits-for-a-voter-that-cannot-copy.md): a recovery waited for ever for a voter that could not copy the ledger.
 - [329](bug-329-waiting-voter-interrupts-a-copy.md): a voter that waited to copy the ledger kept interrupting the one that was copying it.
 - [332](bug-332-stopping-gateway-erases-nothing.md): a stopping gateway did not have its last unstored response erased.
-- [333](bug-333-new-id-keeps-unstored-responses.md) (open): a copied gateway that takes a new id does not erase the unstored responses that it was sending.
+- [333](bug-333-new-id-keeps-unstored-responses.md) (closed since): a copied gateway that takes a new id does not erase the unstored responses that it was sending.
 - [334](bug-334-cancellation-lost-on-a-dead-link.md): a cancellation was lost if its link was already dead.
 - [337](bug-337-snapshot-is-used-before-it-is-verified.md): a follower acted on a leader's snapshot before it had verified it.
 - [338](bug-338-check-overtakes-a-slow-snapshot.md): a sound leader with a slow, damaged disk could refuse to be copied.
@@ -236,31 +245,31 @@
 - [360](bug-360-long-list-taken-for-slow.md): a short prompt with a long list waited behind other accounts' slow ones.
 - [364](bug-364-slow-disk-hides-the-leader-of-a-copy.md): voters with slow disks were still interrupted while they copied the ledger.
 - [365](bug-365-two-slow-voters-take-one-turn.md): voters with very slow disks could set their logs aside together, again and again.
-- [370](bug-370-leader-with-no-history-is-copied.md) (open): a damaged leader that has no history is still copied, and can overwrite a sound voter that is away.
+- [370](bug-370-leader-with-no-history-is-copied.md) (closed since): a damaged leader that has no history is still copied, and can overwrite a sound voter that is away.
 - [372](bug-372-departed-client-displaces-a-reader.md): a client that had already left became the latest reader of its unstored response.
 - [373](bug-373-check-comes-before-a-snapshot.md): a check that had its turn could still leave a snapshot with nothing to replay from.
 - [374](bug-374-late-news-of-an-earlier-reader.md): late news of an earlier reader displaced the one that had an unstored response.
 - [379](bug-379-endless-grace-stops-every-anchor.md): the longest possible grace stopped every anchor for good.
 - [380](bug-380-damaged-count-erases-replies.md): one bad bit in a leader's count of the time erased every finished reply.
 - [377](bug-377-later-slow-prompts-go-first.md): slow prompts that came later got ordinary ones refused.
-- [388](bug-388-late-opening-keeps-an-unstored-response.md) (open): an unstored response that is opened too late for its client is kept.
-- [389](bug-389-given-up-repeat-begins-no-grace.md) (open): after a gateway's death, a repeat that is given up does not begin the grace.
+- [388](bug-388-late-opening-keeps-an-unstored-response.md) (closed since): an unstored response that is opened too late for its client is kept.
+- [389](bug-389-given-up-repeat-begins-no-grace.md) (closed since): after a gateway's death, a repeat that is given up does not begin the grace.
 - [390](bug-390-slow-commits-stretch-a-lease.md): slow commits stretched a silent anchor's lease, so its replies paused for up to 12 s.
-- [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (open): a dead gateway's reader that is attached late keeps a response that has been sent.
-- [414](bug-414-failover-takes-many-slow-commits.md) (open): a failover takes over 5 s where commits take about a second.
+- [393](bug-393-dead-gateways-late-reader-keeps-a-response.md) (closed since): a dead gateway's reader that is attached late keeps a response that has been sent.
+- [414](bug-414-failover-takes-many-slow-commits.md) (promise restated): a failover takes over 5 s where commits take about a second.
 - [421](bug-421-restarts-put-off-compaction.md): an anchor that kept restarting never compacted its log, and kept erased text.
 - [435](bug-435-three-crashes-without-shared-memory.md) (open): without shared memory, three crashes in turn pause replies for over 5 s.
 - [436](bug-436-full-ledger-passes-the-memory-limit.md) (open): a full ledger takes an anchor past 1.5 GiB.
 - [442](bug-442-anchor-cannot-read-the-count.md): under the Debian package, an anchor could not read the count of the gateway beside it.
-- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (open): an old copy of one disk hides the loss of a second.
+- [443](bug-443-old-copy-hides-a-second-lost-disk.md) (outside the promises): an old copy of one disk hides the loss of a second.
 - [449](bug-449-pipe-in-the-place-of-a-marker.md): a pipe or a link in the place of a gateway's file was opened by its anchor.
 - [456](bug-456-long-call-is-hashed-at-every-token.md): a gateway hashed all of an unfinished tool call at every token.
 - [463](bug-463-restoring-a-snapshot-stalls-the-replica.md): restoring a snapshot stalled the rest of the replica.
 - [464](bug-464-history-fills-the-disk.md): a history could take the last of the disk from the log.
 - [465](bug-465-emptying-a-voter-does-not-end-a-dispute.md): emptying a voter did not end a dispute that an upgrade began.
 - [470](bug-470-pause-before-a-repeat-is-attached.md): an unstored response was erased if its repeat's gateway was paused just after asking for it.
-- [471](bug-471-vanished-client-erases-a-response.md) (open): a late request whose client has vanished erases the response under its repeat.
-- [472](bug-472-repeat-unknown-to-the-ledger.md) (open): an unstored response is erased while a repeat that the ledger does not expect waits on a paused gateway.
+- [471](bug-471-vanished-client-erases-a-response.md) (closed since): a late request whose client has vanished erases the response under its repeat.
+- [472](bug-472-repeat-unknown-to-the-ledger.md) (closed since): an unstored response is erased while a repeat that the ledger does not expect waits on a paused gateway.
 - [477](bug-477-clock-set-back-puts-off-compaction.md): after its clock was set back, an anchor that kept restarting still never compacted its log.
 - [495](bug-495-rushed-replies-queue-for-prefill.md) (open): beside peers that rush short replies, requests queue for prefill.
 - [500](bug-500-full-shared-memory-loses-the-count.md): a gateway that ran while shared memory was full left its responses in progress.
@@ -276,14 +285,14 @@
 - [527](bug-527-new-vocabulary-erases-an-undelivered-reply.md): a change to another vocabulary erased a finished reply that a silent gateway had yet to fetch.
 - [528](bug-528-tagged-argument-is-rounded.md): a tool's number was rounded if the model wrote it between tags.
 - [529](bug-529-anchor-aborts-as-it-ends.md): an anchor that was ending under load could panic.
-- [535](bug-535-change-by-hand-erases-a-last-reply.md) (open): a change of vocabulary by hand can erase a reply whose gateway has just failed.
+- [535](bug-535-change-by-hand-erases-a-last-reply.md) (closed since): a change of vocabulary by hand can erase a reply whose gateway has just failed.
 - [538](bug-538-slow-reader-is-cut-off.md): a client that read a long reply slowly but steadily was cut off.
-- [539](bug-539-refused-request-keeps-its-first-choices.md) (open): a request with several choices can be refused while some of them run.
+- [539](bug-539-refused-request-keeps-its-first-choices.md) (closed since): a request with several choices can be refused while some of them run.
 - [540](bug-540-choices-of-two-models.md): one completion could have choices from two models.
 - [541](bug-541-long-install-after-a-recovery.md): after a forced recovery, an anchor never rejoined if the snapshot took over 5 s to install.
 - [542](bug-542-dot-allows-a-carriage-return.md): `.` and `\s` in a pattern allowed characters that JSON Schema's do not.
 - [543](bug-543-written-is-taken-for-sent.md): an unstored response was erased although the path to its client had dropped it.
-- [544](bug-544-acknowledged-is-taken-for-read.md) (open): an unstored response is erased once a proxy has it, although its client may not.
+- [544](bug-544-acknowledged-is-taken-for-read.md) (closed since): an unstored response is erased once a proxy has it, although its client may not.
 - [546](bug-546-hung-voter-has-requests-refused.md): during a change of model, one hung anchor had every new request refused for minutes.
 - [547](bug-547-change-of-model-undoes-a-draft-model.md): a change of model that was waiting undid a confirmed change of the draft model.
 - [548](bug-548-crash-during-a-change-of-settings.md): an anchor that crashed during a change of `chat-template` could not start again.
@@ -297,12 +306,12 @@
 - [557](bug-557-narrowed-key-escapes-its-schema.md): a key with U+0085 or U+FEFF could escape its pattern's schema.
 - [558](bug-558-earlier-call-is-rounded-in-the-prompt.md): a number in an earlier call was rounded in the next turn's prompt.
 - [559](bug-559-busy-caller-starves-the-readers.md): an application that blocked its event loop between events still lost a stream.
-- [560](bug-560-blocked-event-loop-cannot-resume.md) (open): a stream is lost if the application leaves its event loop no time to resume it.
+- [560](bug-560-blocked-event-loop-cannot-resume.md) (closed since): a stream is lost if the application leaves its event loop no time to resume it.
 - [563](bug-563-new-vocabulary-erases-a-backlog.md): a change to another vocabulary erased replies that a returning gateway was still fetching.
 - [564](bug-564-new-vocabulary-cuts-the-grace-short.md): a change to another vocabulary erased a reply before its client's grace had passed.
-- [565](bug-565-slow-client-outlasts-a-change.md) (open): a client that is far behind cannot resume after a change to another vocabulary.
+- [565](bug-565-slow-client-outlasts-a-change.md) (closed since): a client that is far behind cannot resume after a change to another vocabulary.
 - [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
-- [568](bug-568-evicted-pages-need-a-reboot.md) (open): after a failed sync, an anchor may not start until its machine is rebooted.
+- [568](bug-568-evicted-pages-need-a-reboot.md) (outside the promises): after a failed sync, an anchor may not start until its machine is rebooted.
 - [569](bug-569-selective-peers-slow-short-replies.md) (open): peers that fail one chat in four slow short replies to long prompts.
 - [570](bug-570-first-request-gets-410.md): a first request with several choices could get 410.
 - [571](bug-571-refused-repeat-starts-its-choices-later.md): a repeat that had been refused started its choices long afterwards.
@@ -316,14 +325,14 @@
 - [579](bug-579-idle-connection-looks-open.md): an idle connection looked open after the gateway had stopped reading it.
 - [580](bug-580-gateway-falls-silent-while-fetching.md): a new vocabulary erased the replies of a gateway that fell silent while it was behind.
 - [581](bug-581-reads-hold-a-change-up.md): any caller could hold a change of vocabulary up, while all requests were refused.
-- [582](bug-582-health-hides-resumes.md) (open): a load balancer that asks `/health` keeps clients from resuming.
+- [582](bug-582-health-hides-resumes.md) (closed since): a load balancer that asks `/health` keeps clients from resuming.
 - [583](bug-583-change-to-the-current-folders-name.md): a change back to an earlier fingerprint stopped every anchor for good.
 - [584](bug-584-refused-repeat-leaves-its-draft-model.md): a refused repeat of a change of model left its draft model behind.
 - [585](bug-585-simultaneous-repeats-drop-the-draft-model.md): simultaneous repeats of a change of model dropped its draft model.
 - [586](bug-586-invitation-lacks-the-former-settings.md): a server that was invited after a failed change of settings never started.
 - [587](bug-587-long-hang-uses-up-the-wait.md): after a gateway's long hang, a new vocabulary erased replies that were being resumed.
-- [588](bug-588-fetches-keep-other-gateways-awaited.md) (open): a change of vocabulary can wait for a gateway that is owed nothing.
-- [589](bug-589-two-commands-mix-their-draft-models.md) (open): two `draftmesh model` commands for one model can mix up their draft models.
-- [590](bug-590-copied-log-after-a-failed-sync.md) (open): a log that has just been copied can be lost if its first sync fails.
+- [588](bug-588-fetches-keep-other-gateways-awaited.md) (closed since): a change of vocabulary can wait for a gateway that is owed nothing.
+- [589](bug-589-two-commands-mix-their-draft-models.md) (closed since): two `draftmesh model` commands for one model can mix up their draft models.
+- [590](bug-590-copied-log-after-a-failed-sync.md) (closed since): a log that has just been copied can be lost if its first sync fails.
 
 [verdicts.md](verdicts.md) gives the verdict on each promise at 5c974819.
