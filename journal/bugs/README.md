@@ -6,7 +6,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 | mark | meaning |
 |---|---|
 | open | It is still open, and is in [the known issues](../../docs/known-issues.md). |
-| closed since | A later design removed its cause: [streams that run to their end](../streams-run-to-their-end.md), ledgers that are never merged, [keys that only the ledger changes](../keys.md) or [confirmed snapshots](../confirmed-snapshots.md). Bugs 589 and 590 had local fixes. |
+| closed since | A later design removed its cause: [streams that run to their end](../streams-run-to-their-end.md), [ledgers that are never merged](../two-ledgers.md), [keys that only the ledger changes](../keys.md) or [confirmed snapshots](../confirmed-snapshots.md). Bugs 589 and 590 had local fixes. |
 | outside the promises | [No system could tell](../../docs/promises.md#what-no-system-could-tell) it from a harmless fault. The behaviour is unchanged. |
 | promise restated | The promise had left out a premise, and now states it. The behaviour is unchanged. |
 
