@@ -10,7 +10,7 @@ and a side with a quorum goes on serving. It takes clocks that differ by more th
 
 ## Fix
 An anchor that starts does not take part while it can hear a rival from a later recovery that serves, unless its own side serves too. It keeps its disk, and asks the operator to
-[choose](../../docs/runbooks.md#the-ledger-has-split). This needs no clock. Gateways prefer the later recovery anyway, so clients lose nothing by the wait.
+choose. This needs no clock. Gateways prefer the later recovery anyway, so clients lose nothing by the wait.
 
 A rival counts for 10 s after it was last seen to serve, so that a lost answer does not let two sides serve. One that does not serve yet is given 3 s to begin, in case both sides are starting together.
 After that the side with a quorum serves, as [bug 3](bug-03-returning-anchor.md) requires. So do voters that return out of the recovered anchor's reach, as the command warns.

@@ -11,12 +11,12 @@ The image says that there is no other anchor to ask, so the server cannot know t
 
 ## Fix
 A log records the runs in which it took a client's command: a new or resumed stream, a cancellation, an erasure, or a change of the page, the model or [the keys](bug-178-restored-pilot-loses-a-revocation.md). When the server meets the others, it stops serving for good.
-If its last such run is not one that their ledger descends from, it keeps its disk and says that [the ledger has split](../../docs/runbooks.md#the-ledger-has-split). The others go on if they have a quorum, and the operator chooses.
+If its last such run is not one that their ledger descends from, it keeps its disk and says that the ledger has split. The others go on if they have a quorum, and the operator chooses.
 
 Otherwise it clears its log and rejoins by itself, as before. Changes by `draftmesh secrets` do not make it wait, because its secrets folder carries them to the others' ledger.
 
 Any anchor that is about to drop commands for another branch's sake first makes a durable copy of its log and snapshot, in `given-up-*` files that only its user can read.
-A warning and the alert `DraftmeshLedgerGivenUp` tell the operator, who can [put the copy back](../../docs/runbooks.md#draftmeshledgergivenup). An anchor keeps at most three copies.
+A warning and the alert `DraftmeshLedgerGivenUp` tell the operator, who can put the copy back. An anchor keeps at most three copies.
 
 Erased text must leave a running anchor's files within 15 minutes, or the retention if that is less. A log may already hold text that was erased almost half of that time ago, so a copy stays for the other half.
 Only time in which the anchor serves counts. It is recorded in a file's name, so neither a restart nor a clock can prolong it.

@@ -1,7 +1,7 @@
 # Bug 143: a copy of a ledger that the operator brought back was never deleted
 
 ## How it showed
-[The runbook](../../docs/runbooks.md#draftmeshledgergivenup) has the operator save the `given-up-*` files in another folder before the anchor deletes them. To use them later, the operator returns them to the
+The runbook has the operator save the `given-up-*` files in another folder before the anchor deletes them. To use them later, the operator returns them to the
 data folder and copies them into place. They then stayed there for good, with text that the ledger went on to erase. An independent check of [bug 137](bug-137-restored-pilot-gives-up-its-commits.md) found this in the code, and showed it in simulated time.
 
 ## Cause

@@ -5,7 +5,7 @@ An independent check paused a gateway in the middle of a reply, ran `draftmesh m
 A restart with another `--model` file did the same. That broke D12 in [the list](verdicts.md).
 
 ## Cause
-Both kinds of change waited only for running streams. An [abandoned stream](../../docs/placement.md#a-stream-that-no-gateway-follows) is not running, but may yet be revived, and only by the model that began it.
+Both kinds of change waited only for running streams. An abandoned stream is not running, but may yet be revived, and only by the model that began it.
 
 ## Fix
 Both now also wait for every abandoned stream whose gateways have neither released it nor exited. That can take a whole `--retention`. So once such a stream has waited

@@ -2,7 +2,7 @@
 
 ## How it showed
 It was a lead that an independent tester of the core had no time for. A test on a simulated disk confirmed it.
-An operator [brings back a ledger](../../docs/runbooks.md#draftmeshledgergivenup) with `cp`, or moves a data folder, and starts the anchor. If its machine lost power before the kernel had written the copy, the anchor found its snapshot corrupt, and emptied its disk.
+An operator brings back a ledger with `cp`, or moves a data folder, and starts the anchor. If its machine lost power before the kernel had written the copy, the anchor found its snapshot corrupt, and emptied its disk.
 
 ## Cause
 An anchor syncs the snapshots that it writes, and took any that it could read to be on the disk.

@@ -187,218 +187,218 @@ documents or the journal say that they fall short of the list:
 - A forced recovery gives up what only the missing anchors held, and `--trust-disk` on an old copy of a disk can lose commits (O3).
 - A lone anchor with `--no-standby` delivers tokens that no standby has (B2).
 
-[3]: ../journal/bugs/bug-03-returning-anchor.md
-[4]: ../journal/bugs/bug-04-failed-recovery.md
-[5]: ../journal/bugs/bug-05-interrupted-recovery.md
-[6]: ../journal/bugs/bug-06-restored-pilot.md
-[7]: ../journal/bugs/bug-07-flipped-bit.md
-[8]: ../journal/bugs/bug-08-paused-gateway-loses-replies.md
-[9]: ../journal/bugs/bug-09-pauses-end-an-innocent-stream.md
-[10]: ../journal/bugs/bug-10-unstored-response-erased-early.md
-[11]: ../journal/bugs/bug-11-repeat-validated-before-lookup.md
-[12]: ../journal/bugs/bug-12-choices-expire-apart.md
-[13]: ../journal/bugs/bug-13-late-decision-drops-a-fresh-reply.md
-[14]: ../journal/bugs/bug-14-settings-lost-in-a-power-cut.md
-[15]: ../journal/bugs/bug-15-drafts-end-a-reply.md
-[16]: ../journal/bugs/bug-16-short-of-descriptors.md
-[17]: ../journal/bugs/bug-17-another-model-spells-old-tokens.md
-[18]: ../journal/bugs/bug-18-transports-end-early.md
-[19]: ../journal/bugs/bug-19-replies-break-their-schema.md
-[20]: ../journal/bugs/bug-20-previous-response-drops-a-message.md
-[22]: ../journal/bugs/bug-22-answers-from-old-keys.md
-[23]: ../journal/bugs/bug-23-retired-anchors-form-a-second-cluster.md
-[24]: ../journal/bugs/bug-24-removed-anchor-joins-again.md
-[25]: ../journal/bugs/bug-25-resumed-anchor-is-removed-later.md
-[26]: ../journal/bugs/bug-26-false-409-for-the-page.md
-[27]: ../journal/bugs/bug-27-new-model-answers-for-the-old.md
-[28]: ../journal/bugs/bug-28-transports-give-up.md
-[29]: ../journal/bugs/bug-29-small-api-differences.md
-[30]: ../journal/bugs/bug-30-privacy-lost-by-previous-response-id.md
-[31]: ../journal/bugs/bug-31-revoked-key-at-a-returning-gateway.md
-[32]: ../journal/bugs/bug-32-revocation-that-revoked-nothing.md
-[33]: ../journal/bugs/bug-33-revoke-in-an-unused-folder.md
-[34]: ../journal/bugs/bug-34-join-trusted-a-revoked-certificate.md
-[35]: ../journal/bugs/bug-35-revocation-from-an-old-folder.md
-[36]: ../journal/bugs/bug-36-stolen-server-got-the-new-certificates.md
-[37]: ../journal/bugs/bug-37-private-chat-pushed-out.md
-[38]: ../journal/bugs/bug-38-mistyped-host.md
-[39]: ../journal/bugs/bug-39-schema-cache.md
-[41]: ../journal/bugs/bug-41-unwritable-log.md
-[42]: ../journal/bugs/bug-42-failing-leader-takes-a-vote.md
-[43]: ../journal/bugs/bug-43-slow-name-lookup.md
-[44]: ../journal/bugs/bug-44-lookups-starve-the-ledger.md
-[45]: ../journal/bugs/bug-45-dead-anchor-keeps-its-vote.md
-[46]: ../journal/bugs/bug-46-json-passes-the-memory-limit.md
-[47]: ../journal/bugs/bug-47-json-hidden-in-a-string.md
-[48]: ../journal/bugs/bug-48-stalled-https-connections.md
-[49]: ../journal/bugs/bug-49-refused-schemas.md
-[50]: ../journal/bugs/bug-50-readers-stall-a-gateway.md
-[51]: ../journal/bugs/bug-51-flood-delays-health-checks.md
-[52]: ../journal/bugs/bug-52-detokenize-fills-a-link.md
-[53]: ../journal/bugs/bug-53-cancelled-prompts-are-not-refunded.md
-[54]: ../journal/bugs/bug-54-a-pause-is-learnt-as-a-cost.md
-[55]: ../journal/bugs/bug-55-short-streams-starve-other-keys.md
-[56]: ../journal/bugs/bug-56-flapping-anchor-starves-a-stream.md
-[57]: ../journal/bugs/bug-57-hung-model-pauses-replies.md
-[58]: ../journal/bugs/bug-58-small-gateway-closes-its-links.md
-[59]: ../journal/bugs/bug-59-failed-invitation-wedges-a-pilot.md
-[60]: ../journal/bugs/bug-60-removed-founder-could-not-be-invited.md
-[61]: ../journal/bugs/bug-61-gateways-dropped-a-replacement.md
-[62]: ../journal/bugs/bug-62-invite-during-a-change-of-model.md
-[63]: ../journal/bugs/bug-63-model-passes-its-trial-and-cannot-start.md
-[64]: ../journal/bugs/bug-64-model-upload-fills-the-disk.md
-[66]: ../journal/bugs/bug-66-removed-anchor-keeps-terminals.md
-[67]: ../journal/bugs/bug-67-stream-crashes-anchors-after-a-token.md
-[68]: ../journal/bugs/bug-68-liars-stop-own-drafts.md
-[69]: ../journal/bugs/bug-69-echoed-forced-tokens.md
-[70]: ../journal/bugs/bug-70-private-chats-and-selective-peers.md
-[71]: ../journal/bugs/bug-71-short-replies.md
-[72]: ../journal/bugs/bug-72-pongs-of-zeros.md
-[73]: ../journal/bugs/bug-73-slow-anchors-admit-too-much.md
-[74]: ../journal/bugs/bug-74-slow-disks-stretch-retention.md
-[75]: ../journal/bugs/bug-75-long-pause-after-forced-recovery.md
-[76]: ../journal/bugs/bug-76-long-failover-on-gigabit-ethernet.md
-[77]: ../journal/bugs/bug-77-lost-link-pauses-replies.md
-[78]: ../journal/bugs/bug-78-two-voters-then-a-crash.md
-[79]: ../journal/bugs/bug-79-restart-after-a-death.md
-[81]: ../journal/bugs/bug-81-pause-before-the-answer.md
-[82]: ../journal/bugs/bug-82-repeat-after-a-revival.md
-[83]: ../journal/bugs/bug-83-revival-in-progress.md
-[85]: ../journal/bugs/bug-85-forced-recovery-hides-a-removal.md
-[86]: ../journal/bugs/bug-86-thief-answers-for-a-recipient.md
-[88]: ../journal/bugs/bug-88-one-anchor-keeps-a-model-that-two-cannot-start.md
-[89]: ../journal/bugs/bug-89-crash-beside-a-hung-voter.md
-[90]: ../journal/bugs/bug-90-trusted-disk-lost-beside-a-dead-voter.md
-[91]: ../journal/bugs/bug-91-returning-voters-split-the-ledger.md
-[93]: ../journal/bugs/bug-93-wrong-clock-in-a-recovery.md
-[94]: ../journal/bugs/bug-94-recovery-overlooks-a-log-set-aside.md
-[95]: ../journal/bugs/bug-95-good-pilot-taken-for-an-old-copy.md
-[101]: ../journal/bugs/bug-101-tokens-swamp-a-gateway.md
-[110]: ../journal/bugs/bug-110-cancelled-response-goes-on.md
-[111]: ../journal/bugs/bug-111-slack-beside-private-chats.md
-[112]: ../journal/bugs/bug-112-bound-read-one-double-off.md
-[113]: ../journal/bugs/bug-113-short-replies-slower-with-peers.md
-[121]: ../journal/bugs/bug-121-a-few-private-chats-crowd-other-anchors.md
-[137]: ../journal/bugs/bug-137-restored-pilot-gives-up-its-commits.md
-[138]: ../journal/bugs/bug-138-retired-anchors-with-no-record.md
-[139]: ../journal/bugs/bug-139-restart-with-another-file-cuts-replies.md
-[140]: ../journal/bugs/bug-140-going-back-erases-stored-replies.md
-[141]: ../journal/bugs/bug-141-cpu-time-decides-a-costly-reply.md
-[143]: ../journal/bugs/bug-143-copy-brought-back-stays.md
-[144]: ../journal/bugs/bug-144-restored-pilot-serves-within-reach.md
-[145]: ../journal/bugs/bug-145-two-lost-disks-need-an-operator.md
-[146]: ../journal/bugs/bug-146-death-while-a-vote-is-returned.md
-[149]: ../journal/bugs/bug-149-live-gateway-taken-for-dead.md
-[150]: ../journal/bugs/bug-150-lost-gateway-leaves-responses-in-progress.md
-[151]: ../journal/bugs/bug-151-change-of-model-cuts-a-paused-gateways-reply.md
-[152]: ../journal/bugs/bug-152-text-erased-early-after-a-stall.md
-[153]: ../journal/bugs/bug-153-supervisor-cancels-the-old-models-replies.md
-[154]: ../journal/bugs/bug-154-a-replay-runs-out-of-fuel.md
-[157]: ../journal/bugs/bug-157-thief-joins-before-the-removal.md
-[158]: ../journal/bugs/bug-158-thief-at-the-first-meeting.md
-[159]: ../journal/bugs/bug-159-old-disk-proves-a-server.md
-[163]: ../journal/bugs/bug-163-two-voters-that-differ-both-serve.md
-[164]: ../journal/bugs/bug-164-corrupt-replica-serves-until-a-checkpoint.md
-[165]: ../journal/bugs/bug-165-full-records-lose-tombstones.md
-[166]: ../journal/bugs/bug-166-stopped-anchor-keeps-text.md
-[167]: ../journal/bugs/bug-167-gateway-misses-every-replacement.md
-[168]: ../journal/bugs/bug-168-returning-anchor-gets-no-share.md
-[169]: ../journal/bugs/bug-169-accepted-replies-give-way.md
-[172]: ../journal/bugs/bug-172-partial-copy-hides-a-lost-disk.md
-[176]: ../journal/bugs/bug-176-first-slow-prompts-delay-others.md
-[177]: ../journal/bugs/bug-177-gateways-follow-a-restored-pilot.md
-[178]: ../journal/bugs/bug-178-restored-pilot-loses-a-revocation.md
-[179]: ../journal/bugs/bug-179-stored-streams-overfill-the-tombstones.md
-[180]: ../journal/bugs/bug-180-a-copy-outvotes-the-sound-replica.md
-[181]: ../journal/bugs/bug-181-sound-replica-is-overwritten.md
-[182]: ../journal/bugs/bug-182-stranded-stream-wedges-the-cluster.md
-[183]: ../journal/bugs/bug-183-numbers-that-doubles-round.md
-[185]: ../journal/bugs/bug-185-new-costly-replies-delay-a-rebuild.md
-[186]: ../journal/bugs/bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md
-[193]: ../journal/bugs/bug-193-stranded-stream-waits-without-limit.md
-[194]: ../journal/bugs/bug-194-slow-disks-stretch-the-grace.md
-[195]: ../journal/bugs/bug-195-hung-gateway-is-killed.md
-[200]: ../journal/bugs/bug-200-reader-is-not-a-holder.md
-[201]: ../journal/bugs/bug-201-twin-machines.md
-[205]: ../journal/bugs/bug-205-revoked-operator-adds-a-key.md
-[206]: ../journal/bugs/bug-206-gateway-follows-a-pilot-after-a-recovery.md
-[210]: ../journal/bugs/bug-210-invitation-gives-too-much.md
-[211]: ../journal/bugs/bug-211-multiple-wraps-around.md
-[216]: ../journal/bugs/bug-216-read-of-events-leaves-the-grace-running.md
-[217]: ../journal/bugs/bug-217-gateway-copied-while-it-runs.md
-[220]: ../journal/bugs/bug-220-liars-slow-one-anchor.md
-[223]: ../journal/bugs/bug-223-late-resume-restarts-a-stream.md
-[227]: ../journal/bugs/bug-227-client-that-left-a-hung-gateway.md
-[228]: ../journal/bugs/bug-228-hung-gateway-dies-unseen.md
-[229]: ../journal/bugs/bug-229-copy-speaks-for-a-silent-gateway.md
-[230]: ../journal/bugs/bug-230-late-resume-at-the-same-gateway.md
-[300]: ../journal/bugs/bug-300-pause-between-the-choices-of-a-resume.md
-[301]: ../journal/bugs/bug-301-pause-before-a-read-of-events.md
-[345]: ../journal/bugs/bug-345-timely-resume-taken-for-late.md
-[231]: ../journal/bugs/bug-231-grace-ends-late-on-very-slow-disks.md
-[232]: ../journal/bugs/bug-232-revoked-operator-revokes-honest-keys.md
-[234]: ../journal/bugs/bug-234-honest-key-falls-with-its-author.md
-[235]: ../journal/bugs/bug-235-revoked-operator-on-a-regrown-pilot.md
-[236]: ../journal/bugs/bug-236-damage-that-a-replay-repeats.md
-[238]: ../journal/bugs/bug-238-damaged-voter-returns-to-a-copy.md
-[244]: ../journal/bugs/bug-244-anchor-takes-up-drafting-too-late.md
-[245]: ../journal/bugs/bug-245-own-drafts-that-turn-costly.md
-[311]: ../journal/bugs/bug-311-slower-anchor-is-crowded.md
-[355]: ../journal/bugs/bug-355-short-replies-to-long-prompts.md
-[268]: ../journal/bugs/bug-268-plain-crash-begins-a-grace.md
-[269]: ../journal/bugs/bug-269-gateway-wakes-and-dies.md
-[270]: ../journal/bugs/bug-270-paused-anchor-disproves-an-exit.md
-[317]: ../journal/bugs/bug-317-anchors-that-wake-in-turn.md
-[251]: ../journal/bugs/bug-251-right-anchor-exits.md
-[252]: ../journal/bugs/bug-252-peers-exit-for-the-anchors-mistake.md
-[253]: ../journal/bugs/bug-253-long-unstreamed-replies.md
-[255]: ../journal/bugs/bug-255-peer-keeps-a-refused-model.md
-[261]: ../journal/bugs/bug-261-thief-removes-the-other-anchors.md
-[262]: ../journal/bugs/bug-262-pilots-folder-trusts-its-thief.md
-[274]: ../journal/bugs/bug-274-restarts-while-a-recovery-waits.md
-[329]: ../journal/bugs/bug-329-waiting-voter-interrupts-a-copy.md
-[364]: ../journal/bugs/bug-364-slow-disk-hides-the-leader-of-a-copy.md
-[365]: ../journal/bugs/bug-365-two-slow-voters-take-one-turn.md
-[421]: ../journal/bugs/bug-421-restarts-put-off-compaction.md
-[295]: ../journal/bugs/bug-295-copy-cancels-its-originals-replies.md
-[332]: ../journal/bugs/bug-332-stopping-gateway-erases-nothing.md
-[333]: ../journal/bugs/bug-333-new-id-keeps-unstored-responses.md
-[334]: ../journal/bugs/bug-334-cancellation-lost-on-a-dead-link.md
-[370]: ../journal/bugs/bug-370-leader-with-no-history-is-copied.md
-[372]: ../journal/bugs/bug-372-departed-client-displaces-a-reader.md
-[374]: ../journal/bugs/bug-374-late-news-of-an-earlier-reader.md
-[388]: ../journal/bugs/bug-388-late-opening-keeps-an-unstored-response.md
-[389]: ../journal/bugs/bug-389-given-up-repeat-begins-no-grace.md
-[393]: ../journal/bugs/bug-393-dead-gateways-late-reader-keeps-a-response.md
-[390]: ../journal/bugs/bug-390-slow-commits-stretch-a-lease.md
-[414]: ../journal/bugs/bug-414-failover-takes-many-slow-commits.md
-[435]: ../journal/bugs/bug-435-three-crashes-without-shared-memory.md
-[436]: ../journal/bugs/bug-436-full-ledger-passes-the-memory-limit.md
-[443]: ../journal/bugs/bug-443-old-copy-hides-a-second-lost-disk.md
-[470]: ../journal/bugs/bug-470-pause-before-a-repeat-is-attached.md
-[471]: ../journal/bugs/bug-471-vanished-client-erases-a-response.md
-[472]: ../journal/bugs/bug-472-repeat-unknown-to-the-ledger.md
-[495]: ../journal/bugs/bug-495-rushed-replies-queue-for-prefill.md
-[521]: ../journal/bugs/bug-521-resume-waits-behind-new-requests.md
-[524]: ../journal/bugs/bug-524-repeated-deletion-gets-404.md
-[526]: ../journal/bugs/bug-526-repeat-that-leaves-erases-a-response.md
-[527]: ../journal/bugs/bug-527-new-vocabulary-erases-an-undelivered-reply.md
-[535]: ../journal/bugs/bug-535-change-by-hand-erases-a-last-reply.md
-[539]: ../journal/bugs/bug-539-refused-request-keeps-its-first-choices.md
-[555]: ../journal/bugs/bug-555-template-arguments-are-ignored.md
-[543]: ../journal/bugs/bug-543-written-is-taken-for-sent.md
-[544]: ../journal/bugs/bug-544-acknowledged-is-taken-for-read.md
-[558]: ../journal/bugs/bug-558-earlier-call-is-rounded-in-the-prompt.md
-[559]: ../journal/bugs/bug-559-busy-caller-starves-the-readers.md
-[560]: ../journal/bugs/bug-560-blocked-event-loop-cannot-resume.md
-[563]: ../journal/bugs/bug-563-new-vocabulary-erases-a-backlog.md
-[564]: ../journal/bugs/bug-564-new-vocabulary-cuts-the-grace-short.md
-[565]: ../journal/bugs/bug-565-slow-client-outlasts-a-change.md
-[582]: ../journal/bugs/bug-582-health-hides-resumes.md
-[588]: ../journal/bugs/bug-588-fetches-keep-other-gateways-awaited.md
-[589]: ../journal/bugs/bug-589-two-commands-mix-their-draft-models.md
-[590]: ../journal/bugs/bug-590-copied-log-after-a-failed-sync.md
-[568]: ../journal/bugs/bug-568-evicted-pages-need-a-reboot.md
-[569]: ../journal/bugs/bug-569-selective-peers-slow-short-replies.md
-[572]: ../journal/bugs/bug-572-edited-setting-keeps-the-old-model-out.md
-[573]: ../journal/bugs/bug-573-absent-anchor-keeps-the-old-folder.md
+[3]: bug-03-returning-anchor.md
+[4]: bug-04-failed-recovery.md
+[5]: bug-05-interrupted-recovery.md
+[6]: bug-06-restored-pilot.md
+[7]: bug-07-flipped-bit.md
+[8]: bug-08-paused-gateway-loses-replies.md
+[9]: bug-09-pauses-end-an-innocent-stream.md
+[10]: bug-10-unstored-response-erased-early.md
+[11]: bug-11-repeat-validated-before-lookup.md
+[12]: bug-12-choices-expire-apart.md
+[13]: bug-13-late-decision-drops-a-fresh-reply.md
+[14]: bug-14-settings-lost-in-a-power-cut.md
+[15]: bug-15-drafts-end-a-reply.md
+[16]: bug-16-short-of-descriptors.md
+[17]: bug-17-another-model-spells-old-tokens.md
+[18]: bug-18-transports-end-early.md
+[19]: bug-19-replies-break-their-schema.md
+[20]: bug-20-previous-response-drops-a-message.md
+[22]: bug-22-answers-from-old-keys.md
+[23]: bug-23-retired-anchors-form-a-second-cluster.md
+[24]: bug-24-removed-anchor-joins-again.md
+[25]: bug-25-resumed-anchor-is-removed-later.md
+[26]: bug-26-false-409-for-the-page.md
+[27]: bug-27-new-model-answers-for-the-old.md
+[28]: bug-28-transports-give-up.md
+[29]: bug-29-small-api-differences.md
+[30]: bug-30-privacy-lost-by-previous-response-id.md
+[31]: bug-31-revoked-key-at-a-returning-gateway.md
+[32]: bug-32-revocation-that-revoked-nothing.md
+[33]: bug-33-revoke-in-an-unused-folder.md
+[34]: bug-34-join-trusted-a-revoked-certificate.md
+[35]: bug-35-revocation-from-an-old-folder.md
+[36]: bug-36-stolen-server-got-the-new-certificates.md
+[37]: bug-37-private-chat-pushed-out.md
+[38]: bug-38-mistyped-host.md
+[39]: bug-39-schema-cache.md
+[41]: bug-41-unwritable-log.md
+[42]: bug-42-failing-leader-takes-a-vote.md
+[43]: bug-43-slow-name-lookup.md
+[44]: bug-44-lookups-starve-the-ledger.md
+[45]: bug-45-dead-anchor-keeps-its-vote.md
+[46]: bug-46-json-passes-the-memory-limit.md
+[47]: bug-47-json-hidden-in-a-string.md
+[48]: bug-48-stalled-https-connections.md
+[49]: bug-49-refused-schemas.md
+[50]: bug-50-readers-stall-a-gateway.md
+[51]: bug-51-flood-delays-health-checks.md
+[52]: bug-52-detokenize-fills-a-link.md
+[53]: bug-53-cancelled-prompts-are-not-refunded.md
+[54]: bug-54-a-pause-is-learnt-as-a-cost.md
+[55]: bug-55-short-streams-starve-other-keys.md
+[56]: bug-56-flapping-anchor-starves-a-stream.md
+[57]: bug-57-hung-model-pauses-replies.md
+[58]: bug-58-small-gateway-closes-its-links.md
+[59]: bug-59-failed-invitation-wedges-a-pilot.md
+[60]: bug-60-removed-founder-could-not-be-invited.md
+[61]: bug-61-gateways-dropped-a-replacement.md
+[62]: bug-62-invite-during-a-change-of-model.md
+[63]: bug-63-model-passes-its-trial-and-cannot-start.md
+[64]: bug-64-model-upload-fills-the-disk.md
+[66]: bug-66-removed-anchor-keeps-terminals.md
+[67]: bug-67-stream-crashes-anchors-after-a-token.md
+[68]: bug-68-liars-stop-own-drafts.md
+[69]: bug-69-echoed-forced-tokens.md
+[70]: bug-70-private-chats-and-selective-peers.md
+[71]: bug-71-short-replies.md
+[72]: bug-72-pongs-of-zeros.md
+[73]: bug-73-slow-anchors-admit-too-much.md
+[74]: bug-74-slow-disks-stretch-retention.md
+[75]: bug-75-long-pause-after-forced-recovery.md
+[76]: bug-76-long-failover-on-gigabit-ethernet.md
+[77]: bug-77-lost-link-pauses-replies.md
+[78]: bug-78-two-voters-then-a-crash.md
+[79]: bug-79-restart-after-a-death.md
+[81]: bug-81-pause-before-the-answer.md
+[82]: bug-82-repeat-after-a-revival.md
+[83]: bug-83-revival-in-progress.md
+[85]: bug-85-forced-recovery-hides-a-removal.md
+[86]: bug-86-thief-answers-for-a-recipient.md
+[88]: bug-88-one-anchor-keeps-a-model-that-two-cannot-start.md
+[89]: bug-89-crash-beside-a-hung-voter.md
+[90]: bug-90-trusted-disk-lost-beside-a-dead-voter.md
+[91]: bug-91-returning-voters-split-the-ledger.md
+[93]: bug-93-wrong-clock-in-a-recovery.md
+[94]: bug-94-recovery-overlooks-a-log-set-aside.md
+[95]: bug-95-good-pilot-taken-for-an-old-copy.md
+[101]: bug-101-tokens-swamp-a-gateway.md
+[110]: bug-110-cancelled-response-goes-on.md
+[111]: bug-111-slack-beside-private-chats.md
+[112]: bug-112-bound-read-one-double-off.md
+[113]: bug-113-short-replies-slower-with-peers.md
+[121]: bug-121-a-few-private-chats-crowd-other-anchors.md
+[137]: bug-137-restored-pilot-gives-up-its-commits.md
+[138]: bug-138-retired-anchors-with-no-record.md
+[139]: bug-139-restart-with-another-file-cuts-replies.md
+[140]: bug-140-going-back-erases-stored-replies.md
+[141]: bug-141-cpu-time-decides-a-costly-reply.md
+[143]: bug-143-copy-brought-back-stays.md
+[144]: bug-144-restored-pilot-serves-within-reach.md
+[145]: bug-145-two-lost-disks-need-an-operator.md
+[146]: bug-146-death-while-a-vote-is-returned.md
+[149]: bug-149-live-gateway-taken-for-dead.md
+[150]: bug-150-lost-gateway-leaves-responses-in-progress.md
+[151]: bug-151-change-of-model-cuts-a-paused-gateways-reply.md
+[152]: bug-152-text-erased-early-after-a-stall.md
+[153]: bug-153-supervisor-cancels-the-old-models-replies.md
+[154]: bug-154-a-replay-runs-out-of-fuel.md
+[157]: bug-157-thief-joins-before-the-removal.md
+[158]: bug-158-thief-at-the-first-meeting.md
+[159]: bug-159-old-disk-proves-a-server.md
+[163]: bug-163-two-voters-that-differ-both-serve.md
+[164]: bug-164-corrupt-replica-serves-until-a-checkpoint.md
+[165]: bug-165-full-records-lose-tombstones.md
+[166]: bug-166-stopped-anchor-keeps-text.md
+[167]: bug-167-gateway-misses-every-replacement.md
+[168]: bug-168-returning-anchor-gets-no-share.md
+[169]: bug-169-accepted-replies-give-way.md
+[172]: bug-172-partial-copy-hides-a-lost-disk.md
+[176]: bug-176-first-slow-prompts-delay-others.md
+[177]: bug-177-gateways-follow-a-restored-pilot.md
+[178]: bug-178-restored-pilot-loses-a-revocation.md
+[179]: bug-179-stored-streams-overfill-the-tombstones.md
+[180]: bug-180-a-copy-outvotes-the-sound-replica.md
+[181]: bug-181-sound-replica-is-overwritten.md
+[182]: bug-182-stranded-stream-wedges-the-cluster.md
+[183]: bug-183-numbers-that-doubles-round.md
+[185]: bug-185-new-costly-replies-delay-a-rebuild.md
+[186]: bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md
+[193]: bug-193-stranded-stream-waits-without-limit.md
+[194]: bug-194-slow-disks-stretch-the-grace.md
+[195]: bug-195-hung-gateway-is-killed.md
+[200]: bug-200-reader-is-not-a-holder.md
+[201]: bug-201-twin-machines.md
+[205]: bug-205-revoked-operator-adds-a-key.md
+[206]: bug-206-gateway-follows-a-pilot-after-a-recovery.md
+[210]: bug-210-invitation-gives-too-much.md
+[211]: bug-211-multiple-wraps-around.md
+[216]: bug-216-read-of-events-leaves-the-grace-running.md
+[217]: bug-217-gateway-copied-while-it-runs.md
+[220]: bug-220-liars-slow-one-anchor.md
+[223]: bug-223-late-resume-restarts-a-stream.md
+[227]: bug-227-client-that-left-a-hung-gateway.md
+[228]: bug-228-hung-gateway-dies-unseen.md
+[229]: bug-229-copy-speaks-for-a-silent-gateway.md
+[230]: bug-230-late-resume-at-the-same-gateway.md
+[300]: bug-300-pause-between-the-choices-of-a-resume.md
+[301]: bug-301-pause-before-a-read-of-events.md
+[345]: bug-345-timely-resume-taken-for-late.md
+[231]: bug-231-grace-ends-late-on-very-slow-disks.md
+[232]: bug-232-revoked-operator-revokes-honest-keys.md
+[234]: bug-234-honest-key-falls-with-its-author.md
+[235]: bug-235-revoked-operator-on-a-regrown-pilot.md
+[236]: bug-236-damage-that-a-replay-repeats.md
+[238]: bug-238-damaged-voter-returns-to-a-copy.md
+[244]: bug-244-anchor-takes-up-drafting-too-late.md
+[245]: bug-245-own-drafts-that-turn-costly.md
+[311]: bug-311-slower-anchor-is-crowded.md
+[355]: bug-355-short-replies-to-long-prompts.md
+[268]: bug-268-plain-crash-begins-a-grace.md
+[269]: bug-269-gateway-wakes-and-dies.md
+[270]: bug-270-paused-anchor-disproves-an-exit.md
+[317]: bug-317-anchors-that-wake-in-turn.md
+[251]: bug-251-right-anchor-exits.md
+[252]: bug-252-peers-exit-for-the-anchors-mistake.md
+[253]: bug-253-long-unstreamed-replies.md
+[255]: bug-255-peer-keeps-a-refused-model.md
+[261]: bug-261-thief-removes-the-other-anchors.md
+[262]: bug-262-pilots-folder-trusts-its-thief.md
+[274]: bug-274-restarts-while-a-recovery-waits.md
+[329]: bug-329-waiting-voter-interrupts-a-copy.md
+[364]: bug-364-slow-disk-hides-the-leader-of-a-copy.md
+[365]: bug-365-two-slow-voters-take-one-turn.md
+[421]: bug-421-restarts-put-off-compaction.md
+[295]: bug-295-copy-cancels-its-originals-replies.md
+[332]: bug-332-stopping-gateway-erases-nothing.md
+[333]: bug-333-new-id-keeps-unstored-responses.md
+[334]: bug-334-cancellation-lost-on-a-dead-link.md
+[370]: bug-370-leader-with-no-history-is-copied.md
+[372]: bug-372-departed-client-displaces-a-reader.md
+[374]: bug-374-late-news-of-an-earlier-reader.md
+[388]: bug-388-late-opening-keeps-an-unstored-response.md
+[389]: bug-389-given-up-repeat-begins-no-grace.md
+[393]: bug-393-dead-gateways-late-reader-keeps-a-response.md
+[390]: bug-390-slow-commits-stretch-a-lease.md
+[414]: bug-414-failover-takes-many-slow-commits.md
+[435]: bug-435-three-crashes-without-shared-memory.md
+[436]: bug-436-full-ledger-passes-the-memory-limit.md
+[443]: bug-443-old-copy-hides-a-second-lost-disk.md
+[470]: bug-470-pause-before-a-repeat-is-attached.md
+[471]: bug-471-vanished-client-erases-a-response.md
+[472]: bug-472-repeat-unknown-to-the-ledger.md
+[495]: bug-495-rushed-replies-queue-for-prefill.md
+[521]: bug-521-resume-waits-behind-new-requests.md
+[524]: bug-524-repeated-deletion-gets-404.md
+[526]: bug-526-repeat-that-leaves-erases-a-response.md
+[527]: bug-527-new-vocabulary-erases-an-undelivered-reply.md
+[535]: bug-535-change-by-hand-erases-a-last-reply.md
+[539]: bug-539-refused-request-keeps-its-first-choices.md
+[555]: bug-555-template-arguments-are-ignored.md
+[543]: bug-543-written-is-taken-for-sent.md
+[544]: bug-544-acknowledged-is-taken-for-read.md
+[558]: bug-558-earlier-call-is-rounded-in-the-prompt.md
+[559]: bug-559-busy-caller-starves-the-readers.md
+[560]: bug-560-blocked-event-loop-cannot-resume.md
+[563]: bug-563-new-vocabulary-erases-a-backlog.md
+[564]: bug-564-new-vocabulary-cuts-the-grace-short.md
+[565]: bug-565-slow-client-outlasts-a-change.md
+[582]: bug-582-health-hides-resumes.md
+[588]: bug-588-fetches-keep-other-gateways-awaited.md
+[589]: bug-589-two-commands-mix-their-draft-models.md
+[590]: bug-590-copied-log-after-a-failed-sync.md
+[568]: bug-568-evicted-pages-need-a-reboot.md
+[569]: bug-569-selective-peers-slow-short-replies.md
+[572]: bug-572-edited-setting-keeps-the-old-model-out.md
+[573]: bug-573-absent-anchor-keeps-the-old-folder.md
