@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use ledger::{Ledger, ModelRefusal};
+use ledger::{Ledger, ModelRefusal, TokenTable};
 use link::{Identity, Incoming, Links, Listener, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
@@ -135,13 +135,14 @@ pub enum Error {
         own: Fingerprint,
         /// The cluster's.
         served: Fingerprint,
+        /// The digest of the draft model that was ordered with it.
+        draft: Option<[u8; 32]>,
     },
     /// The anchors were restarted with another model's file while replies were running.
     #[error(
         "the previous model has replies to finish ({streams}), so nothing was changed; start every \
-         anchor with that model, and the gateways, let them finish, and then change it. A reply \
-         with no client ends after --grace, or after --retention if its gateway's machine has been \
-         lost or rebooted. To give them up instead, add --cancel-replies-of {model}"
+         anchor with that model, let them finish, and then change it. \
+         To give them up instead, add --cancel-replies-of {model}"
     )]
     UnfinishedReplies {
         /// How many.
@@ -213,6 +214,7 @@ impl Anchor {
         let ledger_settings = ledger::Settings {
             model_name: model_name.clone(),
             vocabulary: model.tokenizer().fingerprint(),
+            token_table: TokenTable::of(&*model.tokenizer()),
             block_tokens,
             cache_tokens,
             kept_copies,
@@ -252,12 +254,12 @@ impl Anchor {
         let service = GatewayService {
             anchor: id,
             model_name,
+            context_tokens: model.context_tokens() as u32,
+            cache_tokens,
             instructions,
             ledger: ledger.clone(),
             tokenizer,
             status_client,
-            links: links.clone(),
-            gateway_links: Default::default(),
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
         let join_rules = JoinRules {
@@ -273,8 +275,6 @@ impl Anchor {
 
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
-        let reporting = gateways::report_exits(ledger.clone(), links);
-        parts.spawn(reporting.then(|()| std::future::pending()));
         parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             parts.spawn(keys::export(folder.clone(), ledger.clone()).map(|()| Error::Broken));
@@ -320,7 +320,7 @@ impl Anchor {
                 tracing::info!("removed from the cluster");
                 return Ok(());
             }
-            refusal = self.ledger.other_model() => return Err(exit_with(self.model, refusal).await),
+            refusal = self.ledger.other_model() => return Err(exit_with(self.model, &self.ledger, refusal).await),
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
         }
@@ -331,13 +331,13 @@ impl Anchor {
 }
 
 /// The error with which an anchor exits when the ledger has refused its model, `own`.
-async fn exit_with(own: Fingerprint, refusal: ModelRefusal) -> Error {
+async fn exit_with(own: Fingerprint, ledger: &Ledger, refusal: ModelRefusal) -> Error {
     match refusal {
         ModelRefusal::Serves(served) => {
             // Wait before restarting, since the other anchors may not have heard yet that the
             // change is committed.
             sleep(SHUTDOWN_DELAY).await;
-            Error::OtherModel { own, served }
+            Error::OtherModel { own, served, draft: ledger.ordered_draft() }
         }
         ModelRefusal::Unfinished { streams, model } => {
             sleep(REFUSAL_DELAY).await;

@@ -1,6 +1,6 @@
 //! Settings from a file and from the environment. Flags on the command line override both.
 //!
-//! `grace = "10s"` under `[anchor]`, `DRAFTMESH_ANCHOR_GRACE=10s` and `anchor --grace 10s` all say
+//! `retention = "5m"` under `[anchor]`, `DRAFTMESH_ANCHOR_RETENTION=5m` and `anchor --retention 5m` all say
 //! the same. The first two are turned into the third before it is parsed, so a subcommand knows
 //! only of flags, and every flag is a setting.
 
@@ -30,6 +30,9 @@ const OPERATORS_COMMANDS: [(&str, &str); 7] = [
     ("secrets", "anchors"),
     ("status", "status"),
 ];
+
+/// The settings that an earlier release had, each with its table and the reason why it has gone.
+const REMOVED: [(&str, &str, &str); 1] = [("anchor", "grace", "every reply now runs to its end")];
 
 /// The flag that names the file.
 pub(crate) fn flag() -> Arg {
@@ -171,6 +174,10 @@ impl File {
                 && let Some((name, value)) =
                     settings.iter().find(|(name, _)| !known.contains(&&***name))
             {
+                if let Some((.., reason)) = REMOVED.iter().find(|it| (it.0, it.1) == (role, name)) {
+                    let setting = file.origin(role, name, value);
+                    bail!("{setting} has been removed, since {reason}; delete that line");
+                }
                 let hint = hint(name, known.into_iter(), &format!("{role} "));
                 bail!("{} is not a setting; {hint}", file.origin(role, name, value));
             }

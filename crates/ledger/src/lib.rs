@@ -14,7 +14,6 @@
 mod command;
 mod committed_tokens;
 mod controller;
-mod dated_notes;
 mod decision;
 mod handle;
 mod heartbeat;
@@ -30,20 +29,27 @@ mod settings;
 mod state;
 #[cfg(test)]
 mod tests;
+mod text;
+mod token_table;
 mod unreplicated;
 
-pub use command::{LinkEnd, ModelRefusal, TerminalClaim, TerminalCounts};
+pub use command::{ModelRefusal, TerminalClaim, TerminalCounts, founding_command};
 pub use committed_tokens::{Committed, Follower, Updates};
-pub use handle::{Ledger, founding_command};
+pub use decision::Placement;
+pub use handle::Ledger;
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::Settings;
-pub use state::{Member, Placement};
+pub use state::{Member, inherited};
+pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 
-/// The version of the commands, of the state, and of what each command does to the state. Replicas
-/// of different versions cannot share a ledger. `scripts/record-ledger` raises it.
-pub const VERSION: u32 = 19;
+/// The newest version of the commands, of the state, and of what each command does to the state. The
+/// ledger moves to it once every anchor can run it. `scripts/record-ledger` raises it.
+pub const VERSION: u32 = 20;
+
+/// The oldest version that this release can still run, beside anchors that have not been upgraded.
+pub const OLDEST_VERSION: u32 = 20;

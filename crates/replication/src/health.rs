@@ -69,7 +69,7 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.stalled.store(stalled, Ordering::Relaxed);
         let term = metrics.current_term;
         let awaited = match leader {
-            _ if node.is_disputed() => Awaited::Agreement,
+            _ if node.applier.checkpoints.is_in_doubt() => Awaited::Agreement,
             None if !node.rivals.borrow().is_empty() => {
                 Awaited::Choice(node.rivals.borrow().clone())
             }
@@ -84,10 +84,11 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.change_status(|old| Status {
             leader,
             term,
-            serving: old.serving && unbroken && current && !node.is_disputed(),
+            serving: old.serving && unbroken && current && !node.applier.checkpoints.is_in_doubt(),
         });
         let serving = node.status.borrow().serving;
-        node.set_awaited((!serving).then_some(awaited));
+        let veto = node.is_vetoed.load(Ordering::Relaxed).then_some(Awaited::Keys);
+        node.set_awaited(veto.or((!serving).then_some(awaited)));
         node.publish_crashed();
     }
 }
@@ -164,13 +165,13 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
     let mut status = node.status.subscribe();
     loop {
         _ = status.wait_for(|status| status.leader.is_some() && !status.serving).await;
-        let (asked, may_vote) = (Instant::now(), node.log.caught_up_in().is_some());
+        let (asked, may_vote) = (Instant::now(), node.log.is_caught_up());
         if through_leader(node, Request::ReadIndex).await.is_err() {
             continue;
         }
         if asked.elapsed() > MAX_STALENESS
             || !may_vote
-            || node.is_disputed()
+            || node.applier.checkpoints.is_in_doubt()
             || is_needed_as_voter(node)
         {
             sleep(TICK).await;

@@ -98,9 +98,6 @@ pub(crate) struct Flags {
     /// The most memory that the ledger may use for running and finished streams
     #[arg(long, default_value_t = 256, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=2048))]
     storage_mib: u32,
-    /// How long a stream runs on after its client has gone
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
-    grace: Duration,
     /// The most peers that may be joined to this anchor
     #[arg(long, default_value_t = 4096, value_name = "N")]
     max_peers: usize,
@@ -178,8 +175,8 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }
-        (Some(&anchor::Error::OtherModel { own, served }), Some(folder)) => {
-            if !folder.begin_change(own, served).context("cannot change to the new model")? {
+        (Some(&anchor::Error::OtherModel { own, served, draft }), Some(folder)) => {
+            if !folder.begin_change(own, served, draft).context("cannot change to the new model")? {
                 return ended;
             }
             tracing::info!("restarting, with the cluster's new model");
@@ -222,7 +219,10 @@ async fn run(flags: Flags) -> Result<()> {
     if let Some(hardware) = flags.choice.hardware() {
         tracing::info!("loading the model, which will run on {hardware}");
     }
-    let (settings, target, cost) = flags.load()?;
+    let (mut settings, mut target, cost) = flags.load()?;
+    let disk = Arc::new(Folder::new(&flags.data));
+    crate::upgrade::inherit(&*disk, &mut *target, &mut settings)?;
+    tokio::spawn(crate::upgrade::remove_old_keys(flags.secrets.clone()));
     // Only a revocation needs this key, so the anchor serves without it.
     if let Err(error) = secrets::load_server_key(&flags.data, &settings.identity) {
         tracing::warn!(%error, "this server has no key, so `rotate --revoke-old` cannot reach it");
@@ -232,7 +232,6 @@ async fn run(flags: Flags) -> Result<()> {
 
     let mut registry = Registry::default();
     let models = flags.models(target, cost, &settings);
-    let disk = Arc::new(Folder::new(flags.data));
     let anchor = Anchor::start(settings, models, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
     Ok(anchor.run(stop).await?)
@@ -288,11 +287,13 @@ impl Flags {
     /// may lose its secrets folder along with its disk, and must then come back with the same id.
     fn name_new_pilot(&self) -> Result<()> {
         let secrets = secrets::Folder::at(&self.secrets);
+        let disk = Folder::new(&self.data);
         let is_pilot =
             self.no_standby && self.model_folder.is_some() && secrets.anchors().len() <= 1;
         if is_pilot
             && secrets.cluster()?.is_none()
-            && replication::has_no_ledger(&Folder::new(&self.data))?
+            && !::upgrade::has_old_ledger(&disk)?
+            && replication::has_no_ledger(&disk)?
         {
             secrets.set_cluster(ClusterId(rand::random()))?;
         }
@@ -407,7 +408,6 @@ impl Flags {
         );
         ensure!(anchors.len() == 1 || !self.no_standby, "--no-standby is only for a lone anchor");
         ensure!(self.retention >= Duration::from_secs(1), "--retention must be at least 1s");
-        ensure!(self.grace >= Duration::from_secs(1), "--grace must be at least 1s");
 
         // Also use the anchors that the secrets folder lists. An anchor that began alone must not
         // serve alone, from an old or empty disk, once others have joined it. And one that joined
@@ -419,7 +419,9 @@ impl Flags {
             join.extend(recorded.into_iter().filter(|address| address != own));
         }
         // A lone anchor may be about to found its ledger from the folder.
-        let export = if self.no_standby { secrets.close() } else { secrets.export() };
+        let old_keys = crate::upgrade::old_keys(&self.secrets).context("cannot use --secrets")?;
+        let may_found = self.no_standby && old_keys.is_none();
+        let export = if may_found { secrets.close() } else { secrets.export() };
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
         let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
@@ -427,6 +429,7 @@ impl Flags {
             join,
             cluster,
             export: export.context("cannot use --secrets")?,
+            old_keys,
             last_membership: secrets.membership(),
             changeable_model: self.model_folder.is_some(),
             tried_models: tried.context("cannot use --model")?.unwrap_or_default(),
@@ -438,9 +441,7 @@ impl Flags {
             storage_bytes: u64::from(self.storage_mib) << 20,
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))
                 .max(ledger::Settings::TOMBSTONE_BYTES),
-            grace: self.grace,
             started: SystemTime::now(),
-            system_clock: Some(SystemTime::now),
             seed: rand::random(),
             secret: rand::random(),
             ..ledger::Settings::new(id, anchors, cache_tokens)

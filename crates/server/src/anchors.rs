@@ -1,6 +1,7 @@
 //! `draftmesh anchors`: founds a cluster, and lists, drains and removes its anchors.
 
 mod bootstrap;
+mod choice;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,7 +10,6 @@ use anyhow::{Result, bail};
 use link::{Links, Purpose};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use protocol::{Address, AnchorId};
-use secrets::Folder;
 use tokio::time::{Instant, sleep};
 
 use crate::maintenance::{self, LONGEST_SILENCE};
@@ -55,16 +55,30 @@ enum Verb {
         #[arg(long)]
         yes: bool,
     },
+    /// If the ledger has split, keep the one that this anchor holds, and have the other anchors give up
+    /// theirs and join it. Says what would be lost, and asks
+    Choose {
+        id: u32,
+        // It is off for the same reason as that of `recover`.
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let anchors = &maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
-    let secrets = Folder::at(&flags.secrets);
+    let secrets = crate::secrets::keys::open(&flags.secrets)?;
     let (links, wait) = (maintenance::links(&flags.secrets)?, flags.wait);
     let request = match flags.verb {
         Verb::Found => return bootstrap::found(&links, anchors, &secrets, wait).await,
-        Verb::Recover { yes } => return bootstrap::recover(&links, anchors, yes, wait).await,
+        Verb::Recover { yes } => {
+            return bootstrap::recover(&links, anchors, &secrets, yes, wait).await;
+        }
+        Verb::Choose { id, yes } => {
+            return choice::choose(&links, anchors, AnchorId(id), yes, wait).await;
+        }
         Verb::List => AdminRequest::List,
         Verb::Drain { id } => AdminRequest::Drain(AnchorId(id)),
         Verb::Resume { id } => AdminRequest::Resume(AnchorId(id)),

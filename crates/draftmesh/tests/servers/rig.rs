@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Links, Purpose, Tcp};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use secrets::{Folder, Role};
 use serde_json::Value;
@@ -80,7 +81,8 @@ impl Server {
     pub(crate) fn command(&self, arguments: &str) -> Command {
         let secrets = self.path("/etc/draftmesh/secrets");
         let mut command = Command::new(PROGRAM);
-        command.args(arguments.replace("DIR", secrets.to_str().unwrap()).split_whitespace());
+        let secrets = secrets.to_str().unwrap();
+        command.args(arguments.split_whitespace().map(|it| if it == "DIR" { secrets } else { it }));
         command.env_clear().env("PATH", self.root.path()).kill_on_drop(true);
         let config = self.root.path().join("here.toml");
         command.envs(config.exists().then_some(("DRAFTMESH_CONFIG", config)));
@@ -124,6 +126,16 @@ impl Server {
         for node in [&mut self.anchor, &mut self.gateway] {
             node.take().unwrap().kill().await.unwrap();
         }
+    }
+
+    /// Does `work` while the anchor is paused, as a hypervisor does to take a snapshot.
+    pub(crate) fn while_paused(&self, work: impl FnOnce()) {
+        let anchor = self.anchor.as_ref().unwrap();
+        signal(anchor, Signal::SIGSTOP);
+        let pid = Pid::from_raw(anchor.id().unwrap() as i32);
+        waitid(Id::Pid(pid), WaitPidFlag::WSTOPPED).unwrap();
+        work();
+        signal(anchor, Signal::SIGCONT);
     }
 
     /// Starts `init` or `invite`, and returns it with the first command that it prints for another
@@ -181,12 +193,7 @@ impl Server {
 
     /// The status and the body of this gateway's answer.
     pub(crate) async fn http(&self, request: &str, key: &str, body: &str) -> (u16, Value) {
-        let output = self.curl(request, key, body).output().await.unwrap();
-        let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
-        (
-            str::from_utf8(status).unwrap().parse().unwrap(),
-            serde_json::from_slice(body).unwrap_or_default(),
-        )
+        answer_to(self.curl(request, key, body)).await
     }
 
     /// The body of the answer to a request that only sets a test up, and so is repeated after a 503.
@@ -203,6 +210,11 @@ impl Server {
 
     pub(crate) async fn answers(&self, key: &str) -> u16 {
         self.http("GET /v1/models", key, "").await.0
+    }
+
+    /// Whether its gateway says that the ledger is behind a secrets folder.
+    pub(crate) async fn awaits_recovery(&self) -> bool {
+        self.http("GET /health", "", "").await.1.to_string().contains("secrets folder has changes")
     }
 
     /// The sum of one of this anchor's metrics.
@@ -222,6 +234,16 @@ impl Server {
     }
 }
 
+/// The status and the body that a [`Server::curl`] gets.
+pub(crate) async fn answer_to(mut curl: Command) -> (u16, Value) {
+    let output = curl.output().await.unwrap();
+    let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
+    (
+        str::from_utf8(status).unwrap().parse().unwrap(),
+        serde_json::from_slice(body).unwrap_or_default(),
+    )
+}
+
 pub(crate) fn signal(node: &Child, signal: Signal) {
     kill(Pid::from_raw(node.id().unwrap() as i32), signal).unwrap();
 }
@@ -231,6 +253,24 @@ pub(crate) fn small_model() -> String {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/small-model");
     let path = std::process::Command::new(script).output().unwrap().stdout;
     String::from_utf8(path).unwrap().trim().into()
+}
+
+/// Replaces each of these `folders` of one server or image with its copy from another.
+pub(crate) fn copy(folders: &[&str], from: &Path, to: &Path) {
+    for folder in folders {
+        _ = fs::remove_dir_all(to.join(folder));
+        let copied =
+            std::process::Command::new("cp").arg("-a").arg(from.join(folder)).arg(to).status();
+        assert!(copied.unwrap().success());
+    }
+}
+
+/// A server that has no standby, once its gateway serves.
+pub(crate) async fn pilot() -> Server {
+    let mut pilot = Server::bare();
+    pilot.invite(&format!("init {} --stand-in --no-standby", pilot.name), &mut []).await;
+    until(async || pilot.http("GET /health", "", "").await.0 == 200).await;
+    pilot
 }
 
 /// Three servers, after `init` with `flags`, once each serves.

@@ -6,7 +6,7 @@ use model::{Finish, ReplyParts, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
-use protocol::{CallerId, Position, ReaderId, StreamId};
+use protocol::{CallerId, Position, StreamId};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::yield_now;
@@ -15,18 +15,28 @@ use tokio::time::Instant;
 use super::Upstream;
 use super::checked_parser::CheckedParser;
 use super::transcript::{PackedPiece, StreamError, Transcript};
-use super::unstored::Receipt;
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
 
-/// A stream that one client is reading. Dropping this stops following the stream, and cancels it
-/// unless a client could resume it.
+/// What the gateway does if a client hangs up before the end.
+pub(super) enum HangUp {
+    /// It cancels the stream, since the client, which arrived then, cannot find it again.
+    Cancel {
+        arrived: Instant,
+    },
+    /// It counts the stream as [unread](super::unread).
+    Count {
+        max_tokens: u32,
+    },
+    Ignore,
+}
+
+/// A stream that one client is reading. Dropping this stops following the stream.
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
-    /// Set for a stream that is not to be stored.
-    pub(crate) receipt: Option<Receipt>,
+    pub(super) on_hang_up: HangUp,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
     /// Who reads it.
@@ -122,7 +132,7 @@ impl Reply {
             calls: 0,
             reasoning_tokens: 0,
             opened,
-            receipt: None,
+            on_hang_up: HangUp::Ignore,
             charged_to: None,
             caller: CallerId::default(),
             upstream,
@@ -135,12 +145,6 @@ impl Reply {
         };
         reply.checksum = reply.compute_checksum();
         reply
-    }
-
-    /// Has the stream erased once its receipt is dropped. If the ledger expects a `reader` and the receipt
-    /// was not confirmed, its client has the grace period to come back first.
-    pub(crate) fn erase_afterwards(&mut self, reader: Option<ReaderId>, arrived: Instant) {
-        self.receipt = Some(Receipt::new(self.upstream.clone(), self.stream, reader, arrived));
     }
 
     /// Waits, through any outage, for new tokens or the end. Cancelling this loses nothing.
@@ -250,7 +254,6 @@ impl Reply {
                 matches!(
                     progress.end,
                     Some(Err(StreamError::Cancelled
-                        | StreamError::Abandoned
                         | StreamError::Deadly
                         | StreamError::Contradicted
                         | StreamError::GrammarLimit
@@ -281,6 +284,17 @@ impl Reply {
 impl Drop for Reply {
     fn drop(&mut self) {
         self.upstream.router().leave(self.stream, &self.transcript);
+        if self.transcript.borrow().end().is_some() {
+            return;
+        }
+        match self.on_hang_up {
+            HangUp::Cancel { arrived } => self.upstream.router().cancel(self.stream, arrived),
+            HangUp::Count { max_tokens } => {
+                let to_come = max_tokens.saturating_sub(self.read.0);
+                self.upstream.unread().add(self.caller, self.stream, to_come);
+            }
+            HangUp::Ignore => {}
+        }
     }
 }
 

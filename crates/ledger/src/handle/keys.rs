@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::changes::ChangeCount;
-use protocol::cluster::LedgerId;
 use protocol::export::{Export, ServerChange};
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
 use protocol::serving::Refusal;
@@ -18,12 +17,6 @@ use crate::{TerminalClaim, TerminalCounts};
 /// How long the answer to a change waits for the secrets folder, whose disk may hang.
 const EXPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The command with which a founding has the new ledger import `export`. A recovery names the ledger
-/// that it `replaces`.
-pub fn founding_command(export: Export, replaces: Option<LedgerId>) -> Vec<u8> {
-    protocol::encode(&Command::Import(Export { ledger: replaces, ..export }))
-}
-
 impl Ledger {
     /// Watches every key and join token, revoked ones included.
     pub fn grants(&self) -> watch::Receiver<Arc<Grants>> {
@@ -34,17 +27,12 @@ impl Ledger {
     /// the call. This writes nothing to the log.
     pub async fn catch_up(&self) -> Result<ChangeCount, Refusal> {
         self.replica.catch_up().await.or(Err(Refusal::Unavailable))?;
-        Ok(self.local.state().change_count())
+        Ok(self.local.state().settings().change_count())
     }
 
     /// The keys and the page as this replica has them.
     pub fn export(&self) -> Export {
         self.local.export(self.id())
-    }
-
-    /// Whether this is the ledger `other`, or was founded from it.
-    pub fn continues(&self, other: LedgerId) -> bool {
-        self.id().is_some_and(|own| own == other || own.supersedes(other))
     }
 
     /// Notes the revision of the export that the secrets folder has. Changes wait for that before they
@@ -90,7 +78,8 @@ impl Ledger {
             return None;
         }
         {
-            let terminals = &self.local.state().terminals;
+            let state = self.local.state();
+            let terminals = state.anchors().terminals();
             let held = terminals.held_by(anchor);
             if terminals.available(anchor, claims) == held {
                 return Some(held);

@@ -13,8 +13,10 @@ use protocol::{AccountId, AnchorId, LoadReport};
 use super::Plan;
 use super::arrivals::ARRIVAL_WINDOW;
 use super::loads::{AnchorLoad, Holding, discount};
+use super::prefix_index::Digest;
 use super::tpot_estimate::{Offer, best_offer};
 use crate::StreamRequest;
+use crate::decision::Destination;
 
 /// An account may hold this many times as much KV cache as is still free. Some room is then always
 /// left for others, and no quota needs setting. Network switches share their buffers by the same
@@ -23,6 +25,8 @@ const SHARE_OF_FREE_ROOM: u64 = 64;
 /// The same, for what an account holds beyond a third of the whole capacity. Such an account may be
 /// crowding others out. With this figure, one account alone can fill eight ninths.
 const EXCESS_SHARE_OF_FREE_ROOM: u64 = 5;
+/// An ordinary reply uses about a third of the default `max_tokens`.
+const USUALLY_UNUSED_TOKENS: u64 = model::DEFAULT_MAX_TOKENS as u64 * 2 / 3;
 /// The size of the request with which the health check asks whether there is room: a question and
 /// an answer of a line or two each.
 const SHORT_REQUEST_TOKENS: u64 = 64;
@@ -37,27 +41,69 @@ fn full(limit: Limit) -> Refusal {
 }
 
 impl Plan<'_> {
-    /// Chooses the owner of a new stream, or refuses it. Also returns how many tokens of the prompt
-    /// that owner must prefill. `room_to_come` is KV cache that is taken to be free although it is not.
+    /// Chooses a destination for every choice of a request, or refuses them all. `room_to_come` is KV cache
+    /// that is taken to be free although it is not. This leaves the loads as it found them.
     pub(super) fn consider(
-        &self,
+        &mut self,
         request: &StreamRequest,
         room_to_come: u64,
-    ) -> Result<(AnchorId, u64), Refusal> {
+    ) -> Result<Vec<Destination>, Refusal> {
         self.check_quota(request)?;
-        let reservation = request.reservation(self.loads.block_tokens);
-        self.check_size(reservation)?;
+        self.check_size(request.reservation(self.loads.block_tokens))?;
         self.private_chats.check(request)?;
-        self.tombstones.check_admission(request.account)?;
-        let stream = self.loads.new_holding(request, self.state);
+        self.tombstones.check_admission(request)?;
         if !self.state.admits_streams() {
             return Err(full(Limit::ModelChange));
         }
+        // Each choice is placed as if those before it were running.
+        let unchanged = (request.choices > 1).then(|| self.loads.clone());
+        let (prompt, mut chosen) = (self.prefixes.digests(request), Vec::new());
+        let outcome = (1..=request.choices).try_for_each(|count| {
+            let to = self.choose(request, &prompt, &chosen, room_to_come)?;
+            if count < request.choices {
+                let (owner, holding) =
+                    (to.placement.owner, self.loads.new_holding(request, self.state));
+                let shared =
+                    self.loads.anchors[&owner].shared + self.tokens_at(owner, &prompt, &chosen).1;
+                self.loads.admit(request.account, holding, &to, shared);
+            }
+            chosen.push(to);
+            Ok(())
+        });
+        if let Some(loads) = unchanged {
+            self.loads = loads;
+        }
+        outcome.map(|()| chosen)
+    }
+
+    /// How much of a prompt `anchor` has cached, and how much of that its running streams use. It has the
+    /// whole prompt if it is to run one of the `earlier` choices.
+    fn tokens_at(
+        &self,
+        anchor: AnchorId,
+        prompt: &[Digest],
+        earlier: &[Destination],
+    ) -> (u64, u64) {
+        if is_among(anchor, earlier) {
+            return (self.prefixes.tokens_in(prompt), self.prefixes.tokens_in(prompt));
+        }
+        (self.prefixes.cached_tokens(anchor, prompt), self.prefixes.held_tokens(anchor, prompt))
+    }
+
+    /// Chooses the destination of the choice that follows the `earlier` ones.
+    fn choose(
+        &self,
+        request: &StreamRequest,
+        prompt: &[Digest],
+        earlier: &[Destination],
+        room_to_come: u64,
+    ) -> Result<Destination, Refusal> {
+        let reservation = request.reservation(self.loads.block_tokens);
+        let stream = self.loads.new_holding(request, self.state);
         self.check_address_share(request.account)?;
         if !self.has_time_for(request.account, stream) {
             return Err(full(Limit::PassTime));
         }
-        let prompt = self.prefixes.digests(request);
         let spoken_for = self.loads.reserved()
             + self.room_kept_from(request.account)
             + self.loads.fragmentation(reservation);
@@ -67,16 +113,20 @@ impl Plan<'_> {
         // If no anchor makes an offer, the refusal names the limit of the one that came closest.
         let (mut has_room, mut is_within_share) = (false, false);
         let offers = self.loads.available().filter_map(|(id, anchor)| {
-            let room = reservation - discount(self.prefixes.held_tokens(id, &prompt));
+            let (cached, held) = self.tokens_at(id, prompt, earlier);
+            let room = reservation - discount(held);
             let fits = anchor.has_room(room) && free >= room + needed_free;
             has_room |= anchor.has_room(room) && free >= room;
             is_within_share |= fits;
-            let prefill = request.prompt_tokens() - self.prefixes.cached_tokens(id, &prompt);
+            let prefill = request.prompt_tokens() - cached;
             let all_prefill = anchor.recent_prefill() + prefill as f64;
             // A host's other streams will make way for a private one, so they are not counted.
             let others = if hosts.is_some() { anchor.holding.private() } else { anchor.holding };
             let holding = others.with(stream);
-            (fits && self.starts_in_time(anchor, request.account)).then(|| Offer {
+            // A choice starts with an earlier one on the same anchor, since they share their prefill.
+            let is_in_time =
+                || is_among(id, earlier) || self.starts_in_time(anchor, request.account);
+            (fits && is_in_time()).then(|| Offer {
                 anchor: id,
                 prefill,
                 tpot: self.tpot(anchor, holding, all_prefill),
@@ -85,13 +135,17 @@ impl Plan<'_> {
                 speed_up: anchor.report.speed_up,
             })
         });
-        best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref()).ok_or_else(|| {
-            full(match (has_room, is_within_share) {
-                (false, _) => Limit::KvCache,
-                (true, false) => Limit::KvShare,
-                (true, true) => Limit::Prefill,
-            })
-        })
+        let best = best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref());
+        let (owner, prefill) = best.ok_or(full(match (has_room, is_within_share) {
+            (false, _) => Limit::KvCache,
+            (true, false) => Limit::KvShare,
+            (true, true) => Limit::Prefill,
+        }))?;
+        // The owner can fetch blocks from the anchor that has most of the prompt, if that is another.
+        let cached = |anchor| self.tokens_at(anchor, prompt, earlier).0;
+        let warmest = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
+        let cached_at = warmest.filter(|&it| cached(it) > cached(owner));
+        Ok(Destination { cached_at, ..self.destination(owner, prefill) })
     }
 
     /// Whether a short request would be admitted for an account that has nothing running.
@@ -106,28 +160,10 @@ impl Plan<'_> {
             && self.loads.available().any(can_start)
     }
 
-    /// The anchor that has most of the prompt cached, if that is more than `owner` has. The owner
-    /// can fetch the blocks from there.
-    pub(super) fn better_cache(
-        &self,
-        request: &StreamRequest,
-        owner: AnchorId,
-    ) -> Option<AnchorId> {
-        let prompt = self.prefixes.digests(request);
-        let cached = |anchor| self.prefixes.cached_tokens(anchor, &prompt);
-        let best = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
-        best.filter(|&best| cached(best) > cached(owner))
-    }
-
-    /// Refuses a stream if its account already has as many running as its key allows. A gateway
-    /// cannot check this, because it counts only open requests, and a stream can run with none: in
-    /// the background, or while it waits to be resumed.
-    ///
-    /// A completion's first choice needs places for them all, so that it does not run for a request that
-    /// is going to be refused.
-    pub(super) fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
-        let is_first = request.choices > 1 && self.state.admitted_choices(request.stream) == 0;
-        let wanted = if is_first { u64::from(request.choices) } else { 1 };
+    /// Refuses a request if its account would have more streams running than its key allows. A gateway
+    /// cannot check this, because it counts only open requests, and a stream runs on with none.
+    fn check_quota(&self, request: &StreamRequest) -> Result<(), Refusal> {
+        let wanted = u64::from(request.choices);
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
         let reached = request.at_once.filter(|most| running + wanted > most.get().into());
         reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
@@ -176,8 +212,12 @@ impl Plan<'_> {
         let prefill: u64 = own.map(|(_, demand)| demand.arrived.max(demand.waiting)).sum();
         let rate = self.loads.available().count() as f64 * self.loads.speeds.prefill_per_s;
         let share = self.policy.address_share;
-        // Contexts keep growing after admission, so count at least a third of what is reserved.
-        if holding.context.max(holding.reserved / 3) as f64 > share * self.loads.capacity as f64 {
+        // Contexts keep growing after admission, and nothing stops a stream that no one reads. So all
+        // that is reserved counts, but for what an ordinary reply leaves unused, and never under a third.
+        let to_come = holding.reserved.saturating_sub(holding.streams * USUALLY_UNUSED_TOKENS);
+        if holding.context.max(to_come).max(holding.reserved / 3) as f64
+            > share * self.loads.capacity as f64
+        {
             return Err(full(Limit::AddressContext));
         }
         if prefill as f64 > share * rate * ARRIVAL_WINDOW.as_secs_f64() {
@@ -222,4 +262,8 @@ impl Plan<'_> {
         (own + ahead.sum::<f64>()).max(own / share)
             <= rate * self.policy.longest_queue.as_secs_f64()
     }
+}
+
+fn is_among(anchor: AnchorId, destinations: &[Destination]) -> bool {
+    destinations.iter().any(|to| to.placement.owner == anchor)
 }

@@ -1,4 +1,4 @@
-//! Replays a log that was recorded when [`VERSION`] was last raised.
+//! Replays a log that was recorded under each version that this release can run.
 //!
 //! Replicas of one version must all make the same state of the same log. So this fails if a command,
 //! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
@@ -7,22 +7,31 @@
 use protocol::export::{Export, ServerChange};
 use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind};
 use protocol::page::{Page, PageChange};
-use protocol::serving::Exit;
+use replication::Machine;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::operator::{NEW, OLD, loaded};
-use protocol::serving::Sent;
-
 use super::*;
 use crate::command::LoadedModel;
 use crate::decision::{Decision, Expired, Records};
+use crate::local::{Applier, Replay};
 use crate::request::digest;
-use crate::{LinkEnd, TerminalClaim, VERSION};
+use crate::{OLDEST_VERSION, TerminalClaim, VERSION};
 
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/src/tests/recorded_log.bin");
-const ADVICE: &str = "releases with and without this change cannot share a ledger; \
-                      if it is intended, run scripts/record-ledger";
+const ADVICE: &str = "releases with and without this change cannot run this version together; \
+                      make the change only under a new one, with scripts/record-ledger";
+
+fn path(version: u32) -> String {
+    let suffix = if version == VERSION { String::new() } else { format!("_{version}") };
+    format!("{}/src/tests/recorded_log{suffix}.bin", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn machine_of(version: u32) -> Replay {
+    let mut machine = Replay(State::default());
+    machine.set_version(version);
+    machine
+}
 
 #[derive(Serialize, Deserialize)]
 struct Recording {
@@ -39,38 +48,45 @@ struct Entry {
 }
 
 impl Entry {
-    fn apply(command: Command, state: &mut State) -> Self {
-        let encoded = protocol::encode(&command);
-        let outcome = protocol::encode(&state.apply(command, &mut Vec::new()));
-        Self { command: encoded, outcome, state: digest("draftmesh recorded state", state) }
+    fn apply(command: Command, machine: &mut Replay, version: u32) -> Self {
+        let (encoded, mut state) = (protocol::encode(&command), Vec::new());
+        let outcome = protocol::encode(&machine.apply(command));
+        Applier::write_snapshot(&machine.0, version, &mut state).unwrap();
+        Self { command: encoded, outcome, state: digest("draftmesh recorded state", &state) }
     }
 }
 
 #[test]
 fn the_recorded_log_still_means_what_it_did() {
-    let recording: Recording = protocol::decode(&std::fs::read(PATH).unwrap()).unwrap();
-    assert_eq!((recording.version, recording.kinds), (VERSION, kinds()), "{ADVICE}");
-    let mut state = State::default();
-    for (index, recorded) in recording.entries.into_iter().enumerate() {
-        let command = protocol::decode(&recorded.command).expect(ADVICE);
-        assert!(Entry::apply(command, &mut state) == recorded, "entry {index} differs: {ADVICE}");
+    for version in OLDEST_VERSION..=VERSION {
+        let recording: Recording =
+            protocol::decode(&std::fs::read(path(version)).unwrap()).unwrap();
+        assert_eq!(recording.version, version, "{ADVICE}");
+        assert!(version < VERSION || recording.kinds == kinds(), "{ADVICE}");
+        let mut machine = machine_of(version);
+        for (index, recorded) in recording.entries.into_iter().enumerate() {
+            let command = protocol::decode(&recorded.command).expect(ADVICE);
+            let replayed = Entry::apply(command, &mut machine, version);
+            assert!(replayed == recorded, "entry {index} of version {version} differs: {ADVICE}");
+        }
     }
 }
 
 #[test]
 #[ignore = "run by scripts/record-ledger"]
 fn record() {
-    assert!(!std::fs::exists(PATH).unwrap(), "scripts/record-ledger raises the version first");
+    assert!(!std::fs::exists(path(VERSION)).unwrap(), "run scripts/record-ledger instead");
     let log = history();
     let shown = format!("{log:?}");
     for kind in kinds() {
         let is_used = shown.contains(&format!("{kind}(")) || shown.contains(&format!("{kind} {{"));
         assert!(is_used, "add a use of `{kind}` to `history`, in {}", file!());
     }
-    let mut state = State::default();
-    let entries = log.into_iter().map(|command| Entry::apply(command, &mut state)).collect();
+    let mut machine = machine_of(VERSION);
+    let entries =
+        log.into_iter().map(|command| Entry::apply(command, &mut machine, VERSION)).collect();
     let recording = Recording { version: VERSION, kinds: kinds(), entries };
-    std::fs::write(PATH, protocol::encode(&recording)).unwrap();
+    std::fs::write(path(VERSION), protocol::encode(&recording)).unwrap();
 }
 
 /// The names of the commands and decisions, as serde lists them when it meets an unknown one.
@@ -87,34 +103,20 @@ fn kinds() -> Vec<String> {
 fn history() -> Vec<Command> {
     let mut cluster = Cluster::with(|cluster| {
         (cluster.log, cluster.report) = (Some(Vec::new()), MEASURED);
-        (cluster.settings.retention, cluster.settings.grace) = (SECOND, 2 * SECOND);
+        cluster.settings.retention = SECOND;
     });
-    let [hung, copied] = [2, 3].map(protocol::GatewayId);
-    cluster.send(1, |it| (it.linked, it.copied) = (vec![hung, copied], vec![copied]));
-    cluster.run(SECOND + TICK, &[0, 1, 2]);
-    cluster.send(1, |heartbeat| {
-        heartbeat.ticks = vec![((hung, 0), 5), ((copied, 1), 6)];
-        heartbeat.unlinked = vec![(hung, LinkEnd::TimedOut), (copied, LinkEnd::Closed)];
-        heartbeat.exited =
-            [hung, copied].map(|gateway| Exit { gateway, was_linked: true, ticks: Some(5) }).into();
-    });
-    cluster.run(2 * SECOND + TICK, &[0, 1, 2]);
+    cluster.decide(SECOND);
 
     let short = |opening: &OpenStream| request_with(opening, vec![Token(7); 4]);
     cluster.submit_all((0..12).map(|stream| short(&opening(stream))));
     for odd in [
         opening(1),
         next_turn(1, 1),
-        OpenStream { reader: Some(protocol::ReaderId(2)), ..opening(24) },
-        OpenStream { reader: Some(protocol::ReaderId(3)), ..opening(24) },
+        OpenStream { choices: 2, ..opening(24) },
+        OpenStream { seal: Some(SealKey([1; 32])), ..opening(25) },
         OpenStream { resuming: true, ..opening(20) },
         OpenStream { at_once: Some(1.try_into().unwrap()), ..opening(21) },
-        OpenStream {
-            privacy: Privacy::Private,
-            background: true,
-            label: vec![1].into(),
-            ..opening(22)
-        },
+        OpenStream { privacy: Privacy::Private, label: vec![1].into(), ..opening(22) },
         next_turn(22, 23),
     ] {
         _ = cluster.submit(short(&odd));
@@ -131,13 +133,11 @@ fn history() -> Vec<Command> {
     {
         _ = cluster.act(stream, action);
     }
-    let reader = protocol::ReaderId(1);
-    for (stream, sent) in [(2, Sent::Part), (5, Sent::Everything)] {
-        _ = cluster.act(stream, StreamAction::Attach(reader));
-        _ = cluster.act(stream, StreamAction::Detach { reader, sent });
+    [24, 25].into_iter().for_each(|stream| cluster.finish(stream));
+    for key in [1, 2] {
+        _ = cluster.submit(short(&OpenStream { seal: Some(SealKey([key; 32])), ..opening(25) }));
     }
-    cluster.apply(Command::Resume(StreamId(10), AccountId(0), holders::OPENER, None));
-    cluster.send(1, |it| (it.followed, it.cancelled) = (vec![StreamId(8)], vec![StreamId(9)]));
+    cluster.send(1, |heartbeat| heartbeat.cancelled = vec![StreamId(9)]);
 
     let grant = Grant::new("branch", Kind::JoinToken, KeyLimits::default(), "secret");
     let claim = TerminalClaim { token: grant.token_id(), wanted: 3, limit: 4 };
@@ -153,7 +153,8 @@ fn history() -> Vec<Command> {
         cluster.apply(Command::ChangeKeys(change));
     }
     let action = KeyAction::Add(operator("cy"));
-    let change = ServerChange { after: cluster.state.change_count(), nonce: u128::MAX, action };
+    let change =
+        ServerChange { after: cluster.state.settings().change_count(), nonce: u128::MAX, action };
     cluster.apply(Command::ChangeKeysAsServer(change));
     for asker in ["ann", "bob"] {
         let page = Page { revision: 1, system_prompt: asker.into(), ..Page::default() };
@@ -176,37 +177,37 @@ fn history() -> Vec<Command> {
     cluster.apply(Command::Invite("mesh3".into(), vec![AnchorId(2)]));
     let listed = (0..3).map(|id| (AnchorId(id), format!("mesh{id}")));
     cluster.apply(Command::NoteRemoval(AnchorId(0), listed.collect()));
-    cluster.apply(Command::ForgetSurvivors(cluster.state.roster.survivors().unwrap()));
+    cluster.apply(Command::ForgetSurvivors(cluster.state.anchors().roster().survivors().unwrap()));
     cluster.change(0, AnchorChange::Forget);
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::HandOver);
     cluster.send(0, |heartbeat| heartbeat.intent = Intent::Leave);
     cluster.run(2 * SECOND, &[2, 1]);
     cluster.change(0, AnchorChange::Forget);
-    let gateway = protocol::GatewayId::default();
-    let released = cluster.state.abandoned_by(gateway).next().unwrap();
-    cluster.send(1, |heartbeat| {
-        heartbeat.held = vec![(StreamId(22), protocol::GatewayId(1))];
-        heartbeat.released = vec![(released.0, released.1, gateway)];
-    });
-    _ = cluster.act(10, StreamAction::Find);
-    cluster.send(1, |heartbeat| heartbeat.to_revive = vec![StreamId(9), StreamId(11)]);
     cluster.run(TICK, &[2, 1]);
 
     let (stream, epoch) = (StreamId(22), cluster.running(22).epoch);
     let Command::Decide(mut round) = cluster.plan(TICK) else { unreachable!() };
     round.decisions.push(Decision::Park { stream, epoch, at: AnchorId(1) });
-    round.decisions.push(Decision::Abort { stream, epoch, end: End::Deadly });
+    round.decisions.push(Decision::Abort { stream, epoch });
+    round.decisions.push(Decision::TimeOut {
+        stream: StreamId(10),
+        last_token: cluster.running(10).last_token,
+    });
     let expired = Expired::OldestOf { account: AccountId(0), bytes: 1, written_by: Duration::MAX };
     round.decisions.push(Decision::Expire { records: Records::EndedStreams, expired });
     cluster.apply(Command::Decide(round));
 
-    cluster.join_with(2, OLD);
+    for table in [None, Some([&b"a"[..], b"bc"].into_iter().collect())] {
+        cluster.apply(Command::Join(Join { model: Some(loaded(OLD)), table, ..join(2) }));
+    }
     cluster.join_with(1, NEW);
     cluster.apply(Command::CheckModel(Join { model: Some(loaded(OLD)), ..join(3) }));
     cluster.restart_with(1, loaded(NEW), Some(NEW));
     (1..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
     cluster.order(OLD, NEW, false);
-    for stream in Vec::from_iter(cluster.state.running().keys().copied()) {
+    for stream in
+        Vec::from_iter(cluster.state.streams().running().iter().map(|(&stream, _)| stream))
+    {
         _ = cluster.act(stream.0, StreamAction::Cancel);
     }
     cluster.is_voter_away = true;

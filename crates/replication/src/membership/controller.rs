@@ -15,12 +15,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
-use crate::membership::requests::unlist;
 use crate::membership::silence::absent_voters;
 use crate::node::Node;
 use crate::raft::{LEASE, Members, Types, is_following};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
+/// The most removals that one member keeps a record of. The oldest are forgotten first.
+const MAX_REMOVALS: usize = 512;
 
 /// Makes one change at a time, for as long as this replica leads.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
@@ -65,8 +66,6 @@ fn inspect(
         match silence.min(listed_since[id].elapsed()) {
             _ if *id == node.settings.id => Health::Leading,
             _ if is_following(metrics, *id) => Health::Following,
-            // Its state may be the only sound one. Without its vote, the others would overwrite that.
-            _ if node.log.dissenters().contains(id) => Health::Behind,
             _ if votes(id) => absent.get(id).copied().unwrap_or(Health::Behind),
             silence if silence > node.settings.replace_after => Health::Lost,
             _ => Health::Behind,
@@ -75,8 +74,7 @@ fn inspect(
     let replicas = members.nodes().map(|(id, &Member { consulted, leaving, .. })| {
         let voter = votes(id);
         // A learner that the machine does not accept yet counts as one that is still catching up.
-        // So does one that may have copied a disputed state, which its vote would make the majority's.
-        let may_vote = voter || (node.applier.may_vote(*id) && node.is_in_agreement());
+        let may_vote = voter || node.applier.may_vote(*id);
         let best = if may_vote { Health::Leading } else { Health::Behind };
         (*id, MemberState { voter, consulted, leaving, health: health(id).min(best) })
     });
@@ -120,6 +118,21 @@ pub(super) async fn set_member(
     raft.change_membership_if(change, true, unchanged(members)).await.is_ok()
 }
 
-fn unchanged(members: &Members) -> [Precondition<Types>; 1] {
+pub(crate) fn unchanged(members: &Members) -> [Precondition<Types>; 1] {
     [Precondition::LastMembershipLogId { last_membership_log_id: *members.log_id() }]
+}
+
+/// Takes `id` off the list, and has `leader` keep the record of that, and all the records that `id`
+/// kept.
+fn unlist(nodes: &mut BTreeMap<AnchorId, Member>, id: AnchorId, leader: AnchorId, index: u64) {
+    let inherited = nodes.remove(&id).map(|member| member.removals).unwrap_or_default();
+    let Some(Member { removals, .. }) = nodes.get_mut(&leader) else { return };
+    for (id, index) in inherited.into_iter().chain([(id, index)]) {
+        let latest = removals.entry(id).or_default();
+        *latest = index.max(*latest);
+    }
+    while removals.len() > MAX_REMOVALS {
+        let oldest = removals.values().min().copied();
+        removals.retain(|_, index| Some(*index) != oldest);
+    }
 }

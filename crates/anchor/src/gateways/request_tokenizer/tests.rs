@@ -414,7 +414,7 @@ async fn a_schema_that_has_passed_its_trial_is_new_to_another_caller_or_salt() {
     let deadline = Instant::now() + Duration::from_secs(3600);
     tokenizer.try_grammar(opening(1).into(), request.clone(), deadline).await.unwrap();
     let salted = OpenStream { cache_salt: Some("salt".into()), ..opening(1) };
-    let is_new = |it| request.needs_trial(StreamRequest::scope_of(&it), tokenizer.vocabulary());
+    let is_new = |it| request.needs_trial(StreamRequest::scope_of(&it), &*tokenizer.tokenizer);
     assert_eq!([opening(1), opening(2), salted].map(is_new), [false, true, true]);
 }
 
@@ -426,7 +426,7 @@ async fn a_keyword_that_fails_its_trial_is_left_out_every_time_unless_its_tool_i
     chat.tools.offered.push(Tool { name: "find".into(), description: String::new(), parameters });
     let opening = |chat: &Chat| OpenStream::new(StreamId(0), CallerId(1), chat.clone());
     let seed = ledger::fallback_seed(StreamId(0));
-    let alone = chat.prepare(tokenizer.vocabulary(), 1 << 16, seed).unwrap();
+    let alone = chat.prepare(&*tokenizer.tokenizer, 1 << 16, seed).unwrap();
     assert!(!alone.processors.grammar.as_ref().unwrap().contains("gone"));
     let expected = StreamRequest::new(&opening(&chat), alone, 0);
     for _ in 0..2 {
