@@ -46,10 +46,15 @@ may run. So the share now counts all but the 682 tokens that a reply with the de
 
 The last TTFT is just over its limit. The machine's load average was near 100, so that run must be repeated on idle cores.
 
-## What is left
-One key may fill eight ninths of the KV cache, and the default `--at-once` of 1,024 does not stop it. So a key that hangs up breaks the limits, and the `hangs-up` case of `scripts/attacks` fails.
-Hanging up gives it no more than `background` or open connections always did. With a grace, a key that hung up 100 times a second also got 13 of 1,327 other requests refused, though on a starved machine.
+## A key that hangs up
+One key may fill eight ninths of the KV cache, and the default `--at-once` of 1,024 does not stop it. So with no grace, a key that hung up broke the limits, as the first table shows.
+With a grace, a key that hung up 100 times a second also got 13 of 1,327 other requests refused, though on a starved machine.
 
-Two cures were considered, and neither was built:
-- **Limiting what an account leaves unread.** A gateway cannot tell a client that has left from one that has resumed elsewhere, so this would be a new guess, and `background` would get round it.
-- **Giving a key a share as an address has.** That needs no guess, but one key would then be refused well short of the 600 streams that three anchors promise.
+Four cures were considered:
+- **Giving a key a share as an address has.** That needs no guess, but one key would be refused well short of the 600 streams that three anchors promise.
+- **A share only for what a key reserves beyond the default `max_tokens`.** Many clients ask for 4,096 tokens and use 300. By arithmetic, such a key would run about 90 streams beside any other key, where it runs 175.
+- **Running unread streams in fewer passes.** That bounds their cost in time, but they would hold their reservations for longer.
+- **Limiting what a key leaves unread**, which was built (`upstream/unread.rs`). A gateway cannot tell a client that has left from one that has resumed elsewhere, so this is a guess. But a wrong one only gives a new request
+  a 429. It ends nothing, and the ledger knows nothing of it. The gateway looks its counted streams up in the ledger only when the key is at its limit, so it needs no timer.
+
+A key can still fill the cache with `background` responses or open connections, as it always could.

@@ -123,11 +123,13 @@ impl<'a> Storage<'a> {
         if streams_gone >= STREAMS_PER_ROUND {
             return None;
         }
-        let old = self.state.streams().ended().droppable(payer, self.ended_by?);
-        let sums = old.scan(0, |sum, (_, entry)| {
-            *sum += entry.bytes;
-            Some(*sum)
-        });
+        let streams = self.state.streams();
+        let old = streams.ended().droppable(payer, self.ended_by?);
+        let sums =
+            old.filter_map(|(id, _)| streams.bytes_of_completion(id)).scan(0, |sum, bytes| {
+                *sum += bytes;
+                Some(*sum)
+            });
         let (streams, sum) = (1..).zip(sums).find(|&(_, sum)| sum >= bytes_gone + bytes)?;
         Some(Shortfall { payer, streams: streams - streams_gone, bytes: sum - bytes_gone })
     }

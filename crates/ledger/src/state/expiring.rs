@@ -118,10 +118,12 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
     }
 
     pub(super) fn expire(&mut self, expired: Expired) {
-        self.keys_of(expired).into_iter().for_each(|key| drop(self.remove(key)));
+        let bytes_of = |key| self.entry(key).map(|entry| entry.bytes);
+        self.keys_of(expired, bytes_of).into_iter().for_each(|key| drop(self.remove(key)));
     }
 
-    pub(super) fn keys_of(&self, expired: Expired) -> Vec<K> {
+    /// `bytes_of` says what dropping a key would free. It is `None` for one that goes with an earlier key.
+    pub(super) fn keys_of(&self, expired: Expired, bytes_of: impl Fn(K) -> Option<u64>) -> Vec<K> {
         match expired {
             Expired::WrittenBy(time) => {
                 // The index has no checksums, so each entry must confirm its age.
@@ -131,12 +133,13 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
                 confirmed.map(|it| it.1).collect()
             }
             Expired::OldestOf { account, bytes, written_by } => {
-                let until_freed =
-                    self.droppable(account, written_by).scan(0, |freed, (key, entry)| {
-                        let is_needed = *freed < bytes;
-                        *freed += entry.bytes;
-                        is_needed.then_some(key)
-                    });
+                let old = self.droppable(account, written_by);
+                let old = old.filter_map(|(key, _)| Some((key, bytes_of(key)?)));
+                let until_freed = old.scan(0, |freed, (key, its_bytes)| {
+                    let is_needed = *freed < bytes;
+                    *freed += its_bytes;
+                    is_needed.then_some(key)
+                });
                 until_freed.collect()
             }
         }

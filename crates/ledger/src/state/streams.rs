@@ -127,6 +127,13 @@ impl Streams {
         &self.ended
     }
 
+    /// What erasing an ended stream would free, with the other choices that go with it. This is `None` for
+    /// all but the choice with the least id, so that each completion is counted once.
+    pub(crate) fn bytes_of_completion(&self, id: StreamId) -> Option<u64> {
+        let ended = id.choices().filter_map(|choice| Some((choice, self.ended.entry(choice)?)));
+        ended.map(|(choice, entry)| (choice >= id).then_some(entry.bytes)).sum()
+    }
+
     pub(crate) fn last_end(&self) -> Option<Duration> {
         self.last_end
     }
@@ -245,7 +252,7 @@ impl Streams {
     }
 
     pub(super) fn expire_ended(&mut self, expired: Expired, clocks: &Clocks) {
-        for id in self.ended.keys_of(expired) {
+        for id in self.ended.keys_of(expired, |id| self.bytes_of_completion(id)) {
             self.erase(id, AccountId::default(), clocks.expiry());
         }
     }
