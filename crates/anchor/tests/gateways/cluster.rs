@@ -15,7 +15,9 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
 use protocol::export::Export;
 use protocol::keys::{Grant, Grants, KeyChange, KeyLimits, KeyRefusal, Kind};
-use protocol::serving::{End, FromGateway, OpenStream, Opened, Refusal, SealKey, ToGateway};
+use protocol::serving::{
+    End, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, ToGateway,
+};
 use protocol::{Address, AnchorId, CallerId, Position, StreamId};
 use replication::MemoryDisk;
 use stand_in::{Target, Weights};
@@ -205,6 +207,11 @@ pub(crate) fn opening(stream: u128) -> OpenStream {
         ..Chat::new(vec![Message::new(Role::User, "How do I renew a book?")])
     };
     OpenStream::new(StreamId(stream), CallerId(1), chat)
+}
+
+/// An action by the caller of [`opening`].
+pub(crate) fn act(stream: StreamId, action: StreamAction) -> FromGateway {
+    FromGateway::Act { request_id: 0, stream, action, caller: CallerId(1), seal: None }
 }
 
 /// What the oracle replies to [`opening`].
