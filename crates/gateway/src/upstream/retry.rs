@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 
 use super::answers::{Expected, News, Outcome};
 use super::{QUORUM_TIMEOUT, Upstream};
@@ -33,8 +33,24 @@ pub(super) async fn ask<T: Expected>(
     request: impl Fn(u64) -> FromGateway,
     first: usize,
 ) -> Result<T, Refusal> {
-    let outcome = timeout(QUORUM_TIMEOUT, retry(upstream, request, first, T::IS_RISKY)).await;
-    T::of(outcome.unwrap_or(Err(Refusal::Unavailable))?).ok_or(Refusal::Unavailable)
+    let outcome = tokio::select! {
+        biased;
+        outcome = retry(upstream, request, first, T::IS_RISKY) => outcome?,
+        () = run_for_the_timeout() => return Err(Refusal::Unavailable),
+    };
+    T::of(outcome).ok_or(Refusal::Unavailable)
+}
+
+/// Waits for [`QUORUM_TIMEOUT`], of which a pause of this gateway uses up only a part, however long it
+/// is. Such a pause is no sign that the anchors cannot answer.
+async fn run_for_the_timeout() {
+    const PARTS: u32 = 4;
+    let mut ticks = interval(QUORUM_TIMEOUT / PARTS);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    // The first tick comes at once.
+    for _ in 0..=PARTS {
+        ticks.tick().await;
+    }
 }
 
 async fn retry(

@@ -16,6 +16,7 @@ mod models;
 mod openapi;
 mod openings;
 mod pages;
+mod pauses;
 mod real_memory;
 mod replies;
 mod requests;
