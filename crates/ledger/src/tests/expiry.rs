@@ -223,6 +223,18 @@ fn outages_with_a_moment_of_service_between_them_use_up_no_retention() {
     assert!(cluster.progress(1).is_some());
 }
 
+#[test]
+fn outages_with_a_moment_of_service_between_them_end_no_stream() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    for _ in 0..40 {
+        cluster.term += 1;
+        slow_round(&mut cluster, SHORTEST_TIME_OUT);
+        cluster.run(TICK, &[0, 1, 2]);
+    }
+    assert_eq!(cluster.progress(1), Some((0, None)));
+}
+
 /// Ends stream 1 at the end of a stall, which the leader times only afterwards.
 fn finish_in_a_stall(cluster: &mut Cluster, stall: Duration) {
     cluster.open(&opening(1)).unwrap();

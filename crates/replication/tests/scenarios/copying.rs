@@ -96,6 +96,15 @@ fn a_recovery_completes_although_the_survivors_that_copy_have_slow_disks() {
 }
 
 #[test]
+fn a_survivor_rejoins_although_the_snapshot_takes_long_to_install() {
+    let (mut cluster, _) = just_founded(4, 2, |cluster, survivors| {
+        cluster.disk(survivors[2]).set_delay(ms(6_000));
+    });
+    cluster.run(ms(180_000));
+    assert!((1..4).all(|anchor| cluster.state(anchor).kept == [TEXT]));
+}
+
+#[test]
 fn a_recovery_completes_without_a_voter_that_is_cut_off_once_it_has_pledged_itself() {
     let (mut cluster, source) = just_founded(4, 3, |_, _| {});
     let others = Vec::from_iter((1..4).filter(|anchor| *anchor != source));
@@ -142,6 +151,9 @@ fn a_disk_that_fails_at_any_step_of_the_copying_keeps_a_whole_ledger() {
         let stored = cluster.stored(other);
         assert_eq!(stored.kept, [TEXT]);
         assert!(acknowledged.iter().all(|ack| stored.notes.contains(&ack.note)), "at {changes}");
+        [0, source].into_iter().for_each(|anchor| cluster.start(anchor));
+        all_have_the_text_and_no_old_files(&mut cluster);
+        assert!(cluster.take_restarts().iter().all(|(_, why)| *why == Error::Recovering));
     }
 }
 

@@ -81,6 +81,15 @@ fn erased_retired_anchors_do_not_carry_out_a_recovery_whose_source_has_been_cut_
 }
 
 #[test]
+fn empty_survivors_that_restart_during_a_recovery_carry_it_out() {
+    let mut cluster = ordered_while_cut_off();
+    (1..3).for_each(|anchor| cluster.restart_after(anchor, |_| {}));
+    cluster.heal();
+    cluster.set_idle(false);
+    cluster.recovers_on(&[0, 1, 2]);
+}
+
+#[test]
 fn survivors_that_are_erased_during_a_recovery_carry_it_out_when_it_is_ordered_again() {
     let mut cluster = ordered_while_cut_off();
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));

@@ -179,10 +179,20 @@ fn with_any_anchors(seed: u64) {
     search.cluster.take_restarts();
 }
 
-/// The search begins with a recovery on one anchor, while the others go on.
+/// The search begins with a recovery on one anchor, while the others go on. Snapshots are taken by size,
+/// so there are either very many or none.
 fn after_a_split(seed: u64) -> Search {
     let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
     let Search { cluster, random, .. } = &mut search;
+    let bytes = *[2_000, 1 << 30].choose(random).unwrap();
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |it| {
+            (it.compact_every, it.compact_after_bytes) = (ms(600_000), bytes);
+        });
+        cluster.kill(anchor);
+    }
+    cluster.anchors().for_each(|anchor| cluster.start(anchor));
+    cluster.recovers();
     cluster.allow_splits();
     cluster.isolate(0);
     cluster.hide_from_operators(&Vec::from_iter(cluster.others(0)));

@@ -159,6 +159,10 @@ fn a_damaged_leader_whose_disk_hangs_sends_only_its_confirmed_state() {
     let before = cluster.state(behind).notes.len();
     cluster.always(ms(25_000), |cluster| cluster.state(behind).kept.is_empty());
     assert!(cluster.state(behind).notes.len() > before, "it was sent no snapshot");
+    cluster.disk(leader).set_delay(ms(2));
+    cluster.start(3 - leader - behind);
+    cluster.run(ms(30_000));
+    recovers_from(&mut cluster, behind);
 }
 
 #[test]

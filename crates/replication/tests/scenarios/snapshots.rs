@@ -54,16 +54,31 @@ fn a_follower_with_an_empty_disk_helps_to_outvote_a_leader_with_lasting_damage()
 }
 
 #[test]
+fn a_follower_that_has_missed_large_commands_catches_up_with_the_third_voter_away() {
+    let mut cluster = Cluster::serving(3, 0);
+    let [leader, behind, away] = cluster.roles();
+    cluster.isolate(behind);
+    cluster.set_bulk(60_000);
+    cluster.run(COMPACT_EVERY);
+    cluster.set_bulk(0);
+    cluster.kill(away);
+    cluster.heal();
+    cluster.recovers_on(&[leader, behind]);
+}
+
+#[test]
 fn text_that_was_erased_just_before_an_outage_leaves_every_running_disk_in_time_after_it() {
     for_seeds("0..6", |seed| {
-        let (mut cluster, [leader, behind, away]) = with_a_follower_left_behind(seed, true);
+        // With the third anchor away, only trusted disks let the others serve after a restart.
+        let restarts = seed % 2 == 1;
+        let (mut cluster, [leader, behind, away]) = with_a_follower_left_behind(seed, restarts);
         keep(&mut cluster, leader, SECRET);
         cluster.run(COMPACT_EVERY);
         cluster.tell(leader, Action::Propose(Command::EraseKept));
         cluster.until(|cluster| is_sound(cluster, leader));
         cluster.kill(away);
         cluster.run(COMPACT_EVERY);
-        if seed % 2 == 1 {
+        if restarts {
             cluster.restart_after(leader, |_| {});
         }
         cluster.heal();
@@ -165,12 +180,33 @@ fn so_it_does_if_the_others_restart_and_hand_over_the_leadership_during_their_di
 /// The seed is the number of changes that the leader's disk still takes.
 #[test]
 fn so_it_does_wherever_the_damaged_leaders_writes_are_cut_short() {
-    for_seeds("0..12", |changes| {
+    for_seeds("0..30", |changes| {
         let (mut cluster, [corrupt, sound]) = with_a_damaged_leader_alone(0);
         cluster.until(|cluster| cluster.status(corrupt).leader.is_none());
-        cluster.disk(corrupt).fail_after(2 * changes);
+        cluster.disk(corrupt).fail_after(changes);
         cluster.run(COMPACT_EVERY);
         cluster.restart_after(corrupt, MemoryDisk::repair);
+        bring_back(&mut cluster, corrupt, sound);
+    });
+}
+
+#[test]
+fn so_it_does_if_the_leader_goes_wrong_before_its_first_snapshot() {
+    for_seeds("0..4", |seed| {
+        let mut cluster = Cluster::new(3, seed);
+        for anchor in cluster.anchors() {
+            cluster.configure(anchor, |it| (it.trust_disk, it.compact_every) = (true, ms(30_000)));
+        }
+        cluster.recovers();
+        let [corrupt, behind, sound] = cluster.roles();
+        cluster.isolate(behind);
+        cluster.run(ms(2_500));
+        assert!(snapshot_on(&cluster, corrupt).is_none());
+        cluster.misapply(corrupt);
+        cluster.isolate(sound);
+        cluster.kill(sound);
+        cluster.restart_after(corrupt, |_| {});
+        cluster.run(ms(30_000));
         bring_back(&mut cluster, corrupt, sound);
     });
 }

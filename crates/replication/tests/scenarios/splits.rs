@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use draftmesh_replication::MemoryDisk;
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
@@ -78,6 +79,18 @@ fn voters_that_wait_beside_a_recovered_learner_serve_once_the_operator_has_chose
             |it: &Cluster| it.anchors().any(|any| it.disk(any).contains(b"before the order"));
         cluster.until(|cluster| is_on_a_disk(cluster) == (keeper == 0));
         assert!(cluster.take_restarts().iter().all(|(anchor, _)| others.contains(&id(*anchor))));
+    }
+}
+
+#[test]
+fn they_also_serve_once_the_disks_of_either_side_have_been_emptied() {
+    for (emptied, kept) in [(0..2, vec![]), (2..3, vec!["before the order"])] {
+        let mut cluster = return_as_a_quorum(ms(13_000), false);
+        cluster.run(ms(2_000));
+        emptied.clone().for_each(|anchor| cluster.kill(anchor));
+        emptied.for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+        cluster.commits_through(&[0, 1, 2]);
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == kept));
     }
 }
 
