@@ -123,8 +123,16 @@ async fn pilot() -> (Server, String) {
     pilot_with("--stand-in").await
 }
 
+/// The same, for a [`HeldReply`]. The stand-in is no slower on a busy machine, but the commands are.
+async fn slow_pilot() -> (Server, String) {
+    set_up(Server::slow(), "--stand-in").await
+}
+
 async fn pilot_with(flags: &str) -> (Server, String) {
-    let mut pilot = Server::bare();
+    set_up(Server::bare(), flags).await
+}
+
+async fn set_up(mut pilot: Server, flags: &str) -> (Server, String) {
     pilot.invite(&format!("init {} --no-standby {flags}", pilot.name), &mut []).await;
     let key = pilot.run("secrets add DIR api-key catalogue").await;
     until(async || pilot.answers(&key).await == 200).await;
@@ -187,7 +195,7 @@ async fn waiting_order(server: &Server, arguments: &str) -> Child {
 
 #[tokio::test]
 async fn no_server_is_invited_while_the_model_is_being_changed() {
-    let (pilot, key) = pilot().await;
+    let (pilot, key) = slow_pilot().await;
     let _change = waiting_change(&pilot, &key).await;
     let (name, root) = (&pilot.name, pilot.root.path().display());
     let invite = format!("invite {} --root {root} --listen {name}:7404", Server::bare().name);
@@ -291,7 +299,7 @@ async fn a_model_on_which_peers_cannot_be_probed_fails_its_trial() {
 
 #[tokio::test]
 async fn the_old_model_comes_back_if_the_new_one_will_not_start_after_all() {
-    let (mut pilot, key) = pilot().await;
+    let (mut pilot, key) = slow_pilot().await;
     let (mut change, reply) = waiting_change(&pilot, &key).await;
     let name = Path::new(&small_model()).file_name().unwrap().to_owned();
     let folders = pilot.path("/var/lib/draftmesh-models").read_dir().unwrap();
@@ -442,7 +450,7 @@ async fn an_anchor_that_was_down_during_a_change_of_settings_takes_the_files_tha
 /// Bug 574.
 #[tokio::test]
 async fn repeating_an_order_keeps_the_draft_model_that_came_with_it() {
-    let ((pilot, key), model) = (pilot().await, small_model());
+    let ((pilot, key), model) = (slow_pilot().await, small_model());
     let reply = HeldReply::at(&pilot, &key).await;
     let first = waiting_order(&pilot, &format!("{model} --draft-model {model}")).await;
     let second = waiting_order(&pilot, &model).await;
@@ -456,7 +464,7 @@ async fn repeating_an_order_keeps_the_draft_model_that_came_with_it() {
 /// Bug 584.
 #[tokio::test]
 async fn a_repeat_that_is_refused_for_its_draft_model_leaves_the_waiting_order_alone() {
-    let ((pilot, key), model) = (pilot().await, small_model());
+    let ((pilot, key), model) = (slow_pilot().await, small_model());
     let (foreign, mut bytes) = (pilot.path("/foreign.gguf"), fs::read(&model).unwrap());
     // Two tokens change places, which makes it another vocabulary. Each is preceded by its length.
     let [hello, world] = [b"Hello", b"World"].map(|token| {
@@ -478,7 +486,7 @@ async fn a_repeat_that_is_refused_for_its_draft_model_leaves_the_waiting_order_a
 /// Bug 589.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_change_installs_the_draft_model_of_its_order_whatever_other_commands_have_tried() {
-    let ((pilot, key), model) = (pilot().await, small_model());
+    let ((pilot, key), model) = (slow_pilot().await, small_model());
     let [first, second] = ["first", "second"].map(|name| {
         // Bytes after the last tensor are never read.
         let file = pilot.path(&format!("/{name}.gguf"));

@@ -21,6 +21,8 @@ use tokio::time::{sleep, timeout};
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_draftmesh");
 /// A limit that is reached only if something hangs.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(300);
+/// The cost of a pass, on a server that is [`Server::slow`].
+const COST: &str = "/cost.json";
 
 pub(crate) struct Server {
     pub(crate) name: String,
@@ -38,6 +40,15 @@ impl Server {
         symlink("/bin/true", root.path().join("systemctl")).unwrap();
         let shared_memory = tempfile::tempdir_in(cli::shared_memory::USUAL_FOLDER).unwrap();
         Self { name: format!("127.{a}.{b}.{c}"), root, anchor: None, gateway: None, shared_memory }
+    }
+
+    /// A bare server whose passes take ten times as long as the stand-in's usually do.
+    pub(crate) fn slow() -> Self {
+        let server = Self::bare();
+        let cost =
+            r#"{"pass_ms": 200, "token_ms": 0, "context_token_ms": 0, "cache_tokens": 400000}"#;
+        fs::write(server.path(COST), cost).unwrap();
+        server
     }
 
     pub(crate) fn path(&self, absolute: &str) -> PathBuf {
@@ -109,8 +120,11 @@ impl Server {
     pub(crate) fn start(&mut self) {
         let root = self.root.path().display();
         let memory = self.shared_memory.path().display();
-        let anchor =
+        let mut anchor =
             format!("[anchor]\npacing = 'sleep'\nthreads = 1\nshared-memory = '{memory}'\n");
+        if self.path(COST).exists() {
+            anchor += &format!("cost = '{root}{COST}'\n");
+        }
         let settings = (self.read("draftmesh.toml"))
             .replace("\"/", &format!("\"{root}/"))
             .replace("0.0.0.0", &self.name)
