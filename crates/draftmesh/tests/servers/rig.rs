@@ -92,7 +92,8 @@ impl Server {
     pub(crate) fn command(&self, arguments: &str) -> Command {
         let secrets = self.path("/etc/draftmesh/secrets");
         let mut command = Command::new(PROGRAM);
-        command.args(arguments.replace("DIR", secrets.to_str().unwrap()).split_whitespace());
+        let secrets = secrets.to_str().unwrap();
+        command.args(arguments.split_whitespace().map(|it| if it == "DIR" { secrets } else { it }));
         command.env_clear().env("PATH", self.root.path()).kill_on_drop(true);
         let config = self.root.path().join("here.toml");
         command.envs(config.exists().then_some(("DRAFTMESH_CONFIG", config)));
@@ -206,12 +207,7 @@ impl Server {
 
     /// The status and the body of this gateway's answer.
     pub(crate) async fn http(&self, request: &str, key: &str, body: &str) -> (u16, Value) {
-        let output = self.curl(request, key, body).output().await.unwrap();
-        let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
-        (
-            str::from_utf8(status).unwrap().parse().unwrap(),
-            serde_json::from_slice(body).unwrap_or_default(),
-        )
+        answer_to(self.curl(request, key, body)).await
     }
 
     /// The body of the answer to a request that only sets a test up, and so is repeated after a 503.
@@ -250,6 +246,16 @@ impl Server {
         let peer = format!("peer --join {name}:7401 --join-token {token} --cache {cache} {flags}");
         self.command(&peer).spawn().unwrap()
     }
+}
+
+/// The status and the body that a [`Server::curl`] gets.
+pub(crate) async fn answer_to(mut curl: Command) -> (u16, Value) {
+    let output = curl.output().await.unwrap();
+    let (body, status) = output.stdout.split_at(output.stdout.len() - 3);
+    (
+        str::from_utf8(status).unwrap().parse().unwrap(),
+        serde_json::from_slice(body).unwrap_or_default(),
+    )
 }
 
 pub(crate) fn signal(node: &Child, signal: Signal) {
