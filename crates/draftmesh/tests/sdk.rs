@@ -286,7 +286,7 @@ async fn python_outlives_two_deaths(route: Route) {
 #[tokio::test]
 async fn generate_answers_a_bad_line_with_an_error_and_goes_on() {
     let mut generate = Draftmesh::start(&["generate"]);
-    assert_eq!(generate.answer("{oops").await["error"]["code"], "invalid_json");
+    assert_eq!(generate.answer("{").await["error"]["code"], "invalid_json");
     let too_short = json!({"messages": messages(), "max_tokens": 0});
     assert_eq!(generate.answer(too_short).await["error"]["param"], "max_tokens");
 

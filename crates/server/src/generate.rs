@@ -24,7 +24,7 @@ pub(crate) struct Flags {
 pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
     let mut model = flags.choice.load(None)?.model;
     let mut output = io::stdout().lock();
-    for body in text_file::decode(io::stdin().lock()).split(b'\n') {
+    for body in text_file::decode(io::stdin().lock())?.split(b'\n') {
         let body = body?;
         if body.trim_ascii().is_empty() {
             continue;

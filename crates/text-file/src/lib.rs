@@ -12,13 +12,20 @@ const NOTES: [&str; 2] = ["about", "speed_of"];
 
 /// Passes UTF-8 on, and converts the UTF-16 that PowerShell and Notepad write. It drops a byte-order
 /// mark.
-pub fn decode(bytes: impl Read) -> impl BufRead {
-    BufReader::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes))
+pub fn decode(bytes: impl Read + 'static) -> io::Result<Box<dyn BufRead>> {
+    let mut bytes = BufReader::new(bytes);
+    // The decoder waits for three bytes, so it would hold back a shorter line from a pipe. No mark
+    // begins with an ASCII character.
+    if bytes.fill_buf()?.first().is_none_or(u8::is_ascii) {
+        return Ok(Box::new(bytes));
+    }
+    let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
+    Ok(Box::new(BufReader::new(decoder)))
 }
 
 /// A file's text, in which every line ends with a line feed alone.
 pub fn read(path: impl AsRef<Path>) -> io::Result<String> {
-    match io::read_to_string(decode(File::open(path)?)) {
+    match io::read_to_string(decode(File::open(path)?)?) {
         Ok(text) if !text.contains('\0') => Ok(text.replace("\r\n", "\n").replace('\r', "\n")),
         Err(error) if error.kind() != ErrorKind::InvalidData => Err(error),
         _ => Err(io::Error::new(ErrorKind::InvalidData, "it is not UTF-8 text; save it as UTF-8")),
