@@ -90,6 +90,7 @@ since changed; [a table below](#old-words) translates them.
 - [fuzzing.md](fuzzing.md): fuzzing the code that parses what clients, peers and anchors send.
 - [outside-tools.md](outside-tools.md): testing the API with llm-comply and aiperf.
 - [loosened-limits.md](loosened-limits.md): the limits and tests that had been loosened, and which have been put back.
+- [tests-after-the-redesign.md](tests-after-the-redesign.md): the tests that the redesign dropped or changed, and which have been put back.
 - [bugs.md](bugs.md): the earlier bugs, and what found each.
 - [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.
 
