@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-<<<<<<< HEAD
 use draftmesh_replication::MemoryDisk;
-=======
 use draftmesh_replication::operator::{self, plan_choice};
->>>>>>> founding
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
