@@ -184,8 +184,7 @@ fn with_any_anchors(seed: u64) {
     search.cluster.take_restarts();
 }
 
-/// The search begins with a recovery on one anchor, while the others go on. Snapshots are taken by size,
-/// so there are either very many or none.
+/// Snapshots are taken by size, so there are either very many or none.
 fn after_a_split(seed: u64) -> Search {
     let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
     let Search { cluster, random, .. } = &mut search;
@@ -198,6 +197,12 @@ fn after_a_split(seed: u64) -> Search {
     }
     cluster.anchors().for_each(|anchor| cluster.start(anchor));
     cluster.recovers();
+    split(search)
+}
+
+/// Recovers anchor 0 alone, while the others go on, and then inflicts faults.
+fn split(mut search: Search) -> Search {
+    let Search { cluster, random, .. } = &mut search;
     cluster.allow_splits();
     cluster.isolate(0);
     cluster.hide_from_operators(&Vec::from_iter(cluster.others(0)));
@@ -264,6 +269,6 @@ fn recoveries_lose_only_what_the_missing_anchors_alone_held_at_the_order() {
 /// The operator keeps a ledger from which two others were founded, or one whose other voters must all copy it.
 #[test]
 fn a_choice_brings_every_anchor_to_the_ledger_that_was_chosen() {
-    after_a_split(101).resume();
+    split(Search::new(3, 101)).resume();
     [142, 186].into_iter().for_each(with_voters_that_must_copy);
 }
