@@ -184,9 +184,24 @@ fn with_any_anchors(seed: u64) {
     search.cluster.take_restarts();
 }
 
-/// The search begins with a recovery on one anchor, while the others go on.
+/// Snapshots are taken by size, so there are either very many or none.
 fn after_a_split(seed: u64) -> Search {
     let mut search = Search::new([3, 3, 4, 5][seed as usize % 4], seed);
+    let Search { cluster, random, .. } = &mut search;
+    let bytes = *[2_000, 1 << 30].choose(random).unwrap();
+    for anchor in cluster.anchors() {
+        cluster.configure(anchor, |it| {
+            (it.compact_every, it.compact_after_bytes) = (ms(600_000), bytes);
+        });
+        cluster.kill(anchor);
+    }
+    cluster.anchors().for_each(|anchor| cluster.start(anchor));
+    cluster.recovers();
+    split(search)
+}
+
+/// Recovers anchor 0 alone, while the others go on, and then inflicts faults.
+fn split(mut search: Search) -> Search {
     let Search { cluster, random, .. } = &mut search;
     cluster.allow_splits();
     cluster.isolate(0);
@@ -254,6 +269,6 @@ fn recoveries_lose_only_what_the_missing_anchors_alone_held_at_the_order() {
 /// The operator keeps a ledger from which two others were founded, or one whose other voters must all copy it.
 #[test]
 fn a_choice_brings_every_anchor_to_the_ledger_that_was_chosen() {
-    after_a_split(101).resume();
+    split(Search::new(3, 101)).resume();
     [142, 186].into_iter().for_each(with_voters_that_must_copy);
 }
