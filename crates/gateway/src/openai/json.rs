@@ -142,13 +142,14 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for TextOrVisitor<T> {
     }
 }
 
-/// A field that is refused if it has a value.
+/// A field that is refused unless it is empty or false.
 pub(crate) struct Unsupported;
 
 impl<'de> Deserialize<'de> for Unsupported {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         match Value::deserialize(deserializer)? {
             Value::Array(items) if items.is_empty() => Ok(Self),
+            Value::Bool(false) => Ok(Self),
             _ => Err(Error::custom("this is not supported; leave it out")),
         }
     }

@@ -24,6 +24,14 @@ pub(crate) struct InputMessage {
     #[schema(ignore, value_type = bool)]
     #[serde(rename = "audio")]
     _audio: Option<Unsupported>,
+    /// Where Ollama's clients put a message's pictures.
+    #[schema(ignore, value_type = bool)]
+    #[serde(rename = "images")]
+    _images: Option<Unsupported>,
+    /// Some servers take this to mean that the reply continues the message.
+    #[schema(ignore, value_type = bool)]
+    #[serde(rename = "prefix", alias = "partial")]
+    _prefix: Option<Unsupported>,
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::chat::request::read_chat;
 use super::json::{self, Whole, missing};
+use super::unsupported::{WITH_A_TEXT, refuse};
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::limits::body;
@@ -69,6 +70,7 @@ pub(crate) async fn tokenize(
     let TokenizeRequest { model, prompt } = json::read(&body)?;
     let chat = match prompt {
         Some(text) => {
+            refuse(&body, WITH_A_TEXT)?;
             Chat { form: PromptForm::Text, ..Chat::new(vec![Message::new(Role::User, text)]) }
         }
         None if body.get("messages").is_some() => read_chat(&body)?.chat,

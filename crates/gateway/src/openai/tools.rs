@@ -1,9 +1,10 @@
 //! The tools that a request offers, and the format that it asks of the answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::{Tool, ToolChoice, Tools};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Map, Value, json};
 use utoipa::ToSchema;
 
@@ -59,6 +60,8 @@ pub(crate) struct ResponseFormat {
     r#type: FormatKind,
     json_schema: Option<NamedSchema>,
     name: Option<String>,
+    /// TGI's clients call it `value`.
+    #[serde(alias = "value")]
     #[schema(value_type = Option<Object>)]
     schema: Option<Map<String, Value>>,
 }
@@ -77,6 +80,16 @@ struct NamedSchema {
     _name: Option<String>,
     #[schema(value_type = Option<Object>)]
     schema: Option<Map<String, Value>>,
+    #[serde(flatten)]
+    #[schema(value_type = BTreeMap<String, Value>)]
+    others: BTreeMap<String, IgnoredAny>,
+}
+
+impl NamedSchema {
+    /// Whether a schema may have been written in its place, or under another name than `schema`.
+    fn has_unknown_members(&self) -> bool {
+        self.others.keys().any(|name| name != "description" && name != "strict")
+    }
 }
 
 impl ToolParams {
@@ -171,6 +184,9 @@ impl ResponseFormat {
             (_, Some(schema)) => Ok(Some(json!(schema).to_string())),
             (FormatKind::JsonSchema, None) if self.json_schema.is_none() => {
                 Err(must_be(field, "given a `schema`"))
+            }
+            (_, None) if self.json_schema.as_ref().is_some_and(NamedSchema::has_unknown_members) => {
+                Err(must_be(field, "given its schema as `json_schema.schema`"))
             }
             (_, None) => Ok(Some(json!({"type": "object"}).to_string())),
         }

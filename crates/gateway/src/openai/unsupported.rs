@@ -16,15 +16,20 @@ const ZERO: &[&str] = &["0"];
 const ONE: &[&str] = &["1"];
 const NO_LIMIT: &[&str] = &["0", "-1"];
 
-/// They come from OpenAI, vLLM, llama.cpp, SGLang, TGI, Ollama, OpenRouter and KoboldCpp. A setting
-/// that only tunes one of these, as `mirostat_tau` does, changes nothing by itself and is left out.
+/// They come from OpenAI, vLLM, llama.cpp, SGLang, TGI, Ollama, OpenRouter, KoboldCpp, NIM, TabbyAPI,
+/// Mistral, text-generation-webui and `transformers`. A setting that only tunes one of these, as
+/// `mirostat_tau` does, changes nothing by itself and is left out.
 pub(super) const IN_ANY_REQUEST: Fields = &[
     // Constraints on the reply.
     ("grammar ebnf regex json_schema structural_tag structured_outputs format", EMPTY),
     ("guided_json guided_regex guided_choice guided_grammar guided_whitespace_pattern", EMPTY),
+    ("grammar_string regex_pattern response_schema guided_decoding nvext", EMPTY),
+    ("bad_words_ids force_words_ids suppress_tokens", EMPTY),
     ("allowed_token_ids bad_words banned_tokens banned_strings custom_token_bans", EMPTY),
     // Sampling.
-    ("best_of num_beams length_penalty guidance_scale", ONE),
+    ("best_of num_beams length_penalty guidance_scale n_cmpl num_return_sequences", ONE),
+    ("random_seed", NEVER),
+    ("sampler_seed", &["-1"]),
     ("typical_p typical tfs_z tfs encoder_repetition_penalty", ONE),
     ("mirostat mirostat_mode dynatemp_range dry_multiplier xtc_probability", ZERO),
     ("top_a smoothing_factor no_repeat_ngram_size epsilon_cutoff eta_cutoff penalty_alpha", ZERO),
@@ -34,15 +39,18 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
     ("do_sample", TRUE),
     ("samplers sampler_order logits_processors custom_logit_processor", EMPTY),
     ("options sampling_params parameters vllm_xargs lora lora_path", EMPTY),
+    ("generation_config negative_prompt", EMPTY),
     // The reply's length and end.
     ("min_tokens min_new_tokens min_length n_indent", ZERO),
     ("t_max_predict_ms", NO_LIMIT),
-    ("stop_token_ids stop_sequences stop_sequence stopping_strings stop_regex", EMPTY),
+    ("max_length max_gen_len", NEVER),
+    ("stop_token_ids stop_sequences stop_sequence stopping_strings stop_strings stop_regex", EMPTY),
     ("include_stop_str_in_output no_stop_trim", FALSE),
     // The prompt.
     ("chat_template chat_template_kwargs template system system_prompt documents", EMPTY),
+    ("template_vars template_kwargs instruction_template response_prefix memory", EMPTY),
     ("add_generation_prompt", TRUE),
-    ("continue_final_message raw", FALSE),
+    ("continue_final_message continue_ raw safe_prompt token_healing", FALSE),
     ("truncate_prompt_tokens truncate prompt_embeds conversation", NEVER),
     ("suffix input_prefix input_suffix images image_data", EMPTY),
     // Reasoning.
@@ -51,13 +59,13 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
         NEVER,
     ),
     // What the reply holds.
-    ("echo return_tokens_as_token_ids post_sampling_probs", FALSE),
+    ("echo return_full_text return_tokens_as_token_ids post_sampling_probs", FALSE),
     ("skip_special_tokens", TRUE),
     ("prompt_logprobs", NEVER),
     ("n_probs", ZERO),
     ("modalities", &[r#"["text"]"#, "[]"]),
     ("audio web_search_options moderation", NEVER),
-    ("functions", EMPTY),
+    ("functions plugins", EMPTY),
     ("function_call", &[r#""none""#, r#""auto""#]),
 ];
 
@@ -72,6 +80,10 @@ pub(super) const IN_RESPONSES: Fields = &[
     ("logprobs", FALSE),
     ("n", ONE),
 ];
+
+/// What would change the tokens of a prompt that the caller has written whole.
+pub(super) const WITH_A_TEXT: Fields =
+    &[("add_special_tokens add_special add_bos_token parse_special", TRUE)];
 
 /// The window of a penalty. Here it is always the whole text.
 pub(super) const WITH_A_PENALTY: Fields =

@@ -59,6 +59,11 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("presence_penalty", json!(2.5), ""),
         ("logit_bias", json!({"5": 101}), ""),
         ("response_format", json!({"type": "json_schema"}), ""),
+        ("response_format", json!({"type": "json_schema", "json_schema": {"type": "null"}}), ""),
+        ("response_format", json!({"type": "json_schema", "json_schema": {"shema": {}}}), ""),
+        ("nvext", json!({"guided_choice": ["yes"]}), ""),
+        ("random_seed", json!(7), ""),
+        ("max_length", json!(7), ""),
         ("modalities", json!(["audio"]), ""),
         ("chat_template_kwargs", json!({"enable_thinking": false}), ""),
         ("grammar", json!("root ::= \"yes\""), ""),
@@ -89,6 +94,8 @@ async fn a_bad_or_unsupported_field_is_named_and_reaches_no_anchor() {
         ("messages", json!(["Hello"]), "[0]"),
         ("messages", json!([{"role": "tool", "content": ""}]), "[0].tool_call_id"),
         ("messages", json!([{"role": "assistant", "tool_calls": [{}]}]), "[0].tool_calls[0].id"),
+        ("messages", json!([{"role": "user", "content": "", "images": ["aGk="]}]), "[0].images"),
+        ("messages", json!([{"role": "assistant", "content": "", "prefix": true}]), "[0].prefix"),
         ("messages", said(json!(null)), "[0].content"),
         ("messages", said(json!([{"type": "image_url"}])), "[0].content[0].type"),
     ] {
@@ -197,6 +204,14 @@ fn a_request_means_the_same_however_a_client_spells_it() {
         (json!({"grammar": "", "mirostat": 0, "typical_p": 1.0, "repeat_last_n": 64}), json!({})),
         (json!({"input": "Hi", "max_tokens": 5.0, "truncation": "auto"}), json!({"max_tokens": 5})),
         (json!({"instructions": "Hi"}), json!({"messages": [{"role": "system", "content": "Hi"}]})),
+        (
+            json!({"response_format": {"type": "json_object", "value": {"type": "null"}}}),
+            json!({"response_format": {"type": "json_object", "schema": {"type": "null"}}}),
+        ),
+        (
+            json!({"messages": [{"role": "user", "content": "Hi", "images": [], "prefix": false}]}),
+            json!({}),
+        ),
         (json!({"prompt": [[5.0, 6]]}), json!({"prompt": [5, 6]})),
         (
             json!({"messages": [{"role": "assistant", "content": null, "refusal": "No"}]}),
@@ -229,6 +244,16 @@ fn a_field_of_another_api_or_a_penaltys_window_is_refused() {
         (json!({"repeat_penalty": 1.1, "repetition_penalty": 1.2}), "repeat_penalty"),
     ] {
         assert_eq!(read(body), Err(json!(field).to_string()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_text_is_not_tokenized_in_another_way_than_was_asked_for() {
+    let rig = Rig::start().await;
+    for field in ["parse_special", "add_special", "add_special_tokens"] {
+        let body = json!({"prompt": "</s>", field: false}).to_string();
+        let response = rig.send("POST /tokenize", &[], body.into()).await.unwrap();
+        assert_eq!(response.error_param().await, (400, json!(field)));
     }
 }
 

@@ -15,7 +15,7 @@ use crate::openai::request::{
 };
 use crate::openai::spec::all_of;
 use crate::openai::tools::{ChatTool, ResponseFormat, ToolParams};
-use crate::openai::unsupported::{IN_COMPLETIONS, refuse};
+use crate::openai::unsupported::{IN_COMPLETIONS, WITH_A_TEXT, refuse};
 
 /// The default `max_tokens` of the Completions API, as at OpenAI and in vLLM.
 const DEFAULT_COMPLETION_TOKENS: u32 = 16;
@@ -102,7 +102,8 @@ pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
 }
 
 pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
-    refuse(body, &[("tools messages", &["[]"]), ("add_special_tokens add_bos_token", &["true"])])?;
+    refuse(body, &[("tools messages", &["[]"])])?;
+    refuse(body, WITH_A_TEXT)?;
     let params: CompletionParams = json::read(body)?;
     let (form, messages) = prompt(&params.prompt)
         .ok_or_else(|| must_be("prompt", "one string, or one array of token ids"))?;
