@@ -185,7 +185,9 @@ impl ResponseFormat {
             (FormatKind::JsonSchema, None) if self.json_schema.is_none() => {
                 Err(must_be(field, "given a `schema`"))
             }
-            (_, None) if self.json_schema.as_ref().is_some_and(NamedSchema::has_unknown_members) => {
+            (_, None)
+                if self.json_schema.as_ref().is_some_and(NamedSchema::has_unknown_members) =>
+            {
                 Err(must_be(field, "given its schema as `json_schema.schema`"))
             }
             (_, None) => Ok(Some(json!({"type": "object"}).to_string())),
