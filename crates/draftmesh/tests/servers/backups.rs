@@ -208,6 +208,24 @@ async fn a_cut_or_foreign_file_is_neither_restored_nor_overwritten() {
 }
 
 #[tokio::test]
+async fn a_server_that_lacks_what_a_backup_holds_does_not_replace_it() {
+    let lost = pilot().await;
+    let saved = Saved::from(&lost).await;
+    lost.run("secrets revoke DIR catalogue").await;
+    let later = saved.file() + ".later";
+    lost.run(&format!("backup {later}")).await;
+    let bytes = fs::read(&later).unwrap();
+
+    let mut behind = replacement(lost).await;
+    behind.invite(&(saved.as_pilot(&behind) + " --yes"), &mut []).await;
+    let refusal = behind.refusal(&format!("backup {later}")).await;
+    assert!(refusal.contains("that this server lacks"), "{refusal}");
+    assert_eq!(fs::read(&later).unwrap(), bytes);
+    behind.run("secrets revoke DIR catalogue").await;
+    behind.run(&format!("backup {later}")).await;
+}
+
+#[tokio::test]
 async fn a_backup_from_an_outage_says_so_and_can_be_restored_as_a_secrets_folder() {
     let mut pilot = pilot().await;
     let saved = Saved::from(&pilot).await;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use protocol::Address;
-use secrets::Folder;
+use secrets::{Export, Folder};
 
 use super::backup_file::{Backup, Certificates, SavedFile};
 use super::environment;
@@ -34,10 +34,10 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     let folder = Folder::at(&secrets);
     let certificates = certificates(&folder).context("cannot use --secrets")?;
     let is_piped = file == Path::new("-");
-    if !is_piped {
-        check_replaceable(&file, &folder)?;
-    }
     let (export, doubt) = Keys::at(&secrets, anchors)?.latest().await?;
+    if !is_piped {
+        check_replaceable(&file, &folder, &export)?;
+    }
     if let Some(reason) = &doubt {
         eprintln!("Warning: saving this server's copy of the keys, which may be old: {reason:#}");
     }
@@ -75,9 +75,9 @@ fn certificates(folder: &Folder) -> Result<Certificates> {
     Ok(Certificates { authority, anchor, gateway: take("gateway.pem")? })
 }
 
-/// A mistyped name must not destroy another file, nor a server that was set up anew the only backup of
-/// the cluster before it.
-fn check_replaceable(file: &Path, folder: &Folder) -> Result<()> {
+/// A mistyped name must not destroy another file. Nor may a server that was set up anew, or restored from
+/// an old image, destroy the only backup of what it has lost.
+fn check_replaceable(file: &Path, folder: &Folder, export: &Export) -> Result<()> {
     let is_empty = |it: fs::Metadata| it.is_file() && it.len() == 0;
     if file.symlink_metadata().is_err() || file.metadata().is_ok_and(is_empty) {
         return Ok(());
@@ -87,6 +87,11 @@ fn check_replaceable(file: &Path, folder: &Folder) -> Result<()> {
     let earlier = Backup::load(file).context(advice.clone())?;
     let is_ours = earlier.identity()?.has_authority(&folder.authority()?);
     ensure!(is_ours, "{advice}: it is a backup of another cluster");
+    ensure!(
+        export.covers(&earlier.export),
+        "{advice}: it has keys, revocations or page settings that this server lacks. If the server was \
+         restored from an old copy, look in `draftmesh secrets list` for revoked keys that work again"
+    );
     Ok(())
 }
 
