@@ -70,8 +70,9 @@ pub enum Error {
     },
     /// A lone replica's disk is corrupt. It is left as it is, since no other has what it holds.
     #[error(
-        "the ledger on the disk is corrupt ({0}), and no other anchor has a copy; restore --data \
-         from a backup, or move it elsewhere to begin an empty ledger"
+        "the ledger on the disk is corrupt ({0}), and no other anchor has a copy; to go on \
+         without its replies, move the files of --data to a safe place. The new ledger takes the keys \
+         and the chat page's settings from --secrets"
     )]
     Corrupt(String),
     /// This replica's state differs from the others'. Its files have been put in quarantine.

@@ -82,6 +82,11 @@ fn read_or_empty(disk: &dyn Disk, is_lone: bool) -> Result<Found, Error> {
     match read(disk) {
         // The last run may have stopped before it repeated its last commit.
         Ok(Some(found)) => return Ok(found.0.repeat_commit().map(|()| found)?),
+        Ok(None)
+            if is_lone && disk.list()?.iter().any(|it| it.starts_with(snapshot_file::PREFIX)) =>
+        {
+            return Err(Error::Corrupt(format!("it has a snapshot, but no {}", log_file::NAME)));
+        }
         Ok(None) => {}
         Err(Unread::Corrupt(reason)) if is_lone => return Err(Error::Corrupt(reason)),
         Err(Unread::Corrupt(reason)) => {
@@ -123,11 +128,16 @@ pub fn take_back_if_unfinished(disk: &dyn Disk) -> Result<(), Error> {
 }
 
 fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
-    if !disk.list()?.iter().any(|name| name == log_file::NAME) {
+    let names = disk.list()?;
+    if !names.iter().any(|name| name == log_file::NAME) {
         return Ok(None);
     }
     let (file, contents) = LogFile::open(disk)?;
     let snapshot = contents.header.snapshot.as_ref();
+    // Opening a missing file would create it.
+    if let Some(name) = snapshot.map(|it| it.name()).filter(|name| !names.contains(name)) {
+        return Err(Unread::Corrupt(format!("{name} is missing")));
+    }
     let data = snapshot.map(|snapshot| snapshot.read(disk)).transpose()?;
     remove_all_but(snapshot, disk)?;
     Ok(Some((file, contents, data)))
@@ -214,6 +224,17 @@ mod tests {
         let _running = start(&disk).await;
         disk.lose_power();
         assert!(start(&disk).await.data.is_some(), "the disk was emptied");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_replica_that_has_lost_one_of_its_files_stops_and_keeps_the_other() {
+        for (lost, kept) in [("log", "snapshot-8"), ("snapshot-8", "log")] {
+            let disk = with_a_copy_of(lost, false).await;
+            disk.remove(lost).unwrap();
+            let started = recover(Arc::new(disk.clone()), None, true).await;
+            assert!(matches!(started, Err(Error::Corrupt(reason)) if reason.contains(lost)));
+            assert_eq!(disk.list().unwrap(), [kept]);
+        }
     }
 
     /// Bugs 554 and 576.

@@ -82,7 +82,8 @@ pub(crate) async fn init(flags: Init) -> Result<()> {
         secrets.cluster()?.is_none() || is_unfinished_pilot,
         "this server is in a cluster already, and the keys that `init` made are in /etc/draftmesh. \
          `draftmesh invite` adds a server, and `draftmesh secrets rotate --host` a name. To begin \
-         again, stop the services, and empty /etc/draftmesh and /var/lib/draftmesh"
+         again, stop the services, and move the files of /etc/draftmesh and /var/lib/draftmesh to a \
+         safe place, since they may be the only copy of the keys and the stored replies"
     );
     flags.host.iter().try_for_each(|name| check_host(name))?;
     cluster.check()?;
