@@ -65,3 +65,12 @@ On real processes:
 - Old replies with `store: false` stay unsealed until they expire. No key for them exists, and one made from their body's digest would protect little.
 - A revocation that only a gateway's own machine holds does not reach the new ledger, since gateways no longer change keys. That gateway goes on refusing the key.
 - The time to read a folder of the peak's size was not measured.
+
+## The same model under another fingerprint
+An independent check upgraded a pilot whose `--chat-template` had Windows line ends. A fingerprint covers some rendered prompts, and this release
+renders that file differently, so the anchor took its own model for another. The only way on was `--cancel-replies-of`, which cancelled the running reply and,
+for format 5, erased the stored ones.
+
+The old fingerprint cannot be computed again without the old renderer. Repeating the running replies' first tokens is too weak by itself, since another
+quantisation of the same weights can pass, and there may be no running reply. So the operator says that the model is the same, with `--same-model-as`, and
+the anchor still checks the vocabulary and the running replies where it can.

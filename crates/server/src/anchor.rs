@@ -129,6 +129,14 @@ pub(crate) struct Flags {
     /// gives its fingerprint
     #[arg(long, value_name = "FINGERPRINT")]
     cancel_replies_of: Option<Fingerprint>,
+    // This keeps every reply through an upgrade that changes how the model's chat template renders. It
+    // is off because stored replies would be misread if the model were really another. Give it only if
+    // the model's files and settings have not changed. There is no gain to measure. See
+    // journal/upgrades.md.
+    /// In an upgrade, promise that --model is the one to which the earlier release gave this fingerprint.
+    /// The error that refuses the upgrade gives it
+    #[arg(long, value_name = "FINGERPRINT")]
+    same_model_as: Option<Fingerprint>,
     // A stricter level keeps chats from some peers or from all. It is off because those peers then
     // cannot draft: at the peak the speed-up at p99 was 1.16 with the anchors' own drafts, and 1.34
     // with peers too. `trusted` was not measured. Turn it on if chats must not be read on the
@@ -221,7 +229,7 @@ async fn run(flags: Flags) -> Result<()> {
     }
     let (mut settings, mut target, cost) = flags.load()?;
     let disk = Arc::new(Folder::new(&flags.data));
-    crate::upgrade::inherit(&*disk, &mut *target, &mut settings)?;
+    crate::upgrade::inherit(&*disk, &mut *target, flags.same_model_as, &mut settings)?;
     tokio::spawn(crate::upgrade::remove_old_keys(flags.secrets.clone()));
     // Only a revocation needs this key, so the anchor serves without it.
     if let Err(error) = secrets::load_server_key(&flags.data, &settings.identity) {

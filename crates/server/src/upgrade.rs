@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anchor::Settings;
 use anyhow::{Context, Result};
-use model::Model;
+use model::{Fingerprint, Model};
 use replication::Disk;
 use secrets::{Export, Folder};
 use tokio::time::sleep;
@@ -18,13 +18,14 @@ const CHECK_EVERY: Duration = Duration::from_millis(200);
 pub(crate) fn inherit(
     disk: &dyn Disk,
     model: &mut dyn Model,
+    same_as: Option<Fingerprint>,
     settings: &mut Settings,
 ) -> Result<()> {
     replication::take_back_if_unfinished(disk).map_err(anchor::Error::Ledger)?;
     let (name, cancel_replies_of) =
         (settings.model_name.clone(), settings.ledger.cancel_replies_of);
     settings.ledger.old_formats =
-        upgrade::read_data(disk, LoadedModel { model, name, cancel_replies_of })?;
+        upgrade::read_data(disk, LoadedModel { model, name, cancel_replies_of, same_as })?;
     if settings.ledger.old_formats.is_some() {
         tracing::info!("--data holds an earlier release's ledger, which will be upgraded");
     }

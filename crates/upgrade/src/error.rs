@@ -24,8 +24,9 @@ pub enum Error {
     /// The anchor has not loaded the model that made the stored replies.
     #[error(
         "the earlier release ran another model, or ran it with other settings. Nothing has been changed. \
-         Upgrade with that model, and change it afterwards. If it is gone, give --cancel-replies-of {0}, \
-         which gives up the replies that need it"
+         Upgrade with that model, and change it afterwards. If the files and settings are the same, this \
+         release renders their chat template differently, so give --same-model-as {0}. If the model is \
+         gone, give --cancel-replies-of {0}, which gives up the replies that need it"
     )]
     OtherModel(Fingerprint),
     /// The data folder cannot be read.

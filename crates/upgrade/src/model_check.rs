@@ -4,6 +4,9 @@
 //! Format 5 recorded neither the model's name nor its vocabulary, and recorded its fingerprint only if
 //! `init` had made a model folder. But a reply's tokens follow from its request. So a model that gives
 //! a running reply's first tokens again is the one that began it.
+//!
+//! A fingerprint also covers some prompts, so it changes if this release renders a model's chat template
+//! otherwise than the old one did. Only the operator can tell that from a change of the weights.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -28,6 +31,8 @@ pub struct LoadedModel<'a> {
     pub name: String,
     /// See [`ledger::Settings::cancel_replies_of`].
     pub cancel_replies_of: Option<Fingerprint>,
+    /// The fingerprint that the earlier release gave to this same model, by the operator's word.
+    pub same_as: Option<Fingerprint>,
 }
 
 /// Makes `loaded` the state's model, and cancels the unfinished replies of any other. Fails if the ledger
@@ -37,18 +42,22 @@ pub(crate) fn bind_to_model(state: &mut State, loaded: LoadedModel<'_>) -> Resul
     let vocabulary = loaded.model.tokenizer().fingerprint().0;
     let mut running = Vec::from_iter(state.running.values());
     running.sort_by_key(|stream| Reverse(stream.text.tokens.len()));
-    let is_same = match state.target.model {
-        Some(recorded) => recorded == own,
-        None => running.iter().take(CHECKED_REPLIES).all(|it| repeats(loaded.model, it)),
-    };
     let old = Fingerprint(state.target.model.unwrap_or_default());
+    let is_same = match state.target.model {
+        Some(recorded) if recorded == own => true,
+        Some(_) if loaded.same_as != Some(old) => false,
+        _ => {
+            state.target.vocabulary.is_none_or(|recorded| recorded == vocabulary)
+                && running.iter().take(CHECKED_REPLIES).all(|it| repeats(loaded.model, it))
+        }
+    };
     if !is_same && loaded.cancel_replies_of != Some(old) {
         return Err(Error::OtherModel(old));
     }
 
     let abandoned = state.ended.entries.values().filter_map(|it| it.value.abandoned.as_ref());
     let unfinished = state.running.values().map(|it| &it.request).chain(abandoned.map(|it| &it.0));
-    let foreign = unfinished.filter(|it| !is_same || it.model.is_some_and(|model| model != own));
+    let foreign = unfinished.filter(|it| !is_same || it.model.is_some_and(|model| model != old.0));
     Vec::from_iter(foreign.map(|it| it.stream)).into_iter().for_each(|it| state.cancel(it));
     if !is_same {
         state.target.names.clear();

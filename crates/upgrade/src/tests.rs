@@ -13,6 +13,7 @@ use replication::{DISK_FORMAT, Folder, Inheritance};
 use stand_in::{Target, Weights};
 use tempfile::TempDir;
 
+use crate::model_check::bind_to_model;
 use crate::old::folder::Found;
 use crate::{Error, LoadedModel, convert, find, read_data};
 
@@ -40,7 +41,8 @@ fn read_with(
     cancel_replies_of: Option<Fingerprint>,
 ) -> Result<Option<Inheritance>, Error> {
     let (before, disk, model) = (files(folder), Folder::new(folder), &mut Target::new(weights));
-    let found = read_data(&disk, LoadedModel { model, name: "stand-in".into(), cancel_replies_of });
+    let model = LoadedModel { model, name: "stand-in".into(), cancel_replies_of, same_as: None };
+    let found = read_data(&disk, model);
     assert!(files(folder) == before, "{} has changed", folder.display());
     Ok(found?.map(|it| it.read(&disk).unwrap().unwrap()))
 }
@@ -92,6 +94,34 @@ fn another_model_is_refused_whether_or_not_the_ledger_names_its_own() {
         let without_replies = read_with(&folders[0], other(), Some(old)).unwrap().unwrap().state;
         let has = |text: &[u8]| without_replies.windows(text.len()).any(|it| it == text);
         assert!(has(b"Be brief") && !has(b"What is stored?"));
+    }
+}
+
+#[test]
+fn a_model_whose_fingerprint_this_release_has_changed_keeps_its_replies_on_the_operators_word() {
+    let other = Weights::from_corpus(&Weights::built_in().prose(1, 50_000)).unwrap();
+    let earlier = Fingerprint([7; _]);
+    for fixture in ["format-5-pilot-stopped.tar.xz", "format-9-pilot-stopped.tar.xz"] {
+        let (_root, folders) = unpack(fixture);
+        let state = || match find(&Folder::new(&folders[0])) {
+            Ok(Found::Ledger(old)) => old.state,
+            _ => panic!("{fixture} has no ledger"),
+        };
+        let stored = state().ended.entries.len();
+        let bind = |weights, same_as| {
+            let (mut state, model) = (state(), &mut Target::new(weights));
+            state.target.model = Some(earlier.0);
+            for stream in state.running.values_mut() {
+                stream.request.model = stream.request.model.and(Some(earlier.0));
+            }
+            let loaded = LoadedModel { model, name: "m".into(), cancel_replies_of: None, same_as };
+            let bound = bind_to_model(&mut state, loaded);
+            bound.map(|()| (state.running.len(), state.ended.entries.len()))
+        };
+        let refusal = bind(Weights::built_in(), None).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("--same-model-as {earlier}")), "{refusal}");
+        assert_eq!(bind(Weights::built_in(), Some(earlier)).unwrap(), (5, stored));
+        assert!(bind(other.clone(), Some(earlier)).is_err());
     }
 }
 
@@ -156,7 +186,7 @@ fn a_folder_that_has_lost_its_log_keeps_its_snapshot_but_no_history() {
     let (folder, model) = (&folders[0], &mut Target::new(Weights::built_in()));
     fs::write(folder.join("log"), "damaged").unwrap();
     fs::write(folder.join("history-7"), "a patron's question").unwrap();
-    let model = LoadedModel { model, name: String::new(), cancel_replies_of: None };
+    let model = LoadedModel { model, name: String::new(), cancel_replies_of: None, same_as: None };
     assert!(read_data(&Folder::new(folder), model).unwrap().is_none());
     let left =
         ["log".into(), "server.pem".into(), snapshot_in(folder)].map(|name| folder.join(name));
