@@ -35,8 +35,8 @@ services:
     # Not the anchor's user, who alone can read anchor.pem, but in the secrets folder's group.
     user: "65532:0"
     depends_on: [permissions]
-    # Longer than --drain, in which running replies finish.
-    stop_grace_period: 40s
+    # It serves running replies to their ends, and exits by itself if they stall. This is only a last resort.
+    stop_grace_period: 1h
     volumes:
       - settings:/etc/draftmesh
 

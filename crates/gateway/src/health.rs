@@ -30,6 +30,8 @@ enum Purpose {
 }
 
 /// Say whether a stream could be resumed here, which needs an anchor that is committing. If not, why.
+///
+/// A gateway that is stopping fails this check too.
 #[utoipa::path(get, path = "/health", params(Check), security(()),
     responses((status = OK, body = Value)))]
 pub(crate) async fn health(
@@ -38,7 +40,12 @@ pub(crate) async fn health(
 ) -> Result<Json<Value>, ApiError> {
     let Query(Check { purpose }) =
         query.map_err(|_| ApiError::invalid("for", "`for` must be `new`, or be left out"))?;
+    gateway.shutdown.record_health_check();
     match (gateway.upstream.anchors_serving(), purpose) {
+        _ if gateway.shutdown.has_begun() => {
+            let message = "this gateway is stopping; use another";
+            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "gateway_stopping", message))
+        }
         (0, _) => Err(gateway.unavailable()),
         (_, Some(Purpose::New)) if gateway.upstream.is_full() => {
             let message = "no anchor has room for even a short request";

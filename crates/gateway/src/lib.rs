@@ -6,6 +6,7 @@
 //! | module | what it does |
 //! |---|---|
 //! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
+//! | `shutdown` | waits for a load balancer and for running replies before the gateway stops |
 //! | `health`, `openapi` | whether a request would be served; the description of the API |
 //! | `openai` | the wire formats; knows nothing of anchors |
 //! | `auth` | API keys, the operator's key, and patrons |
@@ -26,6 +27,7 @@ mod openapi;
 mod pages;
 mod routes;
 mod server;
+mod shutdown;
 mod state;
 mod upstream;
 
@@ -87,7 +89,9 @@ pub struct Settings {
     pub allowed_origins: Vec<String>,
     /// The most client connections. Beyond this many, each new one takes the place of an idle one.
     pub max_connections: usize,
-    /// How long running replies may take to finish once the gateway is told to stop.
+    /// How long a stopping gateway goes on accepting requests, if its health is being checked.
+    pub shutdown_delay: Duration,
+    /// After that, it stops when its replies have ended, or none has advanced in a period this long.
     pub drain: Duration,
     /// The memory that the process really holds. New work is refused as it nears the limit.
     pub resident_bytes: watch::Receiver<usize>,
@@ -116,6 +120,7 @@ impl Settings {
             behind_proxy: false,
             allowed_origins: Vec::new(),
             max_connections: 8192,
+            shutdown_delay: Duration::from_secs(10),
             drain: Duration::from_secs(30),
             resident_bytes: watch::channel(0).1,
             links_runtime: None,
@@ -146,14 +151,12 @@ pub fn run<Stop: Future<Output = ()>>(
             let _entered = settings.links_runtime.as_ref().map(Handle::enter);
             upstream.connect(&Links::new(network, identity), &settings)
         };
-        let (gateway, mut monitor) =
-            (Gateway::new(upstream.clone(), &settings, authority), JoinSet::new());
+        let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
-        let router = routes::router(gateway, metrics.clone(), &settings.allowed_origins);
-        let wind_up = upstream.finish_cancelling();
-        server::serve(listener, tls, router, &settings, &metrics, stop, wind_up).await;
+        let router = routes::router(gateway.clone(), metrics, &settings.allowed_origins);
+        server::serve(listener, tls, router, &settings, gateway, stop).await;
         Ok(())
     }
 }

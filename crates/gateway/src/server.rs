@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::HttpBody;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, Method, Request, StatusCode, Uri, Version, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, Version, header};
 use axum::response::{IntoResponse, Redirect, Response};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -19,14 +19,15 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use link::{Acceptor, Io, Listener, ResetSwitch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::connections::{ClientConnection, ConnectionLimits};
 use crate::limits::response_body::ChargedBody;
-use crate::metrics::Metrics;
 use crate::openai::sse::Framing;
+use crate::shutdown::drain;
+use crate::state::Gateway;
 use crate::{ApiError, Settings};
 
 /// How long a client has to send a request's headers. An idle connection is closed after the same
@@ -48,24 +49,30 @@ struct Server {
     tls: Acceptor,
     behind_proxy: bool,
     router: Router,
+    gateway: Arc<Gateway>,
     limits: Arc<ConnectionLimits>,
     closed: CancellationToken,
 }
 
-/// Serves `router` until `stop` resolves, then lets running requests finish for a while. What is left of
-/// that while goes to `wind_up`.
+/// Serves `router` until `stop` resolves, and any load balancer has had time to notice. Then it lets
+/// running requests finish.
 pub(crate) async fn serve(
     mut listener: Box<dyn Listener>,
     tls: Acceptor,
     router: Router,
     settings: &Settings,
-    metrics: &Metrics,
+    gateway: Arc<Gateway>,
     stop: impl Future<Output = ()>,
-    wind_up: impl Future<Output = ()>,
 ) {
     let (limits, closed) = (ConnectionLimits::new(settings), CancellationToken::new());
-    let server =
-        Arc::new(Server { tls, behind_proxy: settings.behind_proxy, router, limits, closed });
+    let behind_proxy = settings.behind_proxy;
+    let server = Arc::new(Server { tls, behind_proxy, router, gateway, limits, closed });
+    let (upstream, metrics) = (&server.gateway.upstream, &server.gateway.upstream.metrics);
+    let stop = async {
+        stop.await;
+        tracing::info!("stopping: /health now fails, and running replies will be finished");
+        server.gateway.shutdown.begin().await;
+    };
     let (mut stop, mut resident_bytes) = (pin!(stop), settings.resident_bytes.clone());
     let shutdown = GracefulShutdown::new();
     let mut connections = JoinSet::new();
@@ -94,10 +101,9 @@ pub(crate) async fn serve(
     }
     drop(listener);
     server.closed.cancel();
-    let began = Instant::now();
-    if timeout(settings.drain, shutdown.shutdown()).await.is_err() {
-        tracing::warn!("stopping with replies unfinished; raise --drain to wait longer");
-    } else if timeout(settings.drain.saturating_sub(began.elapsed()), wind_up).await.is_err() {
+    if !drain(shutdown.shutdown(), settings.drain, &metrics.tokens).await {
+        tracing::warn!("stopping with replies that have stalled; raise --drain to wait longer");
+    } else if timeout(settings.drain, upstream.finish_cancelling()).await.is_err() {
         tracing::warn!("stopping with streams not cancelled; raise --drain to wait longer");
     }
 }
@@ -124,7 +130,7 @@ impl Server {
             } else {
                 Router::new().fallback(use_https)
             };
-            serve_http(io, is_tls, router, &client, &reset, shutdown).await
+            serve_http(io, is_tls, router, &self.gateway, &client, &reset, shutdown).await
         };
         tokio::select! {
             biased;
@@ -157,6 +163,7 @@ async fn serve_http(
     io: impl Io,
     is_tls: bool,
     router: Router,
+    gateway: &Gateway,
     client: &ClientConnection,
     reset: &ResetSwitch,
     shutdown: Watcher,
@@ -169,8 +176,14 @@ async fn serve_http(
         request.extensions_mut().insert(client.clone());
         let (guard, answer) = (client.begin_request(), router.call(request));
         async move {
-            let Ok(response) = answer.await;
+            let Ok(mut response) = answer.await;
             guard.pace().await;
+            // A client that kept its connection might send a request just as the gateway closes it.
+            if gateway.shutdown.has_begun() {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
             // With no chunks and no length, a body ends when its connection closes. Only a reset then
             // shows that it was cut. hyper shuts the connection down only after the whole body.
             if !has_chunks && response.body().size_hint().exact().is_none() {

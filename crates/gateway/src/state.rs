@@ -7,6 +7,7 @@ use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
 
 use crate::admin::monitor::Monitor;
+use crate::shutdown::Shutdown;
 use crate::upstream::Upstream;
 use crate::{ApiError, PageOptions, Settings};
 
@@ -23,6 +24,7 @@ pub(crate) struct Gateway {
     /// Whether patrons may do without a key.
     pub(crate) patrons: bool,
     pub(crate) page: PageOptions,
+    pub(crate) shutdown: Shutdown,
     monitor: Mutex<Monitor>,
 }
 
@@ -39,6 +41,7 @@ impl Gateway {
             new_secret: settings.new_secret,
             patrons: settings.patrons,
             page: settings.page.clone(),
+            shutdown: Shutdown::new(settings.shutdown_delay),
             monitor: Mutex::default(),
         })
     }

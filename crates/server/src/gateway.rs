@@ -75,7 +75,11 @@ pub(crate) struct Flags {
     /// Beyond this many, each new client takes the place of an idle one
     #[arg(long, default_value = "8192", value_name = "N")]
     max_connections: NonZeroU16,
-    /// How long running replies may take to finish after SIGTERM
+    /// How long to go on accepting requests after SIGTERM, with /health failing, so that a load
+    /// balancer notices. There is no delay unless /health is being asked regularly
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    shutdown_delay: Duration,
+    /// After that, running replies are served to their ends, unless none advances in a period this long
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
     drain: Duration,
     #[command(flatten)]
@@ -125,6 +129,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         patrons: flags.patrons,
         seed: None,
         max_connections: flags.max_connections.get().into(),
+        shutdown_delay: flags.shutdown_delay,
         drain: flags.drain,
         resident_bytes,
         links_runtime: Some(links),

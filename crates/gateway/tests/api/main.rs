@@ -24,5 +24,6 @@ mod resume_quotas;
 mod resuming;
 mod rig;
 mod sealing;
+mod shutdown;
 mod threads;
 mod tools;

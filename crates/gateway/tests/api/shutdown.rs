@@ -1,0 +1,99 @@
+//! How a gateway stops, as a load balancer and its clients see it.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::rig::{Event, FINISHED, OWNER, Rig, settle, tokens};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Checks the gateway's health `times` times, and pauses for `gap` before each.
+async fn check_health(rig: &Rig, times: usize, gap: Duration, expected: u16) {
+    for _ in 0..times {
+        sleep(gap).await;
+        assert_eq!(rig.get("/health").await.status, expected);
+    }
+}
+
+/// Stops the gateway, and says how many whole seconds that took.
+async fn seconds_to_stop(mut rig: Rig) -> u64 {
+    let began = Instant::now();
+    rig.stop();
+    rig.gateway.await.unwrap().unwrap();
+    began.elapsed().as_secs()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watched_gateway_fails_its_health_check_and_serves_on_until_the_delay_is_over() {
+    let mut rig = Rig::start().await;
+    check_health(&rig, 2, 2 * SECOND, 200).await;
+    rig.stop();
+    settle().await;
+    for path in ["/health", "/health?for=new"] {
+        assert_eq!(rig.get(path).await.json().await["error"]["code"], "gateway_stopping");
+    }
+    check_health(&rig, 3, 3 * SECOND, 503).await;
+    let (stream, mut late) = rig.stream(&[]).await;
+    assert_eq!(late.headers["connection"], "close");
+
+    sleep(2 * SECOND).await;
+    assert!(rig.connect().await.is_err());
+    rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+    assert_eq!(late.events().await[1..], [Event::Done, Event::Closed]);
+    rig.gateway.await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_gateway_that_no_one_is_watching_stops_at_once() {
+    // It is never asked, asked once, asked rarely, asked by a script that waits for it, or was
+    // watched until a minute ago.
+    let cases = [(0, 0, 0), (1, 0, 0), (5, 60_000, 0), (50, 100, 0), (5, 2000, 60)];
+    for (checks, gap_ms, seconds_since) in cases {
+        let rig = Rig::start().await;
+        check_health(&rig, checks, Duration::from_millis(gap_ms), 200).await;
+        sleep(seconds_since * SECOND).await;
+        assert_eq!(seconds_to_stop(rig).await, 0, "{checks} checks, {gap_ms} ms apart");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_watcher_does_not_cut_the_delay_short() {
+    let rig = Rig::start().await;
+    check_health(&rig, 2, 5 * SECOND, 200).await;
+    check_health(&rig, 3, SECOND / 100, 200).await;
+    assert_eq!(seconds_to_stop(rig).await, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_serves_replies_for_as_long_as_they_advance() {
+    for streamed in [true, false] {
+        let mut rig = Rig::start().await;
+        let (stream, response) = rig.open(&[], serde_json::json!({"stream": streamed})).await;
+        rig.stop();
+        for position in 0..20 {
+            sleep(25 * SECOND).await;
+            rig.deliver(OWNER, stream, position, &["a"], FINISHED.filter(|_| position == 19));
+        }
+        let mut response = response.await.unwrap();
+        if streamed {
+            let events = response.events().await;
+            assert_eq!((tokens(&events).len(), &events[20]), (20, &Event::Done));
+        } else {
+            assert_eq!(response.json().await["choices"][0]["message"]["content"], "a".repeat(20));
+        }
+        assert_eq!(seconds_to_stop(rig).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopping_gateway_gives_up_after_a_whole_period_with_no_token() {
+    let mut rig = Rig::start().await;
+    let (stream, mut stalls) = rig.stream(&[]).await;
+    rig.stop();
+    sleep(10 * SECOND).await;
+    rig.deliver(OWNER, stream, 0, &["a"], None);
+    let began = Instant::now();
+    assert_eq!(stalls.events().await.last(), Some(&Event::Aborted));
+    assert_eq!(began.elapsed().as_secs(), 50);
+}
