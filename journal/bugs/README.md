@@ -104,7 +104,7 @@
 - [121](bug-121-a-few-private-chats-crowd-other-anchors.md): a few private chats crowded the streams that peers failed onto the other anchors.
 - [125](bug-125-random-crashes-end-an-innocent-stream.md): frequent crashes with another cause could end an innocent stream.
 - [129](bug-129-quick-prompts-hide-slow-ones.md): quick prompts between slow ones let a few addresses delay everyone's tokenizing.
-- [130](bug-130-one-patron-behind-a-proxy.md) (open): behind a proxy, one patron can get all the others a 429.
+- [130](bug-130-one-patron-behind-a-proxy.md): behind a proxy, one patron can get all the others a 429.
 - [133](bug-133-voters-beside-a-learner-with-a-slow-clock.md): returning voters served beside a recovered learner whose clock was slow.
 - [137](bug-137-restored-pilot-gives-up-its-commits.md) (open): a restored pilot gave up what it had confirmed, and still answers from its old image while it is cut off.
 - [138](bug-138-retired-anchors-with-no-record.md) (open): retired anchors that had no record of their successors formed a second cluster.

@@ -1,6 +1,6 @@
 # Bug 130: behind a proxy, one patron can get all the others a 429
 
-This is open. It breaks no promise: [the chat page's guide](../../docs/chat-page.md) said at efa2275 that behind a proxy "one patron can use up the share of all patrons",
+This is fixed by [`--trusted-proxies`](../restarts-and-proxies.md#a-patrons-address). It broke no promise: [the chat page's guide](../../docs/chat-page.md) said at efa2275 that behind a proxy "one patron can use up the share of all patrons",
 and SECURITY.md said that the proxy must limit them.
 
 ## How it showed
@@ -11,8 +11,8 @@ A patron can make up any number of secrets, so patrons are told apart only by ad
 Callers with keys keep theirs.
 
 ## What was tried
-No change was made. A smaller share for unfinished bodies would not help, since every patron's body is unfinished at first, and whole requests can use up the share too.
+A smaller share for unfinished bodies would not help, since every patron's body is unfinished at first, and whole requests can use up the share too.
 A fix needs the proxy to pass on each client's address, and a setting that says which header to trust.
 
 ## Test
-`behind_a_proxy_one_patrons_unfinished_bodies_leave_room_for_another` is expected to fail.
+`behind_a_proxy_one_patrons_unfinished_bodies_leave_room_for_another` passes once the proxy is listed.

@@ -46,6 +46,7 @@ use tokio::task::JoinSet;
 
 pub use admin::overview;
 pub use auth::Operator;
+pub use limits::proxies::TrustedProxy;
 pub use openai::error::{ApiError, ErrorBody};
 pub use openai::oracle::{describe_reply, parse_chat};
 pub use openai::request::FieldNames;
@@ -85,6 +86,8 @@ pub struct Settings {
     pub certificate: Option<Acceptor>,
     /// Take plain HTTP from other machines too, because something in front provides TLS.
     pub behind_proxy: bool,
+    /// The proxies whose `X-Forwarded-For` header gives a patron's address.
+    pub trusted_proxies: Vec<TrustedProxy>,
     /// Pages of these origins may call the API. `localhost` stands for any port, and `*` for all.
     pub allowed_origins: Vec<String>,
     /// The most client connections. Beyond this many, each new one takes the place of an idle one.
@@ -118,6 +121,7 @@ impl Settings {
             seed: Some(seed),
             certificate: None,
             behind_proxy: false,
+            trusted_proxies: Vec::new(),
             allowed_origins: Vec::new(),
             max_connections: 8192,
             shutdown_delay: Duration::from_secs(10),

@@ -5,6 +5,7 @@ pub(crate) mod body;
 pub(crate) mod connections;
 pub(crate) mod json_shape;
 pub(crate) mod memory;
+pub(crate) mod proxies;
 pub(crate) mod quotas;
 pub(crate) mod request_kind;
 pub(crate) mod response_body;

@@ -9,7 +9,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use gateway::Settings;
+use gateway::{Settings, TrustedProxy};
 use link::{Acceptor, Tcp};
 use prometheus_client::registry::Registry;
 use protocol::Address;
@@ -59,12 +59,19 @@ pub(crate) struct Flags {
     #[arg(long, requires = "certificate", value_name = "FILE")]
     certificate_key: Option<PathBuf>,
     // An existing proxy can then provide TLS. It is off because keys and chats reach the gateway
-    // unencrypted, and all patrons count as one address. Turn it on if only the proxy can reach
-    // this gateway, and limits each patron. The gain was not measured. See
-    // journal/bugs/bug-130-one-patron-behind-a-proxy.md.
-    /// Take plain HTTP from other machines too, because a proxy in front provides TLS
+    // unencrypted. Turn it on if only the proxy can reach this gateway. The gain was not measured.
+    // See journal/restarts-and-proxies.md.
+    /// Take plain HTTP from other machines too, because a proxy in front provides TLS. Without
+    /// --trusted-proxies, all patrons then share one account
     #[arg(long)]
     behind_proxy: bool,
+    // Each patron behind a proxy then has a share of their own. It is off because anyone can send
+    // the header, and only the operator knows which proxies append to it. List them whenever patrons
+    // come through a proxy. See journal/restarts-and-proxies.md.
+    /// The proxies whose X-Forwarded-For header gives a patron's address, as IP addresses or networks
+    /// such as 10.0.0.0/24. Each must append its own client's address to that header
+    #[arg(long, value_delimiter = ',', value_name = "ADDR,..")]
+    trusted_proxies: Vec<TrustedProxy>,
     // A web application can then call the API from a browser. It is off so that other sites' pages
     // cannot. List an origin when you serve such an application from it. There is no gain to
     // measure, and no journal entry covers it. See docs/api.md.
@@ -119,6 +126,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         certificate: flags.certificate(identity.acceptor())?,
         page: flags.page.read()?,
         behind_proxy: flags.behind_proxy,
+        trusted_proxies: flags.trusted_proxies,
         allowed_origins: flags.allow_origins,
         listen: flags.listen.to_string(),
         anchors: crate::maintenance::known_anchors(&flags.anchors, &flags.secrets)?,

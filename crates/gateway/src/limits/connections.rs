@@ -9,6 +9,7 @@ use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use link::PendingConnections;
 use protocol::CallerId;
@@ -17,6 +18,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::limits::memory::CROWDED_RESIDENT_BYTES;
+use crate::limits::proxies::{TrustedProxy, client_address};
 use crate::limits::quotas::{Permit, QuotaOwner, Quotas};
 use crate::limits::request_kind::RequestKind;
 use crate::limits::turns::{self, Payer, Turns};
@@ -39,6 +41,7 @@ const PATRONS_PER_MINUTE: Option<NonZeroU32> = NonZeroU32::new(1200);
 pub(crate) struct ConnectionLimits {
     max_connections: usize,
     behind_proxy: bool,
+    trusted_proxies: Vec<TrustedProxy>,
     pending: PendingConnections,
     quotas: Quotas,
     unmetered: UnmeteredRequests,
@@ -76,6 +79,7 @@ impl ConnectionLimits {
         Arc::new(Self {
             max_connections,
             behind_proxy,
+            trusted_proxies: settings.trusted_proxies.clone(),
             pending: PendingConnections::default(),
             quotas,
             unmetered: UnmeteredRequests::default(),
@@ -130,19 +134,22 @@ impl ClientConnection {
     }
 
     /// Charges the current request to its client's address, since a patron can make up any number
-    /// of secrets. Behind a proxy the client's address is not known, so all patrons share whatever
+    /// of secrets. Behind a proxy, with none trusted to give that address, all patrons share whatever
     /// the API keys leave free.
     pub(crate) fn admit_patron(
         &self,
         patron: CallerId,
         kind: RequestKind,
+        headers: &HeaderMap,
     ) -> Result<Arc<Permit>, ApiError> {
         let (at_once, per_minute, none) =
             (PATRONS_AT_ONCE, PATRONS_PER_MINUTE, KeyLimits::default());
-        let (owner, limits) = if self.limits.behind_proxy {
+        let trusted = &self.limits.trusted_proxies;
+        let (owner, limits) = if self.limits.behind_proxy && trusted.is_empty() {
             (QuotaOwner::Caller(patron.account()), none)
         } else {
-            (QuotaOwner::Origin(link::origin(self.from)), KeyLimits { at_once, per_minute, ..none })
+            let origin = link::origin(client_address(self.from, headers, trusted));
+            (QuotaOwner::Origin(origin), KeyLimits { at_once, per_minute, ..none })
         };
         Ok(self.serve(None, self.limits.quotas.admit(owner, &limits, kind)?))
     }

@@ -126,14 +126,50 @@ async fn a_flood_of_idle_sockets_displaces_no_reply_and_no_one_from_elsewhere() 
     assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
 }
 
-/// Bug 130.
+/// A gateway for patrons, behind a proxy at 10.0.0.1.
+async fn behind_a_proxy(trusted: &[&str]) -> Rig {
+    let rig = Rig::with(|settings| {
+        (settings.patrons, settings.behind_proxy) = (true, true);
+        settings.trusted_proxies = trusted.iter().map(|it| it.parse().unwrap()).collect();
+    })
+    .await;
+    rig.network.dial_from("10.0.0.1");
+    rig
+}
+
+async fn patrons_status(rig: &Rig, forwarded_for: &str) -> u16 {
+    let patron = format!("Bearer patron-{:032x}", 1);
+    status(rig, &[("authorization", &patron), ("x-forwarded-for", forwarded_for)]).await
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one patron shut out another")]
+async fn patrons_behind_a_trusted_proxy_are_limited_by_their_own_networks() {
+    let rig = behind_a_proxy(&["10.0.0.1"]).await;
+    for number in 0..1200 {
+        let claimed_and_real = format!("2001:db8:{number}::1, 2001:db8:a:1::{number}");
+        assert_eq!(patrons_status(&rig, &claimed_and_real).await, 200);
+    }
+    assert_eq!(patrons_status(&rig, "192.0.2.1, 2001:db8:a:1::ffff").await, 429);
+    assert_eq!(patrons_status(&rig, "2001:db8:a:2::1").await, 200);
+    rig.network.dial_from("2001:db8:a:1::1");
+    assert_eq!(patrons_status(&rig, "192.0.2.1").await, 429, "a patron was taken at their word");
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_proxy_with_none_trusted_patrons_are_not_held_to_the_limit_of_one_address() {
+    let rig = behind_a_proxy(&[]).await;
+    for _ in 0..1300 {
+        assert_eq!(patrons_status(&rig, "192.0.2.1").await, 200);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn behind_a_proxy_one_patrons_unfinished_bodies_leave_room_for_another() {
-    let rig = Rig::with(|settings| (settings.patrons, settings.behind_proxy) = (true, true)).await;
+    let rig = behind_a_proxy(&["10.0.0.1"]).await;
     let [hostile, other] = [1, 2].map(|number| format!("Bearer patron-{number:032x}"));
     let head = format!(
-        "POST /v1/chat/completions HTTP/1.1\r\nAuthorization: {hostile}\r\nContent-Length: 9999\r\n\r\n"
+        "POST /v1/chat/completions HTTP/1.1\r\nAuthorization: {hostile}\r\n\
+         X-Forwarded-For: 192.0.2.66\r\nContent-Length: 9999\r\n\r\n"
     );
     let mut flood = Vec::new();
     for start in ["[".repeat(4000), String::new()] {
@@ -145,8 +181,8 @@ async fn behind_a_proxy_one_patrons_unfinished_bodies_leave_room_for_another() {
         settle().await;
     }
     assert_eq!(status(&rig, &[]).await, 200);
-    let answer = status(&rig, &[("authorization", &other)]).await;
-    assert_ne!(answer, 429, "one patron shut out another");
+    let answer = status(&rig, &[("authorization", &other), ("x-forwarded-for", "192.0.2.1")]).await;
+    assert_eq!(answer, 200, "one patron shut out another");
 }
 
 #[tokio::test(start_paused = true)]
