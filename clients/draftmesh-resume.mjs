@@ -11,6 +11,9 @@
 
 // A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 const SILENCE_MS = 10_000;
+// Accepting this type gets keep-alives before an answer that is not streamed.
+const KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive";
+const NEWLINE = 0x0a;
 // The pause after each failure is twice the last. Twenty attempts then span at least half a minute.
 const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2000;
@@ -31,6 +34,16 @@ const isEvents = (response) =>
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 const isUnsent = ({ cause }) => UNSENT.includes(cause?.code) || cause?.syscall === "connect";
+
+/** The real status, headers and body, which follow the keep-alives in `bytes`. */
+function afterKeepAlives(bytes) {
+  const start = bytes.findIndex((byte) => byte !== NEWLINE);
+  const end = start < 0 ? -1 : bytes.indexOf(NEWLINE, start);
+  const head = end < 0 ? null : JSON.parse(new TextDecoder().decode(bytes.subarray(start, end)));
+  const body = bytes.subarray(end + 1);
+  if (body.length !== head?.length) throw new Error("the answer was cut short");
+  return [head, body];
+}
 
 /** It gives up when so many `attempts` in a row have failed. */
 export function resumingFetch(gateways, { attempts = ATTEMPTS, fetch = globalThis.fetch } = {}) {
@@ -84,10 +97,9 @@ class Call {
     if (this.ownsKey) this.headers.set("idempotency-key", crypto.randomUUID());
     this.fields = typeof init.body === "string" ? JSON.parse(init.body) : {};
     this.isStreamed = this.fields.stream || url.searchParams.get("stream") === "true";
+    if (!this.isStreamed) this.headers.set("accept", `${KEEP_ALIVE_TYPE}, */*`);
     // A proxy that compresses may hold events and keep-alives back.
-    if (this.isStreamed) this.headers.set("accept-encoding", "identity");
-    // Whether a gateway that is well says something every few seconds.
-    this.isPrompt = this.isStreamed;
+    this.headers.set("accept-encoding", "identity");
   }
 
   async send() {
@@ -99,16 +111,26 @@ class Call {
         const init = { ...this.init, headers: this.headers, signal: AbortSignal.any(this.signals) };
         const response = await this.unlessSilent(this.shared.fetch.call(undefined, url, init));
         if (isEvents(response)) return response;
-        const body = await response.arrayBuffer();
-        if (!RETRIED_STATUSES.includes(response.status) || !(await this.mayRetry())) {
-          return new Response(body.byteLength ? body : null, response);
-        }
+        const whole = await this.readWhole(response);
+        if (!RETRIED_STATUSES.includes(whole.status) || !(await this.mayRetry())) return whole;
         this.mayHaveActed = true;
       } catch (error) {
         this.mayHaveActed ||= !isUnsent(error);
         if (!(await this.mayRetry())) throw error;
       }
     }
+  }
+
+  /** Waits for all of an answer that is not a stream, and leaves out any keep-alives. */
+  async readWhole(response) {
+    const [chunks, reader] = [[], response.body?.getReader()];
+    for (let chunk; reader && !(chunk = await this.unlessSilent(reader.read())).done;) {
+      chunks.push(chunk.value);
+    }
+    const bytes = new Uint8Array(await new Blob(chunks).arrayBuffer());
+    const isKeptAlive = response.headers.get("content-type") === KEEP_ALIVE_TYPE;
+    const [head, body] = isKeptAlive ? afterKeepAlives(bytes) : [response, bytes];
+    return new Response(body.length ? body : null, head);
   }
 
   /** Stops, and cancels the reply. If no gateway can be told, the reply only runs on to its end. */
@@ -124,8 +146,7 @@ class Call {
     const method = isKept ? "POST" : "DELETE";
     const init = { ...this.init, method, headers, body: undefined, signal: undefined };
     const shared = { ...this.shared, attempts: this.shared.gateways.length };
-    const cancellation = Object.assign(new Call(shared, url, init), { isPrompt: true });
-    await cancellation.send().catch(() => {});
+    await new Call(shared, url, init).send().catch(() => {});
   }
 
   /** A deletion finds nothing if an earlier attempt carried it out, and that is a success. */
@@ -189,7 +210,7 @@ class Call {
   }
 
   unlessSilent(promise) {
-    const timer = this.isPrompt && setTimeout(() => this.attempt.abort(), SILENCE_MS);
+    const timer = setTimeout(() => this.attempt.abort(), SILENCE_MS);
     return promise.finally(() => clearTimeout(timer));
   }
 

@@ -15,6 +15,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import math
 import re
 import time
 import uuid
@@ -30,6 +31,8 @@ except ImportError:  # Releases of the SDK before 3.
 
 # A gateway sends a keep-alive every 3 s, so one that is silent for this long is paused or cut off.
 SILENCE_S = 10
+# Accepting this type gets keep-alives before an answer that is not streamed.
+KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive"
 CONNECT_S = 2
 # The pause after each failure is twice the last. Twenty attempts then span at least half a minute.
 FIRST_PAUSE_S = 0.1
@@ -56,19 +59,27 @@ class _Call:
     def __init__(self, request: httpx.Request, gateways: list[httpx.URL], attempts: int) -> None:
         self.request, self.gateways, self.attempts = request, gateways, attempts
         self.headers = {name: value for name, value in request.headers.items() if name != "host"}
-        self.timeout = {**request.extensions.get("timeout", {}), "connect": CONNECT_S}
         self.url, self.fields = request.url, _fields(request)
         # A caller that brings its own key may mean to come back for the reply.
         self.owns_key = request.method == "POST" and "idempotency-key" not in self.headers
         if self.owns_key:
             self.headers["idempotency-key"] = str(uuid.uuid4())
         self.is_streamed = self.fields.get("stream") or self.url.params.get("stream") == "true"
-        if self.is_streamed:
-            self.timeout["read"] = SILENCE_S
-            # A proxy that compresses may hold events and keep-alives back.
-            self.headers["accept-encoding"] = "identity"
+        if not self.is_streamed:
+            self.headers["accept"] = f"{KEEP_ALIVE_TYPE}, */*"
+        # A proxy that compresses may hold events and keep-alives back.
+        self.headers["accept-encoding"] = "identity"
+        callers = request.extensions.get("timeout", {})
+        # How long the caller would wait for one gateway's whole answer. A stream has no such limit.
+        self.patience_s = (not self.is_streamed and callers.get("read")) or math.inf
+        self.timeout = {
+            **callers,
+            "connect": CONNECT_S,
+            "write": min(callers.get("write") or math.inf, SILENCE_S),
+            "read": min(self.patience_s, SILENCE_S),
+        }
         # The failures since a gateway last served it, and how often the caller's timeout has passed.
-        self.failures, self.timeouts = 0, 0
+        self.failures, self.timeouts = 0, 0.0
         self.is_repeat = self.is_closed = self.has_stepped_back = self.has_ended = False
         # Whether an attempt that failed may yet have been carried out.
         self.may_have_acted = False
@@ -78,6 +89,7 @@ class _Call:
 
     def attempt(self) -> httpx.Request:
         self.partial, self.to_skip, self.gateway = b"", self.unnumbered, self.gateways[0]
+        self.began = time.monotonic()
         url = self.url.copy_with(
             scheme=self.gateway.scheme, host=self.gateway.host, port=self.gateway.port
         )
@@ -98,12 +110,21 @@ class _Call:
         self.is_repeat = True
         self.may_have_acted |= not isinstance(error, UNSENT)
         self.failures += 1
-        self.timeouts += isinstance(error, httpx.ReadTimeout) and not self.is_streamed
+        if isinstance(error, httpx.ReadTimeout):
+            # A gateway that fell silent early has used up only part of the caller's timeout.
+            took_s = max(time.monotonic() - self.began, self.timeout["read"])
+            self.timeouts += min(took_s / self.patience_s, 1)
         return self.failures < self.attempts and not self.has_timed_out()
 
     def has_timed_out(self) -> bool:
         """The caller's own timeout may be minutes long, so each gateway gets it only once."""
         return self.timeouts >= len(self.gateways)
+
+    def in_time(self, chunk: bytes) -> bytes:
+        """Applies the caller's timeout at each keep-alive, since those keep httpx from doing so."""
+        if not chunk.strip() and time.monotonic() - self.began >= self.patience_s:
+            raise httpx.ReadTimeout("the answer did not come in time")
+        return chunk
 
     def pause_s(self) -> float:
         return min(FIRST_PAUSE_S * 2 ** min(self.failures - 1, 16), LONGEST_PAUSE_S)
@@ -179,6 +200,19 @@ def _is_events(response: httpx.Response) -> bool:
     return response.headers.get("content-type", "").startswith("text/event-stream")
 
 
+def _is_kept_alive(response: httpx.Response) -> bool:
+    return response.headers.get("content-type") == KEEP_ALIVE_TYPE
+
+
+def _after_keep_alives(chunks: Iterable[bytes]) -> httpx.Response:
+    """The real answer, which is a line of JSON with its status and headers, and then its body."""
+    line, newline, body = b"".join(chunks).lstrip().partition(b"\n")
+    head = json.loads(line) if newline else {}
+    if head.get("length") != len(body):
+        raise httpx.ReadError("the answer was cut short")
+    return httpx.Response(head["status"], headers=head["headers"], content=body)
+
+
 def _with_events(response: httpx.Response, stream: _Events | _AsyncEvents) -> httpx.Response:
     """The response for the caller, whose events have been decoded already."""
     headers = response.headers.copy()
@@ -218,7 +252,10 @@ class ResumingTransport(httpx.BaseTransport):
             pool = self.repeat_pool if call.is_repeat else self.pool
             try:
                 response = pool.handle_request(call.attempt())
-                if not _is_events(response):
+                if _is_kept_alive(response):
+                    with contextlib.closing(response):
+                        response = _after_keep_alives(map(call.in_time, response.iter_bytes()))
+                elif not _is_events(response):
                     response.read()
                 if response.status_code not in RETRIED_STATUSES or not call.may_retry():
                     return response
@@ -302,7 +339,13 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
             pool = self.repeat_pool if call.is_repeat else self.pool
             try:
                 response = await pool.handle_async_request(call.attempt())
-                if not _is_events(response):
+                if _is_kept_alive(response):
+                    try:
+                        chunks = [call.in_time(chunk) async for chunk in response.aiter_bytes()]
+                    finally:
+                        await response.aclose()
+                    response = _after_keep_alives(chunks)
+                elif not _is_events(response):
                     await response.aread()
                 if response.status_code not in RETRIED_STATUSES or not call.may_retry():
                     return response

@@ -4,6 +4,7 @@ import assert from "node:assert";
 import { resumingFetch } from "../../../clients/draftmesh-resume.mjs";
 
 const EVENT_HEADERS = { "content-type": "text/event-stream" };
+const KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive";
 
 let now = 1;
 Date.now = () => now;
@@ -45,6 +46,11 @@ async function outcome(script) {
     if (attempt.withholds_if_compressed && headers.get("accept-encoding") !== "identity") {
       attempt = { events: "", times_out: true };
     }
+    if ("kept_alive" in attempt) {
+      assert(headers.get("accept").includes(KEEP_ALIVE_TYPE));
+      const body = events({ ...attempt, events: attempt.kept_alive });
+      return new Response(body, { headers: { "content-type": KEEP_ALIVE_TYPE } });
+    }
     if ("events" in attempt) {
       return new Response(events(attempt), { headers: EVENT_HEADERS });
     }
@@ -59,7 +65,7 @@ async function outcome(script) {
       body: JSON.stringify(fields),
       signal: interruption.signal,
     });
-    for await (const chunk of body) {
+    for await (const chunk of body ?? []) {
       text += new TextDecoder().decode(chunk);
       if (caller === "slow") now += 60_000;
       if (caller === "leaves") break;

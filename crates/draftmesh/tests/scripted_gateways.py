@@ -4,8 +4,9 @@ Usage: scripted_gateways.py UNUSED CASES. Prints what the caller got in each cas
 request that was made to cancel the reply.
 
 A case lists its attempts, of which the last repeats. An attempt takes its `seconds`, and happens so
-many `times`. `others` is how many other requests want a connection meanwhile. The first attempt also
-gives the request's `method`, `path`, `fields` and `key`, and its `caller`:
+many `times`. One that is `kept_alive` sends that text, keep-alives included, as a slow answer.
+`others` is how many other requests want a connection meanwhile. The first attempt also gives the
+request's `method`, `path`, `fields` and `key`, and its `caller`:
 - One that is `slow` blocks its thread for a minute before it takes each event.
 - One that `leaves` closes the stream after the first event.
 - One that is `interrupted` stops waiting before any answer has come.
@@ -23,6 +24,7 @@ import draftmesh_resume
 from draftmesh_resume import AsyncResumingTransport, ResumingTransport, anyio, httpx
 
 GATEWAYS = ["http://one", "http://two"]
+KEEP_ALIVE_TYPE = "application/vnd.draftmesh.keep-alive"
 DEFAULT_LIMITS = httpx.Limits(max_connections=100)
 
 
@@ -85,6 +87,10 @@ class Script:
         self.made += 1
         assert request.url.params.get("starting_after") == attempt.get("after")
         clock.now += attempt.get("seconds", 0)
+        if "kept_alive" in attempt:
+            assert KEEP_ALIVE_TYPE in request.headers["accept"]
+            body = Body(attempt, attempt["kept_alive"].encode().splitlines(keepends=True))
+            return httpx.Response(200, headers={"content-type": KEEP_ALIVE_TYPE}, stream=body)
         if "events" not in attempt:
             fail_if_asked(attempt)
             text = attempt.get("body", str(attempt["status"]))

@@ -328,6 +328,33 @@ async fn closing_a_stream_of_any_api_through_our_transports_ends_its_reply() {
 }
 
 #[tokio::test]
+async fn an_unstreamed_call_in_python_leaves_a_silent_gateway_and_stays_with_a_slow_one() {
+    leaves_only_a_silent_gateway(PYTHON, "sdk_silence.py", Route::Direct).await;
+}
+
+#[tokio::test]
+async fn an_unstreamed_call_in_node_leaves_a_silent_gateway_and_stays_with_a_slow_one() {
+    leaves_only_a_silent_gateway("node", "sdk_silence.mjs", Route::Direct).await;
+}
+
+#[tokio::test]
+async fn an_unstreamed_call_behind_nginx_leaves_a_silent_gateway_and_stays_with_a_slow_one() {
+    leaves_only_a_silent_gateway(PYTHON, "sdk_silence.py", Route::Nginx).await;
+}
+
+async fn leaves_only_a_silent_gateway(interpreter: &str, script: &str, route: Route) {
+    // No peer drafts for a private stream, so this takes over 20 s on any machine.
+    let bodies =
+        [json!({"model": "default", "messages": messages(), "seed": 1, "privacy": "private",
+                         "max_tokens": 1200, "ignore_eos": true})];
+    let got = ask_cluster(interpreter, script, &bodies, route).await;
+    assert_are_the_oracles(json!([got["texts"]]), &bodies).await;
+    assert!(got["moved_after_s"].as_f64().unwrap() < 15.0, "{}", got["moved_after_s"]);
+    assert!(got["slow_took_s"].as_f64().unwrap() > 15.0, "the reply was too short to tell");
+    assert_eq!(got["repeats_on_the_slow_gateway"], 0);
+}
+
+#[tokio::test]
 async fn the_stock_sdk_behind_nginx_raises_an_error_if_its_gateway_is_killed_in_mid_reply() {
     for route in [Route::Nginx, Route::NginxOverTls("proxy_http_version 1.1;")] {
         let got = ask_cluster(PYTHON, "sdk_cut_replies.py", &[], route).await;

@@ -9,6 +9,7 @@
 //! | `shutdown` | waits for a load balancer and for running replies before the gateway stops |
 //! | `health`, `openapi` | whether a request would be served; the description of the API |
 //! | `openai` | the wire formats; knows nothing of anchors |
+//! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `cors` | which other origins' pages may call |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
@@ -20,6 +21,7 @@ mod admin;
 mod auth;
 mod cors;
 mod health;
+mod keep_alive;
 mod limits;
 mod metrics;
 mod openai;

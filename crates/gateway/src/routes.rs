@@ -15,7 +15,7 @@ use crate::metrics::Metrics;
 use crate::openai::{chat, models, responses, tokenize};
 use crate::openapi::openapi;
 use crate::state::Gateway;
-use crate::{ApiError, admin, cors, pages};
+use crate::{ApiError, admin, cors, keep_alive, pages};
 
 /// The paths of the API. Tests check that the OpenAPI document describes each path and its answers.
 fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
@@ -36,14 +36,20 @@ fn documented() -> Vec<(&'static str, MethodRouter<Arc<Gateway>>)> {
 
 pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[String]) -> Router {
     let route = |router: Router<_>, (path, methods)| router.route(path, methods);
-    let mut api = documented()
-        .into_iter()
-        .fold(Router::new(), route)
-        .method_not_allowed_fallback(wrong_method);
+    let with_common_layers = |router: Router<_>| {
+        router
+            .method_not_allowed_fallback(wrong_method)
+            .layer(from_fn(body::drain_unread))
+            .layer(map_response_with_state(metrics.clone(), count))
+            .layer(from_fn_with_state(gateway.clone(), admin::usage::count))
+    };
+    // Keep-alives go outside those layers, which must see the real answer and its status.
+    let mut api = with_common_layers(documented().into_iter().fold(Router::new(), route))
+        .layer(from_fn(keep_alive::while_waiting));
     if !origins.is_empty() {
         api = api.layer(cors::layer(origins.to_vec()));
     }
-    Router::new()
+    let others = Router::new()
         .route("/operator/status", get(admin::status))
         .route("/operator/history", get(admin::history))
         .route(
@@ -56,13 +62,8 @@ pub(crate) fn router(gateway: Arc<Gateway>, metrics: Arc<Metrics>, origins: &[St
         // Without this route, `compact` would be taken for a response's id, and clients that test
         // for the endpoint would get 405 and not 404.
         .route("/v1/responses/compact", post(unknown_path))
-        .fallback(unknown_path)
-        .method_not_allowed_fallback(wrong_method)
-        .merge(api)
-        .layer(from_fn(body::drain_unread))
-        .layer(map_response_with_state(metrics, count))
-        .layer(from_fn_with_state(gateway.clone(), admin::usage::count))
-        .with_state(gateway)
+        .fallback(unknown_path);
+    with_common_layers(others).merge(api).with_state(gateway)
 }
 
 async fn wrong_method() -> ApiError {

@@ -8,6 +8,7 @@ mod clients;
 mod departures;
 mod failover;
 mod hostile;
+mod keep_alive;
 mod keys;
 mod limits;
 mod membership;

@@ -1,0 +1,77 @@
+//! Keep-alives before an answer that is not streamed.
+
+use std::time::Duration;
+
+use protocol::serving::{FromGateway, Refusal};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::rig::{FINISHED, OWNER, Response, Rig};
+
+const ACCEPT: (&str, &str) = ("accept", "application/vnd.draftmesh.keep-alive, */*");
+
+/// The real status and headers, and the body, once the keep-alives are over.
+async fn real_answer(mut response: Response) -> (Value, Value) {
+    let mut bytes = Vec::new();
+    while let Ok(chunk) = response.chunk().await {
+        bytes.extend(chunk);
+    }
+    let (head, body) = str::from_utf8(&bytes).unwrap().trim_start().split_once('\n').unwrap();
+    let head: Value = serde_json::from_str(head).unwrap();
+    assert_eq!(head["length"], body.len());
+    (head, serde_json::from_str(body).unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_asks_hears_every_three_seconds_until_its_whole_reply_comes() {
+    let mut rig = Rig::with(|settings| settings.allowed_origins = vec!["*".into()]).await;
+    let (origin, began) = (("origin", "https://apps.example.org"), Instant::now());
+    let (stream, response) = rig.open(&[ACCEPT, origin], json!({"stream": false})).await;
+    let mut response = response.await.unwrap();
+    assert_eq!(response.headers["content-type"], "application/vnd.draftmesh.keep-alive");
+    assert_eq!(response.headers["access-control-allow-origin"], origin.1);
+    for count in 1..100 {
+        assert_eq!(response.chunk().await.unwrap(), "\n");
+        assert_eq!(began.elapsed().as_secs(), 3 * count);
+    }
+    rig.deliver(OWNER, stream, 0, &["a", "b"], FINISHED);
+    let (head, body) = real_answer(response).await;
+    assert_eq!(head["status"], 200);
+    assert_eq!(head["headers"]["x-draftmesh-seed"], "-7");
+    assert_eq!(body["choices"][0]["message"]["content"], "ab");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refusal_that_comes_after_a_keep_alive_keeps_its_status_and_is_counted_by_it() {
+    let mut rig = Rig::start().await;
+    let response = rig.ask(&[ACCEPT], json!({"stream": false}));
+    let asked = rig.hear_open().await;
+    let response = response.await.unwrap();
+    rig.answer(&asked, Err(Refusal::Erased));
+    let (head, body) = real_answer(response).await;
+    assert_eq!((&head["status"], &body["error"]["code"]), (&json!(410), &json!("stream_erased")));
+    assert!(rig.metrics().contains(r#"responses_total{status="410"} 1"#));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quick_answer_and_any_answer_to_a_stock_client_are_plain_json() {
+    for (accept, seconds) in [(ACCEPT.1, 2), ("application/json", 60), ("*/*", 60)] {
+        let mut rig = Rig::start().await;
+        let (stream, response) = rig.open(&[("accept", accept)], json!({"stream": false})).await;
+        sleep(Duration::from_secs(seconds)).await;
+        assert!(!response.is_finished());
+        rig.deliver(OWNER, stream, 0, &["a"], FINISHED);
+        let response = response.await.unwrap();
+        assert_eq!(response.headers["content-type"], "application/json");
+        assert_eq!(response.json().await["choices"][0]["message"]["content"], "a");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hanging_up_between_keep_alives_cancels_a_reply_that_has_no_key() {
+    let mut rig = Rig::start().await;
+    let (stream, response) = rig.open(&[ACCEPT], json!({"stream": false})).await;
+    drop(response.await.unwrap());
+    let heard = rig.all_heard().await;
+    assert!(heard.iter().any(|(_, said)| *said == FromGateway::Cancel(stream)), "{heard:?}");
+}
