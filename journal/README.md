@@ -59,6 +59,7 @@ since changed; [a table below](#old-words) translates them.
 - [costs-of-inputs.md](costs-of-inputs.md): the full list of what each input could cost, and what bounded it.
 - [streams-run-to-their-end.md](streams-run-to-their-end.md): why the ledger knows nothing of who reads a stream, and sealing unstored replies.
 - [gateway-without-guesses.md](gateway-without-guesses.md): the gateway's and the clients' side of that.
+- [restarts-and-proxies.md](restarts-and-proxies.md): stopping a gateway without cutting a reply, noticing a silent one, and patrons' addresses behind a proxy.
 - [confirmed-snapshots.md](confirmed-snapshots.md): keeping only snapshots that two replicas computed.
 - [replication.md](replication.md): keeping slow disks and elections from delaying tokens.
 - [rejoining.md](rejoining.md): how a replica whose disk may be empty or old can safely vote again.

@@ -32,7 +32,7 @@ async function isServing() {
   const answer = await fetch("health", request).catch(() => null);
   // A proxy may keep this path from patrons, so only the gateway's own 503 counts.
   const explained = answer?.status === 503 && (await answer.json().catch(() => null));
-  return !explained?.error;
+  return !explained?.error || explained.error.code === "gateway_stopping";
 }
 
 /** Ends a stream and erases it. Returns the HTTP status, or 0 if there was no answer. */
