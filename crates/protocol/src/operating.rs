@@ -53,6 +53,8 @@ pub enum AdminError {
     #[error("the ledger has no quorum")]
     Unavailable,
     /// The anchor's removal has gone too far to be undone.
-    #[error("{0} has been removed already; to bring it back, empty its --data and add it again")]
+    #[error(
+        "{0} has been removed already; to bring it back, move the files of its --data elsewhere and add it again"
+    )]
     Removed(AnchorId),
 }

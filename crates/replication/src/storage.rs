@@ -82,11 +82,6 @@ fn read_or_empty(disk: &dyn Disk, is_lone: bool) -> Result<Found, Error> {
     match read(disk) {
         // The last run may have stopped before it repeated its last commit.
         Ok(Some(found)) => return Ok(found.0.repeat_commit().map(|()| found)?),
-        Ok(None)
-            if is_lone && disk.list()?.iter().any(|it| it.starts_with(snapshot_file::PREFIX)) =>
-        {
-            return Err(Error::Corrupt(format!("it has a snapshot, but no {}", log_file::NAME)));
-        }
         Ok(None) => {}
         Err(Unread::Corrupt(reason)) if is_lone => return Err(Error::Corrupt(reason)),
         Err(Unread::Corrupt(reason)) => {
@@ -130,6 +125,9 @@ pub fn take_back_if_unfinished(disk: &dyn Disk) -> Result<(), Error> {
 fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
     let names = disk.list()?;
     if !names.iter().any(|name| name == log_file::NAME) {
+        if names.iter().any(|name| name.starts_with(snapshot_file::PREFIX)) {
+            return Err(Unread::Corrupt(format!("it has a snapshot, but no {}", log_file::NAME)));
+        }
         return Ok(None);
     }
     let (file, contents) = LogFile::open(disk)?;
@@ -235,6 +233,14 @@ mod tests {
             assert!(matches!(started, Err(Error::Corrupt(reason)) if reason.contains(lost)));
             assert_eq!(disk.list().unwrap(), [kept]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replica_that_has_lost_its_log_keeps_its_snapshot_until_it_has_caught_up() {
+        let disk = with_a_copy_of("log", false).await;
+        disk.remove("log").unwrap();
+        assert!(recover(Arc::new(disk.clone()), None, false).await.unwrap().data.is_none());
+        assert!(disk.list().unwrap().contains(&"damaged-1-snapshot-8".to_owned()));
     }
 
     /// Bugs 554 and 576.

@@ -223,6 +223,10 @@ async fn a_server_that_lacks_what_a_backup_holds_does_not_replace_it() {
     assert_eq!(fs::read(&later).unwrap(), bytes);
     behind.run("secrets revoke DIR catalogue").await;
     behind.run(&format!("backup {later}")).await;
+
+    fs::remove_file(behind.secrets().authority_path()).unwrap();
+    let refusal = behind.refusal(&format!("backup {later}")).await;
+    assert!(refusal.contains("it has the authority's key"), "{refusal}");
 }
 
 #[tokio::test]

@@ -45,6 +45,7 @@ pub(super) const IN_ANY_REQUEST: Fields = &[
     ("t_max_predict_ms", NO_LIMIT),
     ("max_length max_gen_len", NEVER),
     ("stop_token_ids stop_sequences stop_sequence stopping_strings stop_strings stop_regex", EMPTY),
+    ("stop_words eos_token_id", EMPTY),
     ("include_stop_str_in_output no_stop_trim", FALSE),
     // The prompt.
     ("chat_template chat_template_kwargs template system system_prompt documents", EMPTY),

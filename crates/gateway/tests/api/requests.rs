@@ -240,6 +240,7 @@ fn a_field_of_another_api_or_a_penaltys_window_is_refused() {
         (json!({"input": "Hi", "response_format": {"type": "json_object"}}), "response_format"),
         (json!({"input": "Hi", "reasoning_effort": "none"}), "reasoning_effort"),
         (json!({"prompt": "Hi", "add_special_tokens": false}), "add_special_tokens"),
+        (json!({"prompt": "Hi", "top_logprobs": 2}), "top_logprobs"),
         (json!({"repeat_penalty": 1.1, "repeat_last_n": 64}), "repeat_last_n"),
         (json!({"repeat_penalty": 1.1, "repetition_penalty": 1.2}), "repeat_penalty"),
     ] {

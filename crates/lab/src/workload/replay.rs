@@ -53,6 +53,7 @@ impl Replay {
             let cells = cells(&record).with_context(|| format!("line {number}"))?;
             let is_name = |cell: &&str| cell.starts_with(char::is_alphabetic);
             if std::mem::take(&mut may_be_heading) && cells.iter().all(is_name) {
+                check_heading(cells)?;
                 continue;
             }
             let (arrival, prompt, reply) =
@@ -89,6 +90,18 @@ fn cells(record: &StringRecord) -> Result<[&str; 3]> {
             bail!("it needs three columns, separated by commas: time, prompt tokens, reply tokens")
         }
     }
+}
+
+/// Both counts are tokens, so only their names can show that they have changed places.
+fn check_heading([_, second, third]: [&str; 3]) -> Result<()> {
+    let names_prompt = |name: &str| {
+        ["prompt", "input", "context", "request"].iter().any(|it| name.to_lowercase().contains(it))
+    };
+    ensure!(
+        names_prompt(second) || !names_prompt(third),
+        "the heading has {third:?} last; put the prompt's tokens before the reply's"
+    );
+    Ok(())
 }
 
 fn fields([arrival, prompt, reply]: [&str; 3]) -> Result<(f64, usize, usize)> {
@@ -147,6 +160,7 @@ mod tests {
         for (csv, expected) in [
             ("time;prompt;reply\n0;100;10", "line 1: it needs three columns, separated by commas"),
             ("0,100,10\n1,1.200,20", "line 2: \"1.200\" is not a whole number"),
+            ("time,Reply,Prompt\n0,10,100", "the heading has \"Prompt\" last"),
             ("0,100,ten\n1,200,20", "line 1: \"ten\" is not a whole number"),
             ("01/02/2024,100,10", "line 1: \"01/02/2024\" is neither seconds nor a time"),
         ] {

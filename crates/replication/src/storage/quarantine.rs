@@ -25,8 +25,8 @@ pub(super) fn put(disk: &dyn Disk) -> io::Result<()> {
     let is_free = |prefix: &String| !files.iter().any(|name| name.starts_with(prefix));
     let prefix = (1..).map(|number| format!("{PREFIX}{number}-")).find(is_free);
     let prefix = prefix.expect("a disk has fewer files than there are numbers");
-    files.retain(|name| name.starts_with(snapshot_file::PREFIX));
-    files.push(log_file::NAME.into());
+    files.retain(|name| name.starts_with(snapshot_file::PREFIX) || name == log_file::NAME);
+    files.sort_by_key(|name| name == log_file::NAME);
     files.iter().try_for_each(|name| disk.rename(name, &format!("{prefix}{name}")))
 }
 

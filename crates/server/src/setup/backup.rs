@@ -92,6 +92,10 @@ fn check_replaceable(file: &Path, folder: &Folder, export: &Export) -> Result<()
         "{advice}: it has keys, revocations or page settings that this server lacks. If the server was \
          restored from an old copy, look in `draftmesh secrets list` for revoked keys that work again"
     );
+    ensure!(
+        earlier.authority_key.is_none() || folder.authority_path().exists(),
+        "{advice}: it has the authority's key, which this server lacks"
+    );
     Ok(())
 }
 

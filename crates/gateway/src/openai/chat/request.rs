@@ -102,7 +102,7 @@ pub(crate) fn read_chat(body: &Value) -> Result<ChatRequest, ApiError> {
 }
 
 pub(crate) fn read_completion(body: &Value) -> Result<ChatRequest, ApiError> {
-    refuse(body, &[("tools messages", &["[]"])])?;
+    refuse(body, &[("tools messages", &["[]"]), ("top_logprobs", &["0"])])?;
     refuse(body, WITH_A_TEXT)?;
     let params: CompletionParams = json::read(body)?;
     let (form, messages) = prompt(&params.prompt)
