@@ -38,7 +38,7 @@ pub(crate) async fn health(
 ) -> Result<Json<Value>, ApiError> {
     let Query(Check { purpose }) =
         query.map_err(|_| ApiError::invalid("for", "`for` must be `new`, or be left out"))?;
-    match (gateway.upstream.anchors_serving(), purpose) {
+    match (gateway.upstream.anchors_known_to_serve().await, purpose) {
         (0, _) => Err(gateway.unavailable()),
         (_, Some(Purpose::New)) if gateway.upstream.is_full() => {
             let message = "no anchor has room for even a short request";

@@ -18,6 +18,7 @@ mod retry;
 mod router;
 mod transcript;
 mod unread;
+mod wakefulness;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -47,6 +48,7 @@ use self::randomness::Randomness;
 use self::reply::HangUp;
 use self::router::AnchorRouter;
 use self::unread::Unread;
+use self::wakefulness::Wakefulness;
 use crate::Settings;
 use crate::metrics::Metrics;
 
@@ -81,6 +83,7 @@ pub(crate) struct Reading {
 pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
     unread: Mutex<Unread>,
+    wakefulness: Mutex<Wakefulness>,
     keys: Keyring,
     catch_ups: CatchUps,
     randomness: Randomness,
@@ -97,6 +100,7 @@ impl Upstream {
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             unread: Mutex::default(),
+            wakefulness: Mutex::new(Wakefulness::new()),
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
             randomness: Randomness::new(settings.seed),
@@ -131,6 +135,7 @@ impl Upstream {
         tasks.spawn(async move {
             loop {
                 sleep(SWEEP_EVERY).await;
+                upstream.wakefulness().tick();
                 upstream.router().sweep();
             }
         });
@@ -148,6 +153,15 @@ impl Upstream {
 
     pub(crate) fn anchors_serving(&self) -> usize {
         self.router().anchors_serving()
+    }
+
+    /// The same, but just after a pause of this gateway an anchor must first confirm that it has a quorum.
+    pub(crate) async fn anchors_known_to_serve(&self) -> usize {
+        let is_in_doubt = self.wakefulness().has_just_woken() && self.anchors_serving() > 0;
+        if is_in_doubt && self.catch_up_unmetered().await.is_err() {
+            return 0;
+        }
+        self.anchors_serving()
     }
 
     /// Whether every anchor that serves would refuse any new request.
@@ -377,6 +391,10 @@ impl Upstream {
 
     fn unread(&self) -> MutexGuard<'_, Unread> {
         self.unread.lock().expect("no holder panics")
+    }
+
+    fn wakefulness(&self) -> MutexGuard<'_, Wakefulness> {
+        self.wakefulness.lock().expect("no holder panics")
     }
 
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {

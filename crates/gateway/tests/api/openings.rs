@@ -5,7 +5,7 @@ use std::time::Duration;
 use protocol::Position;
 use protocol::serving::{End, FromGateway, Refusal, Status, ToGateway};
 use serde_json::json;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, advance, sleep};
 
 use crate::rig::{Health, OWNER, Rig, opened, settle, status};
 
@@ -71,6 +71,20 @@ async fn a_gateway_that_has_never_reached_an_anchor_says_503() {
     let rig = Rig::with(|settings| settings.anchors = vec!["nowhere".into()]).await;
     assert_eq!(rig.get("/health").await.status, 503);
     assert_eq!(rig.ask(&[], json!({})).await.unwrap().status, 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_just_woken_is_healthy_only_if_an_anchor_confirms_a_quorum() {
+    for (has_quorum, wanted) in [(true, 200), (false, 503)] {
+        let rig = Rig::start().await;
+        if !has_quorum {
+            rig.fall_behind();
+        }
+        // No task runs while the clock jumps, as in a pause. The anchors then still say that they serve.
+        advance(Duration::from_secs(7)).await;
+        sleep(Duration::from_millis(300)).await;
+        assert_eq!(rig.get("/health").await.status, wanted);
+    }
 }
 
 #[tokio::test(start_paused = true)]
