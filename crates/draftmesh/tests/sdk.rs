@@ -286,7 +286,7 @@ async fn python_outlives_two_deaths(route: Route) {
 #[tokio::test]
 async fn generate_answers_a_bad_line_with_an_error_and_goes_on() {
     let mut generate = Draftmesh::start(&["generate"]);
-    assert_eq!(generate.answer("{oops").await["error"]["code"], "invalid_json");
+    assert_eq!(generate.answer("{").await["error"]["code"], "invalid_json");
     let too_short = json!({"messages": messages(), "max_tokens": 0});
     assert_eq!(generate.answer(too_short).await["error"]["param"], "max_tokens");
 
@@ -325,6 +325,33 @@ async fn closing_a_stream_of_any_api_through_our_transports_ends_its_reply() {
         assert!(!got.as_array().unwrap().is_empty());
         got.as_array().unwrap().iter().for_each(|ends| assert_eq!(*ends, expected, "{script}"));
     }
+}
+
+#[tokio::test]
+async fn an_unstreamed_call_in_python_leaves_a_silent_gateway_and_stays_with_a_slow_one() {
+    leaves_only_a_silent_gateway(PYTHON, "sdk_silence.py", Route::Direct).await;
+}
+
+#[tokio::test]
+async fn an_unstreamed_call_in_node_leaves_a_silent_gateway_and_stays_with_a_slow_one() {
+    leaves_only_a_silent_gateway("node", "sdk_silence.mjs", Route::Direct).await;
+}
+
+#[tokio::test]
+async fn an_unstreamed_call_behind_nginx_leaves_a_silent_gateway_and_stays_with_a_slow_one() {
+    leaves_only_a_silent_gateway(PYTHON, "sdk_silence.py", Route::Nginx).await;
+}
+
+async fn leaves_only_a_silent_gateway(interpreter: &str, script: &str, route: Route) {
+    // No peer drafts for a private stream, so this takes over 20 s on any machine.
+    let bodies =
+        [json!({"model": "default", "messages": messages(), "seed": 1, "privacy": "private",
+                         "max_tokens": 1200, "ignore_eos": true})];
+    let got = ask_cluster(interpreter, script, &bodies, route).await;
+    assert_are_the_oracles(json!([got["texts"]]), &bodies).await;
+    assert!(got["moved_after_s"].as_f64().unwrap() < 15.0, "{}", got["moved_after_s"]);
+    assert!(got["slow_took_s"].as_f64().unwrap() > 15.0, "the reply was too short to tell");
+    assert_eq!(got["repeats_on_the_slow_gateway"], 0);
 }
 
 #[tokio::test]

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use draftmesh_replication::MemoryDisk;
+use draftmesh_replication::operator::{self, plan_choice};
 use protocol::cluster::Awaited;
 
 use crate::branches::{force_recovery, keep};
@@ -82,6 +84,18 @@ fn voters_that_wait_beside_a_recovered_learner_serve_once_the_operator_has_chose
 }
 
 #[test]
+fn they_also_serve_once_the_disks_of_either_side_have_been_emptied() {
+    for (emptied, kept) in [(0..2, vec![]), (2..3, vec!["before the order"])] {
+        let mut cluster = return_as_a_quorum(ms(13_000), false);
+        cluster.run(ms(2_000));
+        emptied.clone().for_each(|anchor| cluster.kill(anchor));
+        emptied.for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
+        cluster.commits_through(&[0, 1, 2]);
+        assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept == kept));
+    }
+}
+
+#[test]
 fn voters_that_start_together_with_a_recovered_side_leave_it_to_serve() {
     let mut cluster = Cluster::new(5, 13);
     cluster.recovers();
@@ -109,5 +123,34 @@ fn a_voter_that_restarts_rejoins_a_side_that_still_serves_beside_a_recovered_one
     cluster.restart_after(1, |_| {});
     cluster.commits_through(&[0, 1, 2]);
     assert_ne!(cluster.ledger(1), cluster.ledger(0));
+    cluster.take_restarts();
+}
+
+#[test]
+fn the_operator_can_keep_a_ledger_from_which_two_others_were_founded() {
+    let mut cluster = Cluster::serving(3, 14);
+    cluster.allow_splits();
+    cluster.anchors().for_each(|anchor| cluster.isolate(anchor));
+    let ancestor = cluster.ledger(2);
+    for anchor in 0..2 {
+        cluster.hide_from_operators(&Vec::from_iter(cluster.others(anchor)));
+        force_recovery(&mut cluster);
+        keep(&mut cluster, anchor, "given up");
+    }
+    cluster.hide_from_operators(&[]);
+    cluster.begin_to_operate(async |links, all| {
+        let choice = plan_choice(links, all, id(2)).await.unwrap();
+        operator::choose(links, all, &choice, ms(10_000)).await
+    });
+    cluster.run(ms(1_000));
+    // The two that lose hear each other first.
+    cluster.heal();
+    cluster.isolate(2);
+    cluster.run(ms(2_000));
+    assert_ne!(cluster.ledger(0), cluster.ledger(1));
+    cluster.heal();
+    cluster.until(|cluster| cluster.anchors().all(|it| cluster.ledger(it) == ancestor));
+    cluster.commits_through(&[0, 1, 2]);
+    assert!(cluster.anchors().all(|anchor| cluster.state(anchor).kept.is_empty()));
     cluster.take_restarts();
 }
