@@ -41,7 +41,7 @@ pub(crate) async fn health(
     let Query(Check { purpose }) =
         query.map_err(|_| ApiError::invalid("for", "`for` must be `new`, or be left out"))?;
     gateway.shutdown.record_health_check();
-    match (gateway.upstream.anchors_serving(), purpose) {
+    match (gateway.upstream.anchors_known_to_serve().await, purpose) {
         _ if gateway.shutdown.has_begun() => {
             let message = "this gateway is stopping; use another";
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "gateway_stopping", message))
