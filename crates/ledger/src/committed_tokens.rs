@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use model::Token;
 use protocol::serving::{Delivery, End, Piece, SealKey};
 use protocol::{AccountId, AnchorId, Epoch, Position, StreamId};
 use tokio::sync::watch;
@@ -54,7 +53,7 @@ impl Committed {
 
     /// The work of passing these on: one for each token, and one for each of its alternatives.
     pub fn weight(&self) -> usize {
-        (0..self.tokens().len()).map(|at| self.excerpt.weight_of(at)).sum()
+        (0..self.excerpt.tokens.len()).map(|at| self.excerpt.weight_of(at)).sum()
     }
 
     /// The tokens with their bytes, for a gateway. This is the only place where a [`Delivery`] is made.
@@ -70,26 +69,6 @@ impl Committed {
             pieces: excerpt.tokens.iter().enumerate().map(piece).collect(),
             end,
         }
-    }
-
-    /// The stream that the tokens belong to.
-    pub fn stream(&self) -> StreamId {
-        self.stream
-    }
-
-    /// The position of the first token, counted from the start of the reply.
-    pub fn from(&self) -> Position {
-        self.from
-    }
-
-    /// The tokens, in order.
-    pub fn tokens(&self) -> &[Token] {
-        &self.excerpt.tokens
-    }
-
-    /// Set if no token will follow these.
-    pub fn end(&self) -> Option<End> {
-        self.end
     }
 }
 
@@ -199,7 +178,7 @@ impl Follower {
         self.batches += 1;
         drop(state);
         let ended = updates.committed.iter().filter(|committed| committed.end.is_some());
-        for stream in ended.map(Committed::stream).chain(updates.gone.iter().copied()) {
+        for stream in ended.map(|it| it.stream).chain(updates.gone.iter().copied()) {
             self.cursors.remove(&stream);
         }
         if in_doubt && self.catching_up.is_none() {
@@ -230,7 +209,7 @@ fn share_batch(
                 continue;
             };
             (cursor.next, cursor.last_read) =
-                (committed.from + committed.tokens().len(), Some(batch));
+                (committed.from + committed.excerpt.tokens.len(), Some(batch));
             room = room.saturating_sub(committed.weight());
             all.push(committed);
             if room == 0 {

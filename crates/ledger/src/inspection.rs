@@ -1,7 +1,7 @@
 //! A read-only view of the state, with which a simulation checks what clients were given.
 
 use model::Token;
-use protocol::{Position, StreamId};
+use protocol::StreamId;
 
 use crate::Settings;
 use crate::local::Replay;
@@ -16,11 +16,6 @@ impl Inspection {
     /// A stream's tokens, if the stream is held and has not been sealed.
     pub fn reply(&self, stream: StreamId) -> Option<&[Token]> {
         self.0.streams().reply(stream)
-    }
-
-    /// How many tokens a stream has, if it is held.
-    pub fn committed(&self, stream: StreamId) -> Option<Position> {
-        self.0.streams().get(stream)?.progress().map(|(committed, _)| committed)
     }
 
     /// The room that running streams have reserved, in tokens.

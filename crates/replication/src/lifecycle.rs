@@ -212,7 +212,7 @@ async fn found_if_asked(node: &Node) -> Infallible {
         let addresses = Vec::from_iter(settings.anchors.values().cloned());
         let (links, command) = (&node.connections.links, settings.founding_command.clone());
         let command = |_| std::future::ready(Ok(command.clone()));
-        _ = operator::found_again(links, &addresses, &[], command, Duration::MAX).await;
+        _ = operator::found(links, &addresses, &[], command, Duration::MAX).await;
     }
     std::future::pending().await
 }

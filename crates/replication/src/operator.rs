@@ -5,7 +5,6 @@ mod choice;
 mod inquiry;
 
 use std::collections::BTreeMap;
-use std::future::ready;
 use std::time::Duration;
 
 use link::Links;
@@ -25,21 +24,14 @@ use crate::rpc::messages::{Order, Report};
 /// Founds a cluster of the anchors at `addresses` and all those in their settings, unless they
 /// already have a ledger. Returns once the cluster serves. After `wait`, fails with the last reason
 /// why it could not.
-pub async fn found(
-    links: &Links,
-    addresses: &[Address],
-    wait: Duration,
-) -> Result<ClusterId, Refusal> {
-    found_again(links, addresses, &[], |_| ready(Ok(None)), wait).await
-}
-
-/// Like [`found`], for anchors whose last cluster ended with its members at `former`. Their settings
-/// may name servers that had been replaced by then, and lack the replacements. So every former
-/// member must answer, and an anchor that only the settings name is taken only if it is a new one.
+///
+/// If they had a cluster before, `former` lists the members that it ended with. Their settings may name
+/// servers that had been replaced by then, and lack the replacements. So every former member must
+/// answer, and an anchor that only the settings name is taken only if it is a new one.
 ///
 /// Just before each order, `command` is given the addresses of the founders that answer. The encoded
 /// command that it returns is applied before anything is served.
-pub async fn found_again<F: Future<Output = Result<Option<Vec<u8>>, Refusal>>>(
+pub async fn found<F: Future<Output = Result<Option<Vec<u8>>, Refusal>>>(
     links: &Links,
     addresses: &[Address],
     former: &[Address],

@@ -118,11 +118,6 @@ impl<M: Machine> Replica<M> {
         self.node.is_vetoed.store(is_vetoed, Ordering::Relaxed);
     }
 
-    /// Whether this replica still needs a log of an earlier format, or one that it has set aside.
-    pub fn has_former(&self) -> bool {
-        self.node.log.summary().is_inherited || lock(&self.node.former).is_some()
-    }
-
     /// The latest committed membership, while this replica serves.
     pub fn membership(&self) -> Option<MembershipId> {
         let ledger = self.ledger().filter(|_| self.node.status.borrow().serving)?;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use link::{Links, Tcp};
-use replication::operator::found_again;
+use replication::operator;
 use secrets::{Folder, KeyLimits, Kind, Role, create_folder, write_private};
 
 use crate::workload::CALLERS;
@@ -62,7 +62,7 @@ pub(super) async fn found(data: &Path, anchor: &str) -> Result<()> {
     // All the anchors share this folder.
     let command = ledger::founding_command(folder.close()?);
     let (anchors, command) = ([anchor.into()], |_| ready(Ok(Some(command.clone()))));
-    let cluster = found_again(&links, &anchors, &[], command, Duration::MAX).await?;
+    let cluster = operator::found(&links, &anchors, &[], command, Duration::MAX).await?;
     Ok(folder.set_cluster(cluster)?)
 }
 

@@ -19,7 +19,7 @@ use crate::command::{AnchorChange, Command, Outcome};
 
 impl Ledger {
     /// Every anchor of the cluster, by id.
-    pub fn anchors(&self) -> Vec<AnchorInfo> {
+    fn anchors(&self) -> Vec<AnchorInfo> {
         let (listings, members) = (self.replica.listings().borrow().clone(), self.members());
         let leader = self.replica.status().borrow().leader;
         let anchors = listings.into_iter().map(|(id, listing)| {

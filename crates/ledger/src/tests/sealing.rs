@@ -99,7 +99,7 @@ fn a_reader_that_is_behind_when_it_is_sealed_gets_the_rest_in_batches_of_any_siz
             let batch = Committed::read(&cluster.state, STREAM, Some(KEY), next, room).unwrap();
             assert!(batch.weight() <= room + 1);
             pieces.extend(batch.to_delivery().pieces);
-            if batch.end().is_some() {
+            if batch.to_delivery().end.is_some() {
                 break;
             }
         }

@@ -11,7 +11,7 @@ use secrets::{Export, Folder};
 
 use super::keys::describe;
 
-/// Does [`operator::found_again`], with the keys and the page of every founder's folder and of `own`.
+/// Does [`operator::found`], with the keys and the page of every founder's folder and of `own`.
 pub(crate) async fn found(
     links: &Links,
     anchors: &[Address],
@@ -27,7 +27,7 @@ pub(crate) async fn found(
         exports.push(own.close().map_err(unusable)?);
         Ok(Some(ledger::founding_command(Export::combine(exports))))
     };
-    operator::found_again(links, anchors, former, command, wait).await
+    operator::found(links, anchors, former, command, wait).await
 }
 
 /// Has a recovery import the survivors' folders and `own`. Returns what to tell the operator first.
