@@ -4,6 +4,7 @@
 //! ends of a [`Link`] have proved their [`Identity`] by mutual TLS, and each learns within about a
 //! second that the other has gone.
 
+mod accepted;
 mod frames;
 mod handshake;
 mod links;

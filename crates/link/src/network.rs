@@ -9,8 +9,9 @@ use protocol::Address;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::accepted::Accepted;
 use crate::names::Names;
-use crate::resets::{ResetSwitch, Resettable};
+use crate::resets::ResetSwitch;
 
 /// The usual length of the queue of connections to accept. It is large because every client of a dead
 /// gateway dials the others at once.
@@ -119,9 +120,7 @@ impl Listener for TcpListener {
     async fn accept_resettable(&mut self, reset: ResetSwitch) -> io::Result<(Box<dyn Io>, IpAddr)> {
         let (connection, from) = TcpListener::accept(self).await?;
         connection.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        let connection = crate::slow_readers::RetriedWrites::new(connection);
-        Ok((Box::new(Resettable::new(connection, reset)), from.ip().to_canonical()))
+        Ok((Box::new(Accepted::new(connection, reset)), from.ip().to_canonical()))
     }
 
     fn address(&self) -> io::Result<Address> {

@@ -4,18 +4,13 @@
 //! them. With `SO_LINGER` set to zero it resets them instead. That also discards whatever is still to be
 //! sent, so the option is taken off again at a proper end, which a slow reader may be far behind.
 
-use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-
-use crate::Io;
 
 /// Reaches a connection that lies beneath TLS or HTTP.
 #[derive(Clone, Default)]
@@ -29,68 +24,31 @@ impl ResetSwitch {
     }
 }
 
-/// A connection that obeys a [`ResetSwitch`].
-pub(crate) struct Resettable<Socket> {
-    socket: Socket,
+/// Makes one socket obey a [`ResetSwitch`].
+pub(crate) struct Reset {
     switch: ResetSwitch,
-    would_reset: bool,
+    is_set: bool,
 }
 
-impl<Socket: Io + AsRef<TcpStream>> Resettable<Socket> {
-    pub(crate) fn new(socket: Socket, switch: ResetSwitch) -> Self {
-        Self { socket, switch, would_reset: false }
+impl Reset {
+    pub(crate) fn new(switch: ResetSwitch) -> Self {
+        Self { switch, is_set: false }
     }
 
-    fn set_reset(&mut self, is_wanted: bool) -> io::Result<Pin<&mut Socket>> {
-        if self.would_reset != is_wanted {
-            SockRef::from(self.socket.as_ref()).set_linger(is_wanted.then_some(Duration::ZERO))?;
-            self.would_reset = is_wanted;
+    pub(crate) fn before_write(&mut self, socket: &TcpStream) -> io::Result<()> {
+        self.set(socket, self.switch.0.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn before_shutdown(&mut self, socket: &TcpStream) -> io::Result<()> {
+        self.set(socket, false)
+    }
+
+    fn set(&mut self, socket: &TcpStream, is_wanted: bool) -> io::Result<()> {
+        if self.is_set != is_wanted {
+            SockRef::from(socket).set_linger(is_wanted.then_some(Duration::ZERO))?;
+            self.is_set = is_wanted;
         }
-        Ok(Pin::new(&mut self.socket))
-    }
-
-    fn for_writing(&mut self) -> io::Result<Pin<&mut Socket>> {
-        self.set_reset(self.switch.0.load(Ordering::Relaxed))
-    }
-}
-
-impl<Socket: Io> AsyncRead for Resettable<Socket> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
-    }
-}
-
-impl<Socket: Io + AsRef<TcpStream>> AsyncWrite for Resettable<Socket> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.for_writing()?.poll_write(context, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        self.for_writing()?.poll_write_vectored(context, bytes)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.set_reset(false)?.poll_shutdown(context)
+        Ok(())
     }
 }
 

@@ -10,85 +10,33 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use rustix::io::{Errno, writev};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
-/// A connection that tries a waiting write again from time to time, whatever the kernel reports.
-pub(crate) struct RetriedWrites {
-    socket: TcpStream,
+/// Tries a waiting write again from time to time, whatever the kernel reports.
+#[derive(Default)]
+pub(crate) struct WriteRetry {
     /// Made when a write first has to wait. It stays elapsed until the socket is found full again.
-    retry: Option<Pin<Box<Sleep>>>,
+    timer: Option<Pin<Box<Sleep>>>,
 }
 
-impl RetriedWrites {
-    pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, retry: None }
-    }
-
-    fn poll_retry(&mut self, context: &mut Context, bytes: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let retry = self.retry.get_or_insert_with(|| Box::pin(sleep(RETRY_EVERY)));
-        loop {
-            ready!(retry.as_mut().poll(context));
-            match writev(&self.socket, bytes) {
-                Err(Errno::AGAIN) => retry.as_mut().reset(Instant::now() + RETRY_EVERY),
-                written => return Poll::Ready(Ok(written?)),
-            }
-        }
-    }
-}
-
-impl AsRef<TcpStream> for RetriedWrites {
-    fn as_ref(&self) -> &TcpStream {
-        &self.socket
-    }
-}
-
-impl AsyncRead for RetriedWrites {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
-    }
-}
-
-impl AsyncWrite for RetriedWrites {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        match Pin::new(&mut self.socket).poll_write(context, bytes) {
-            Poll::Pending => self.poll_retry(context, &[IoSlice::new(bytes)]),
-            written => written,
-        }
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+impl WriteRetry {
+    pub(crate) fn poll(
+        &mut self,
+        socket: &TcpStream,
         context: &mut Context,
         bytes: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        match Pin::new(&mut self.socket).poll_write_vectored(context, bytes) {
-            Poll::Pending => self.poll_retry(context, bytes),
-            written => written,
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(RETRY_EVERY)));
+        loop {
+            ready!(timer.as_mut().poll(context));
+            match writev(socket, bytes) {
+                Err(Errno::AGAIN) => timer.as_mut().reset(Instant::now() + RETRY_EVERY),
+                written => return Poll::Ready(Ok(written?)),
+            }
         }
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
     }
 }
 
