@@ -16,7 +16,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use protocol::report::GatewayReport;
 use serde::Deserialize;
@@ -24,6 +24,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use self::history::{DAY_S, SAMPLE_EVERY};
 use self::monitor::unix_seconds;
+use crate::openai::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
 
@@ -53,7 +54,7 @@ pub(crate) async fn status(
     let mut overview =
         gateway.monitor().overview(&gateway.upstream, &gateway.keys, reports, unix_seconds());
     overview.keys.retain(|row| is_current || row.kind.is_none());
-    Ok(([(header::CACHE_CONTROL, "no-store")], Json(overview)))
+    Ok((NO_STORE, Json(overview)))
 }
 
 #[derive(Deserialize)]
@@ -70,7 +71,7 @@ pub(crate) async fn history(
     let period = period.map_err(|_| ApiError::invalid("seconds", "give a whole number"))?;
     let (seconds, now) = (period.seconds.unwrap_or(DAY_S).min(DAY_S), unix_seconds());
     let span = gateway.monitor().history.since(now.saturating_sub(seconds), now);
-    Ok(([(header::CACHE_CONTROL, "no-store")], Json(span)))
+    Ok((NO_STORE, Json(span)))
 }
 
 #[derive(Deserialize)]

@@ -16,6 +16,7 @@ use axum::{Json, Router};
 use secrets::Kind;
 use serde_json::json;
 
+use crate::openai::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::upstream::KnownPage;
 use crate::{admin, auth};
@@ -170,7 +171,7 @@ async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl I
         "is_stand_in": gateway.upstream.known_model() == Some(model::name(None)),
         "languages": languages,
     });
-    (status, [(header::CACHE_CONTROL, "no-store")], Json(settings))
+    (status, NO_STORE, Json(settings))
 }
 
 #[cfg(test)]

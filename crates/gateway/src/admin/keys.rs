@@ -8,19 +8,17 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use protocol::keys::{KeyAction, KeyChange, KeyRefusal, check_name};
 use secrets::{Grant, KeyLimits, Kind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::limits::body;
+use crate::openai::headers::NO_STORE;
 use crate::openai::json;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
-
-const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,8 +45,7 @@ pub(crate) async fn add(
     operator: Operator,
     request: Body,
 ) -> Result<impl IntoResponse, ApiError> {
-    let NewKey { name, kind, limits } =
-        json::read(&json::parse(&body::read(request, &operator.1).await?)?)?;
+    let NewKey { name, kind, limits } = json::read(&json::receive(request, &operator.1).await?)?;
     check_name(&name).map_err(|rule| ApiError::invalid("name", rule))?;
     let secret = (gateway.new_secret)(kind, &gateway.authority);
     let grant = Grant::new(&name, kind, limits, &secret);

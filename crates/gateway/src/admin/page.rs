@@ -8,14 +8,14 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use protocol::page::{Page, PageChange, PageRefusal};
 use serde_json::{Value, json};
 
-use crate::limits::body;
+use crate::openai::headers::NO_STORE;
 use crate::openai::json;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
@@ -31,7 +31,7 @@ pub(crate) async fn read(
     let page = known.settings.verified();
     let mut answer = json!(Page { logo: Default::default(), ..page.clone() });
     answer["logo"] = BASE64_STANDARD.encode(&page.logo).into();
-    Ok(([(header::CACHE_CONTROL, "no-store")], Json(answer)))
+    Ok((NO_STORE, Json(answer)))
 }
 
 /// `PUT /operator/page`. The body has the `revision` that it replaces, or none to replace any.
@@ -40,7 +40,7 @@ pub(crate) async fn replace(
     operator: Operator,
     request: Body,
 ) -> Result<StatusCode, ApiError> {
-    let body = json::parse(&body::read(request, &operator.1).await?)?;
+    let body = json::receive(request, &operator.1).await?;
     let mut page: Page = json::read(&body)?;
     let logo = BASE64_STANDARD.decode(&page.logo);
     page.logo = logo.map_err(|_| ApiError::invalid("logo", "give the logo in base64"))?.into();

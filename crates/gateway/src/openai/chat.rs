@@ -18,7 +18,6 @@ use self::request::{ChatCompletionRequest, CompletionRequest};
 use self::response::{Completion, CompletionEncoder, CompletionEvent, CompletionEvents, Endpoint};
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::limits::body;
 use crate::openai::headers::{
     self, LAST_EVENT_ID, ResumeHeaders, idempotency_key, key_to_erase, last_event_id,
 };
@@ -64,7 +63,7 @@ async fn answer(
     body: Body,
     endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
-    let body = json::parse(&body::read(body, &caller.permit).await?)?;
+    let body = json::receive(body, &caller.permit).await?;
     let request = match endpoint {
         Endpoint::ChatCompletions => request::read_chat(&body)?,
         Endpoint::Completions => request::read_completion(&body)?,

@@ -1,7 +1,7 @@
 //! The headers that the three APIs share.
 
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use protocol::Position;
 use protocol::serving::Opened;
 
@@ -11,6 +11,8 @@ use crate::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
+/// Keeps an answer out of every cache.
+pub(crate) const NO_STORE: [(HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 const MAX_KEY_BYTES: usize = 255;
 
 /// Describes, for the OpenAPI document, the headers that name a stream.

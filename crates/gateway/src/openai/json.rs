@@ -6,6 +6,7 @@ use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
+use axum::body::Body;
 use axum::http::StatusCode;
 use regex::bytes::Regex;
 use serde::de::value::SeqAccessDeserializer;
@@ -16,7 +17,13 @@ use utoipa::ToSchema;
 
 use super::schema_numbers;
 use crate::ApiError;
-use crate::limits::json_shape;
+use crate::limits::quotas::Permit;
+use crate::limits::{body, json_shape};
+
+/// Reads a request's body at the expense of `permit`, and [parses](parse) it.
+pub(crate) async fn receive(body: Body, permit: &Permit) -> Result<Value, ApiError> {
+    parse(&body::read(body, permit).await?)
+}
 
 /// The JSON object that a body holds. A member that is null counts as absent.
 pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {

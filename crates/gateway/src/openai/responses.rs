@@ -29,7 +29,6 @@ use self::request::{ResponseRequest, add_conversation};
 use self::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::limits::body;
 use crate::openai::headers::{
     ResumeHeaders, idempotency_key, key_to_erase, secret, stream_headers,
 };
@@ -54,7 +53,7 @@ pub(crate) async fn create(
 ) -> Result<Response, ApiError> {
     // The JSON takes many times the room of its text, so it is not kept.
     let (mut request, mut label, inputs) =
-        request::read(&json::parse(&body::read(body, &caller.permit).await?)?)?;
+        request::read(&json::receive(body, &caller.permit).await?)?;
     let (streamed, background, key) =
         (request.streamed, label.background, idempotency_key(&headers)?);
     framing.check(streamed)?;

@@ -15,7 +15,6 @@ use super::chat::request::read_chat;
 use super::json::{self, Whole, missing};
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::limits::body;
 use crate::state::Gateway;
 
 /// The memory that the answer takes for each token. Before a text is tokenized, each of its bytes
@@ -65,7 +64,7 @@ pub(crate) async fn tokenize(
     caller: Caller,
     body: Body,
 ) -> Result<Json<Tokens>, ApiError> {
-    let body = json::parse(&body::read(body, &caller.permit).await?)?;
+    let body = json::receive(body, &caller.permit).await?;
     let TokenizeRequest { model, prompt } = json::read(&body)?;
     let chat = match prompt {
         Some(text) => {
@@ -89,7 +88,7 @@ pub(crate) async fn detokenize(
     body: Body,
 ) -> Result<Json<Text>, ApiError> {
     let DetokenizeRequest { model, tokens } =
-        json::read(&json::parse(&body::read(body, &caller.permit).await?)?)?;
+        json::read(&json::receive(body, &caller.permit).await?)?;
     let tokens = tokens.into_iter().map(|id| Token(id.0)).collect();
     let Tokenized { text, .. } =
         run(&gateway, &caller, model, TokenizerTask::Decode(tokens)).await?;
