@@ -10,6 +10,7 @@ mod connection;
 mod discovery;
 #[cfg(test)]
 pub(crate) mod fixtures;
+mod follows;
 mod page;
 mod randomness;
 mod reply;

@@ -1,5 +1,5 @@
-//! Chooses which anchor each request and each followed stream goes through, and moves them to
-//! another when a link fails. Nothing here waits.
+//! Chooses which anchor each request goes through, and tells the requests and the followed streams
+//! what each link brings, and when it fails. Nothing here waits.
 
 mod keys;
 mod membership;
@@ -9,18 +9,18 @@ use std::sync::Arc;
 
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{Delivery, FromGateway, Opened, Refusal, SealKey, ToGateway};
-use protocol::{Address, AnchorId, ClusterId, Epoch, StreamId};
+use protocol::serving::{FromGateway, Opened, Refusal, ToGateway};
+use protocol::{Address, AnchorId, ClusterId, StreamId};
 use secrets::Keyring;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::KnownPage;
 use super::answers::{News, Outcome};
-use super::backup::Backup;
 use super::cancellations::Cancellations;
 use super::connection::{AnchorConnection, ConnectionId, serving};
-use super::transcript::{Merge, StreamError, Transcript};
+use super::follows::Follows;
+use super::transcript::Transcript;
 use crate::Settings;
 use crate::metrics::Metrics;
 
@@ -53,8 +53,7 @@ pub(super) struct AnchorRouter {
     /// The addresses of listed or recorded anchors that none of the configured addresses leads to. The gateway
     /// dials these too.
     discovered: watch::Sender<BTreeSet<Address>>,
-    /// The streams that clients are reading and that have not ended.
-    follows: BTreeMap<StreamId, Follow>,
+    follows: Follows,
     cancellations: Cancellations,
     /// Requests that await an answer. Each gets exactly one: from its anchor, or a `Lost` if its
     /// connection goes down.
@@ -68,23 +67,6 @@ pub(super) struct AnchorRouter {
     pub(super) context_tokens: u32,
     page: Arc<KnownPage>,
     metrics: Arc<Metrics>,
-}
-
-/// One stream, followed once for all the clients who read it here.
-struct Follow {
-    transcript: watch::Sender<Transcript>,
-    readers: usize,
-    /// What the anchors need to send it, if it is sealed.
-    key: Option<SealKey>,
-    owner: AnchorId,
-    /// The latest epoch that any anchor has reported. It is kept because an anchor that lags may
-    /// report an earlier owner.
-    epoch: Epoch,
-    /// The connection that was last asked for its tokens, if that is still up.
-    via: Option<ConnectionId>,
-    backup: Backup,
-    /// The last delivery began beyond the end of the transcript, so some tokens must be asked for again.
-    gap: bool,
 }
 
 impl AnchorRouter {
@@ -103,7 +85,7 @@ impl AnchorRouter {
             recorded: Vec::new(),
             unlisted: BTreeMap::new(),
             discovered: watch::Sender::default(),
-            follows: BTreeMap::new(),
+            follows: Follows::new(metrics.clone()),
             cancellations: Cancellations::default(),
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
@@ -200,10 +182,7 @@ impl AnchorRouter {
         }
         self.surveys.retain(|_, (asked, _)| *asked != connection);
         self.cancellations.take_back(connection);
-        for follow in self.follows.values_mut() {
-            follow.via.take_if(|via| *via == connection);
-            follow.backup.lose(connection);
-        }
+        self.follows.lose(connection);
         self.reroute();
     }
 
@@ -258,18 +237,18 @@ impl AnchorRouter {
             }
             _ if !self.connections[connection.0].is_ours() => {}
             ToGateway::Deliveries(deliveries) => {
-                deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
+                for delivery in deliveries {
+                    self.follows.deliver(delivery, &mut self.connections);
+                }
             }
             ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Migrated(migrations) => {
-                migrations
-                    .into_iter()
-                    .for_each(|(stream, epoch, owner)| self.migrated(stream, epoch, owner));
+                for (stream, epoch, owner) in migrations {
+                    self.follows.migrated(stream, epoch, owner, &mut self.connections);
+                }
             }
             ToGateway::Gone(stream) => {
-                if self.follows.get(&stream).is_some_and(|follow| follow.via == Some(connection)) {
-                    self.abort(stream, StreamError::Erased);
-                }
+                self.follows.end_as_erased(stream, connection, &mut self.connections)
             }
         }
     }
@@ -319,7 +298,7 @@ impl AnchorRouter {
 
     /// Does what is due from time to time, and forgets the requests that no one waits for any more.
     pub(super) fn sweep(&mut self) {
-        self.repair_gaps();
+        self.follows.repair_gaps(&mut self.connections);
         self.cancellations.sweep(&mut self.connections);
         self.unanswered.retain(|_, (_, answers)| !answers.is_closed());
         self.surveys.retain(|_, (_, reports)| !reports.is_closed());
@@ -340,147 +319,15 @@ impl AnchorRouter {
         stream: StreamId,
         opened: &Opened,
     ) -> watch::Receiver<Transcript> {
-        let follow = self.follows.entry(stream).or_insert_with(|| Follow {
-            transcript: watch::Sender::default(),
-            readers: 0,
-            key: opened.key,
-            owner: opened.owner,
-            epoch: Epoch::default(),
-            via: None,
-            backup: Backup::default(),
-            gap: false,
-        });
-        follow.readers += 1;
-        follow.route(stream, &mut self.connections);
-        follow.back_up(stream, &mut self.connections);
-        let transcript = follow.transcript.subscribe();
-        self.metrics.followed.set(self.follows.len() as i64);
-        transcript
+        self.follows.add(stream, opened, &mut self.connections)
     }
 
     pub(super) fn leave(&mut self, stream: StreamId, transcript: &watch::Receiver<Transcript>) {
-        // If the transcript has ended, its follow was already removed. Any follow of this stream
-        // that exists now belongs to later readers.
-        if transcript.borrow().end().is_some() {
-            return;
-        }
-        let follow = self.follows.get_mut(&stream).expect("a follow lasts until it ends");
-        follow.readers -= 1;
-        if follow.readers == 0 {
-            self.unfollow(stream);
-        }
-    }
-
-    /// Asks again for the tokens that each stream has missed. This runs on a timer: asking as soon
-    /// as a gap is seen would repeat the request for every delivery that was already on its way.
-    /// It also replaces backups that have ended.
-    fn repair_gaps(&mut self) {
-        for (&stream, follow) in &mut self.follows {
-            if let (true, Some(connection)) = (follow.gap, follow.via) {
-                follow.ask(stream, connection, &mut self.connections);
-            }
-            follow.back_up(stream, &mut self.connections);
-        }
-    }
-
-    fn migrated(&mut self, stream: StreamId, epoch: Epoch, owner: AnchorId) {
-        let Some(follow) = self.follows.get_mut(&stream).filter(|it| it.epoch < epoch) else {
-            return;
-        };
-        (follow.epoch, follow.owner) = (epoch, owner);
-        if let Some(to) = follow.to_owner(&self.connections).filter(|&to| follow.via != Some(to)) {
-            follow.switch(stream, to, &mut self.connections);
-            follow.back_up(stream, &mut self.connections);
-        }
+        self.follows.leave(stream, transcript, &mut self.connections);
     }
 
     fn reroute(&mut self) {
         self.metrics.anchors_serving.set(self.anchors_serving() as i64);
-        for (&stream, follow) in &mut self.follows {
-            if follow.route(stream, &mut self.connections) {
-                self.metrics.moves.inc();
-            }
-            follow.back_up(stream, &mut self.connections);
-        }
-    }
-
-    /// Adds delivered tokens to their stream's transcript. They may come from any connection, since
-    /// committed tokens are the same on every anchor.
-    fn deliver(&mut self, delivery: Delivery) {
-        let stream = delivery.stream;
-        let Some(follow) = self.follows.get_mut(&stream) else { return };
-        let mut merge = Merge::Repeat;
-        follow.transcript.send_if_modified(|transcript| {
-            merge = transcript.add(delivery);
-            matches!(merge, Merge::Grew | Merge::Ended)
-        });
-        match merge {
-            Merge::Repeat => {}
-            Merge::Grew => follow.gap = false,
-            Merge::Gap => follow.gap = true,
-            Merge::Ended => self.unfollow(stream),
-            Merge::Contradiction => {
-                tracing::error!(%stream, "anchors disagree about a stream's committed tokens");
-                self.abort(stream, StreamError::Contradicted);
-            }
-        }
-    }
-
-    fn abort(&mut self, stream: StreamId, why: StreamError) {
-        self.follows[&stream].transcript.send_modify(|transcript| transcript.abort(why));
-        self.unfollow(stream);
-    }
-
-    fn unfollow(&mut self, stream: StreamId) {
-        let Some(mut follow) = self.follows.remove(&stream) else { return };
-        follow.backup.end(stream, &mut self.connections);
-        if let Some(connection) = follow.via {
-            self.connections[connection.0].send(FromGateway::Unfollow(stream));
-        }
-        self.metrics.followed.set(self.follows.len() as i64);
-    }
-}
-
-impl Follow {
-    /// Follows the stream through a serving anchor, unless it already is or there is none. Returns
-    /// whether it changed anchors.
-    fn route(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) -> bool {
-        if self.via.is_some_and(|via| connections[via.0].serving().is_some()) {
-            return false;
-        }
-        let any = serving(connections, stream.0 as usize).next();
-        let Some(connection) = self.to_owner(connections).or(any) else { return false };
-        self.switch(stream, connection, connections);
-        true
-    }
-
-    fn back_up(&mut self, stream: StreamId, connections: &mut [AnchorConnection]) {
-        if let Some(via) = self.via {
-            let from = self.transcript.borrow().length();
-            self.backup.maintain((stream, from, self.key), via, connections);
-        }
-    }
-
-    fn to_owner(&self, connections: &[AnchorConnection]) -> Option<ConnectionId> {
-        connections.iter().position(|it| it.serving() == Some(self.owner)).map(ConnectionId)
-    }
-
-    fn switch(&mut self, stream: StreamId, to: ConnectionId, connections: &mut [AnchorConnection]) {
-        if let Some(old) = self.via {
-            connections[old.0].send(FromGateway::Unfollow(stream));
-        }
-        self.ask(stream, to, connections);
-    }
-
-    fn ask(
-        &mut self,
-        stream: StreamId,
-        connection: ConnectionId,
-        connections: &mut [AnchorConnection],
-    ) {
-        let from = self.transcript.borrow().length();
-        connections[connection.0].send(FromGateway::Follow { stream, from, key: self.key });
-        self.via = Some(connection);
-        self.gap = false;
+        self.follows.reroute(&mut self.connections);
     }
 }
