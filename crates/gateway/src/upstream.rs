@@ -43,6 +43,7 @@ pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
+use self::answers::Expected;
 use self::catch_up::CatchUps;
 use self::randomness::Randomness;
 use self::reply::HangUp;
@@ -253,7 +254,7 @@ impl Upstream {
         arrived: Instant,
     ) -> Result<Vec<Opened>, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
-        let choices = retry::ask::<Vec<Opened>>(self, request, self.round_robin()).await;
+        let choices = self.ask::<Vec<Opened>>(request).await;
         if !repeatable && choices == Err(Refusal::Unavailable) {
             // The ledger may have opened the streams although no answer came, so cancel them.
             for stream in opening.stream.choices().take(opening.choices.into()) {
@@ -334,7 +335,7 @@ impl Upstream {
         seal: Option<SealKey>,
     ) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Act { request_id, stream, action, caller, seal };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
     /// Has any anchor run its tokenizer.
@@ -345,7 +346,7 @@ impl Upstream {
     ) -> Result<Tokenized, Refusal> {
         let request =
             |request_id| FromGateway::Tokenize { request_id, account, task: task.clone() };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
     /// The id for a new change that `operator` asks for.
@@ -359,7 +360,7 @@ impl Upstream {
         change: &KeyChange,
     ) -> Result<Result<(), KeyRefusal>, Refusal> {
         let request = |request_id| FromGateway::ChangeKeys { request_id, change: change.clone() };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
     /// Has the ledger replace the chat page's settings, if the operator may.
@@ -368,12 +369,12 @@ impl Upstream {
         change: &PageChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
         let request = |request_id| FromGateway::ChangePage { request_id, change: change.clone() };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
-    /// Spreads requests over the anchors.
-    fn round_robin(&self) -> usize {
-        self.requests_sent.fetch_add(1, Ordering::Relaxed)
+    /// Asks the anchors until one answers. Each request begins with the next, which spreads them out.
+    async fn ask<T: Expected>(&self, request: impl Fn(u64) -> FromGateway) -> Result<T, Refusal> {
+        retry::ask(self, request, self.requests_sent.fetch_add(1, Ordering::Relaxed)).await
     }
 
     fn unread(&self) -> MutexGuard<'_, Unread> {

@@ -13,7 +13,7 @@ use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{QUORUM_TIMEOUT, Upstream, retry};
+use super::{QUORUM_TIMEOUT, Upstream};
 
 /// The least time from one question to the next, unless a metered request is waiting.
 const SPACING: Duration = Duration::from_millis(20);
@@ -65,7 +65,7 @@ pub(super) async fn serve(upstream: Arc<Upstream>) {
         let latest = wanted.wait_for(|it| it.any > covered).await.expect("it has a sender").any;
         let next_question = Instant::now() + SPACING;
         let question = |request_id| FromGateway::CatchUp { request_id };
-        if let Ok(count) = retry::ask(&upstream, question, upstream.round_robin()).await {
+        if let Ok(count) = upstream.ask(question).await {
             covered = latest;
             answered.send_replace((covered, count));
         }
