@@ -28,9 +28,8 @@ impl Plan<'_> {
             closing_down
                 && owner.is_some_and(|it| !it.member.alive && state.now() < it.heard + RETURN_TIME)
         };
-        let orphans =
-            state.streams().totals().orphans.iter().map(|id| &state.streams().running()[id]);
-        let mut orphans: Vec<&Running> = orphans.filter(|it| !may_return(it)).collect();
+        let mut orphans: Vec<&Running> =
+            state.streams().orphans().filter(|it| !may_return(it)).collect();
         // Place mirrored streams first, and then the longest, so that the short ones can even out
         // the anchors' work.
         orphans.sort_by_key(|stream| (!stream.mirrored, Reverse(stream.text_tokens())));

@@ -131,9 +131,7 @@ impl Loads {
 
     /// The reservation of a stream that fits on no anchor would keep out every new stream.
     fn leave_out_stranded(&mut self, state: &State) {
-        let orphans =
-            state.streams().totals().orphans.iter().map(|id| &state.streams().running()[id]);
-        let stranded = Vec::from_iter(orphans.filter(|stream| state.is_stranded(stream)));
+        let stranded = Vec::from_iter(state.streams().orphans().filter(|it| state.is_stranded(it)));
         for stream in &stranded {
             let Holding { context, reserved, .. } = self.holding(stream);
             let sum = self.accounts.entry(stream.request.account).or_default();

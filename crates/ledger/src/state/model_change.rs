@@ -28,10 +28,10 @@ impl Parts {
     /// hold a change up for minutes, and so can a stream that fits on no anchor. The old model goes on
     /// serving meanwhile.
     pub(crate) fn admits_streams(&self) -> bool {
-        let (target, running) = (self.settings.target(), self.streams.running());
+        let target = self.settings.target();
         target.change.is_none()
             || target.is_postponed
-            || running.totals().orphans.iter().any(|id| self.is_stranded(&running[id]))
+            || self.streams.orphans().any(|stream| self.is_stranded(stream))
     }
 
     /// Records an order to change the model. Returns whether the cluster serves the models that it

@@ -119,6 +119,11 @@ impl Streams {
         self.running.totals()
     }
 
+    /// The running streams that need a new owner.
+    pub(crate) fn orphans(&self) -> impl Iterator<Item = &Running> {
+        self.totals().orphans.iter().map(|id| &self.running[id])
+    }
+
     pub(crate) fn running_charges(&self) -> &Charges {
         &self.running_charges
     }
