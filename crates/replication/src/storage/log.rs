@@ -141,6 +141,13 @@ impl Log {
         self.0.changed.notify_one();
     }
 
+    fn change_header(&self, change: impl FnOnce(&mut Header)) {
+        self.change(|memory| {
+            change(&mut memory.header);
+            memory.unwritten.header = true;
+        });
+    }
+
     pub(crate) fn summary(&self) -> LogSummary {
         let memory = lock(&self.0.memory);
         let last = memory.last().max(memory.header.snapshot_end());
@@ -206,10 +213,7 @@ impl Log {
     }
 
     pub(crate) fn set_disputed_at(&self, index: Option<u64>) {
-        self.change(|memory| {
-            memory.header.disputed_at = index;
-            memory.unwritten.header = true;
-        });
+        self.change_header(|header| header.disputed_at = index);
     }
 
     pub(crate) fn joining_since(&self) -> Option<u64> {
@@ -218,10 +222,7 @@ impl Log {
 
     /// Returns once the change is durable.
     pub(crate) async fn set_joining_since(&self, index: Option<u64>) {
-        self.change(|memory| {
-            memory.header.joining_since = index;
-            memory.unwritten.header = true;
-        });
+        self.change_header(|header| header.joining_since = index);
         self.flush().await;
     }
 

@@ -115,10 +115,7 @@ impl Log {
     }
 
     pub(crate) fn set_lead(&self, lead: Address) {
-        self.change(|memory| {
-            memory.header.lead = Some(lead);
-            memory.unwritten.header = true;
-        });
+        self.change_header(|header| header.lead = Some(lead));
     }
 
     /// The ledger that an operator has told this replica to copy in place of its own.
@@ -128,10 +125,7 @@ impl Log {
 
     /// Records that ledger and where it is held, or that this one is kept. Returns once that is durable.
     pub(crate) async fn set_chosen(&self, other: Option<(LedgerId, Address)>) {
-        self.change(|memory| {
-            (memory.header.chosen, memory.header.lead) = other.unzip();
-            memory.unwritten.header = true;
-        });
+        self.change_header(|header| (header.chosen, header.lead) = other.unzip());
         self.flush().await;
     }
 }
