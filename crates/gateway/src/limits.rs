@@ -8,6 +8,7 @@ pub(crate) mod memory;
 pub(crate) mod quotas;
 pub(crate) mod request_kind;
 pub(crate) mod response_body;
+mod swept_map;
 mod turns;
 mod unmetered;
 mod usage;

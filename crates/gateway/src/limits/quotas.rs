@@ -1,6 +1,5 @@
 //! How many requests each caller may have in progress, and how fast it may make them.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::memory::{CONNECTION_BYTES, Memory, Traffic, UNMETERED_TRAFFIC_BYTES};
+use super::swept_map::SweptMap;
 use super::usage::{RETRY_AFTER, Usage};
 use crate::ApiError;
 use crate::limits::request_kind::RequestKind;
@@ -70,9 +70,7 @@ struct QuotaTable {
     /// How many of the requests in progress are patrons'. They have one share between them, however
     /// many addresses they come from.
     keyless: usize,
-    accounts: BTreeMap<QuotaOwner, Account>,
-    /// Idle accounts are dropped whenever there are this many accounts.
-    sweep_at: usize,
+    accounts: SweptMap<QuotaOwner, Account>,
     memory: Memory,
     traffic: Traffic,
 }
@@ -105,8 +103,7 @@ impl Quotas {
             capacity,
             in_progress: 0,
             keyless: 0,
-            accounts: BTreeMap::new(),
-            sweep_at: 0,
+            accounts: SweptMap::default(),
             memory: Memory::new(resident_bytes),
             traffic: Traffic::default(),
         })))
@@ -126,11 +123,11 @@ impl Quotas {
         kind: RequestKind,
     ) -> Result<Permit, ApiError> {
         let (mut table, now) = (self.table(), Instant::now());
-        table.sweep(now);
+        table.accounts.swept(|account| account.usages.iter().all(|usage| usage.is_idle(now)));
         if !table.has_room_for(owner) {
             return Err(no_room(kind, Limit::GatewayRequests));
         }
-        let account = table.accounts.entry(owner).or_insert_with(Account::new);
+        let account = table.accounts.entries.entry(owner).or_insert_with(Account::new);
         let mut charge = |kind| account.usage(kind).charge(&allowance(limits, kind), now);
         let too_many = |_| busy("this key has sent this gateway too many repeats and resumes");
         let (charged_as, over_quota) = match kind {
@@ -167,21 +164,13 @@ impl Quotas {
 
 impl QuotaTable {
     fn has_room_for(&self, owner: QuotaOwner) -> bool {
-        let own = self.accounts.get(&owner).map_or(0, Account::in_progress);
+        let own = self.accounts.entries.get(&owner).map_or(0, Account::in_progress);
         let held = if owner.is_keyless() { self.keyless } else { own };
         held < (self.capacity - self.in_progress) * SHARE_OF_FREE_ROOM
     }
 
     fn account(&mut self, permit: &Permit) -> &mut Account {
-        self.accounts.get_mut(&permit.owner).expect("it was admitted")
-    }
-
-    fn sweep(&mut self, now: Instant) {
-        if self.accounts.len() >= self.sweep_at {
-            self.accounts
-                .retain(|_, account| !account.usages.iter().all(|usage| usage.is_idle(now)));
-            self.sweep_at = 2 * self.accounts.len();
-        }
+        self.accounts.entries.get_mut(&permit.owner).expect("it was admitted")
     }
 }
 

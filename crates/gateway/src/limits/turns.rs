@@ -6,7 +6,6 @@
 //! of the threads. This needs no estimate of what the work costs: whether it is parsing, encoding or
 //! encrypting, the turn is held for as long as it really takes.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
@@ -14,6 +13,8 @@ use std::sync::{Arc, Mutex, Weak};
 use protocol::AccountId;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+
+use super::swept_map::SweptMap;
 
 /// Whose turns a connection uses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,24 +25,13 @@ pub(super) enum Payer {
 }
 
 #[derive(Default)]
-pub(super) struct Turns(Mutex<Payers>);
-
-#[derive(Default)]
-struct Payers {
-    turns: BTreeMap<Payer, Weak<Semaphore>>,
-    /// Payers that have no connection are dropped whenever there are this many.
-    sweep_at: usize,
-}
+pub(super) struct Turns(Mutex<SweptMap<Payer, Weak<Semaphore>>>);
 
 impl Turns {
     /// The turns that all of this payer's connections share.
     pub(super) fn of(&self, payer: Payer) -> Arc<Semaphore> {
-        let Payers { turns, sweep_at } = &mut *self.0.lock().expect("no holder panics");
-        if turns.len() >= *sweep_at {
-            turns.retain(|_, shared| shared.strong_count() > 0);
-            *sweep_at = 2 * turns.len();
-        }
-        let shared = turns.entry(payer).or_default();
+        let mut payers = self.0.lock().expect("no holder panics");
+        let shared = payers.swept(|shared| shared.strong_count() == 0).entry(payer).or_default();
         shared.upgrade().unwrap_or_else(|| {
             let threads = Handle::current().metrics().num_workers();
             let new = Arc::new(Semaphore::new((threads / 2).max(1)));

@@ -4,13 +4,14 @@
 //! An address that sends too many has its answers delayed. That holds up the connection on which each
 //! came, and so limits the rate, without refusing anything.
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use link::RateLimiter;
 use tokio::time::Instant;
+
+use super::swept_map::SweptMap;
 
 /// One address gets 500 answers a second, which is about 25 loads of the chat page.
 const PRICE: Duration = Duration::from_millis(2);
@@ -19,23 +20,13 @@ const BURST: Duration = Duration::from_secs(1);
 const LARGEST_DEBT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct UnmeteredRequests(Mutex<Addresses>);
-
-#[derive(Default)]
-struct Addresses {
-    rates: BTreeMap<IpAddr, RateLimiter>,
-    /// Idle addresses are dropped whenever there are this many.
-    sweep_at: usize,
-}
+pub(super) struct UnmeteredRequests(Mutex<SweptMap<IpAddr, RateLimiter>>);
 
 impl UnmeteredRequests {
     /// Counts a request from this address. If its answer must wait, says until when.
     pub(super) fn charge(&self, from: IpAddr, now: Instant) -> Option<Instant> {
-        let Addresses { rates, sweep_at } = &mut *self.0.lock().expect("no holder panics");
-        if rates.len() >= *sweep_at {
-            rates.retain(|_, rate| !rate.is_idle(now));
-            *sweep_at = 2 * rates.len();
-        }
+        let mut addresses = self.0.lock().expect("no holder panics");
+        let rates = addresses.swept(|rate| rate.is_idle(now));
         let rate = rates.entry(link::origin(from)).or_insert_with(|| RateLimiter::new(BURST));
         let due = rate.charge(PRICE, now)?;
         if due > now + LARGEST_DEBT {
