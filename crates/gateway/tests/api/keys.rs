@@ -18,10 +18,15 @@ fn api_key(secret: &str) -> Grant {
     Grant::new("unnamed", Kind::ApiKey, KeyLimits::default(), secret)
 }
 
+/// A gateway, and the keyring that it uses.
+async fn with_keyring() -> (Rig, Keyring) {
+    let mut keys = Keyring::default();
+    (Rig::with(|settings| keys = settings.keys.clone()).await, keys)
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_operator_whom_the_ledger_has_revoked_changes_nothing() {
-    let mut keys = Keyring::default();
-    let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
+    let (mut rig, keys) = with_keyring().await;
     let before = keys.all();
     let new = json!({"name": "back door", "kind": "operator-key"}).to_string().into_bytes();
     for (route, body) in [("POST /operator/keys", new), ("DELETE /operator/keys/unnamed", vec![])] {
@@ -113,8 +118,7 @@ async fn the_status_names_no_keys_while_no_anchor_reports_that_it_serves() {
 
 #[tokio::test(start_paused = true)]
 async fn a_key_that_was_just_revoked_elsewhere_cannot_use_the_tokenizer() {
-    let mut keys = Keyring::default();
-    let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
+    let (mut rig, keys) = with_keyring().await;
     rig.fall_behind();
     let response = rig.send("POST /detokenize", &[], br#"{"tokens": [1]}"#.into());
     bring_up_to_date(&mut rig, with(&keys, api_key("key").revoked())).await;
@@ -123,8 +127,7 @@ async fn a_key_that_was_just_revoked_elsewhere_cannot_use_the_tokenizer() {
 
 #[tokio::test(start_paused = true)]
 async fn a_key_that_was_just_added_elsewhere_is_accepted() {
-    let mut keys = Keyring::default();
-    let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
+    let (mut rig, keys) = with_keyring().await;
     rig.fall_behind();
     rig.ask(&[("authorization", "Bearer sk-new")], json!({}));
     bring_up_to_date(&mut rig, with(&keys, api_key("sk-new"))).await;
@@ -138,8 +141,7 @@ async fn a_key_that_was_just_revoked_elsewhere_lists_no_keys_settings_or_models(
         ("GET /operator/page", "operator-key"),
         ("GET /v1/models", "key"),
     ] {
-        let mut keys = Keyring::default();
-        let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
+        let (mut rig, keys) = with_keyring().await;
         rig.fall_behind();
         let response = rig.send(route, &[("authorization", &format!("Bearer {secret}"))], vec![]);
         let revoked = keys.all().find(secret).unwrap().revoked();
@@ -160,8 +162,7 @@ async fn a_chat_begins_under_a_system_prompt_that_was_just_saved_elsewhere() {
 
 #[tokio::test(start_paused = true)]
 async fn an_answer_to_a_question_that_was_sent_before_a_request_arrived_does_not_refuse_its_key() {
-    let mut keys = Keyring::default();
-    let mut rig = Rig::with(|settings| keys = settings.keys.clone()).await;
+    let (mut rig, keys) = with_keyring().await;
     rig.fall_behind();
     let wrong = rig.ask(&[("authorization", "Bearer sk-wrong")], json!({}));
     let (anchor, FromGateway::CatchUp { request_id }) = rig.hear().await else { panic!() };

@@ -2,13 +2,12 @@
 
 use draftmesh_replication::operator::{Refusal, recover};
 use draftmesh_replication::{Disk, DiskCopy, Error};
-use protocol::ClusterId;
 use protocol::cluster::Awaited;
 
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
-use crate::membership::founded;
+use crate::membership::about_to_grow;
 use crate::notes::Command;
-use crate::recovery::{carry_out, choose, id, plan, trusting};
+use crate::recovery::{carry_out, choose, id, plan, plan_and_recover, trusting};
 use crate::sockets::Firewall;
 
 /// Commits a text that the test can look for afterwards.
@@ -19,8 +18,7 @@ pub(crate) fn keep(cluster: &mut Cluster, through: usize, text: &str) {
 
 pub(crate) fn force_recovery(cluster: &mut Cluster) {
     cluster.run(ms(1_500));
-    let plan = plan(cluster).unwrap();
-    carry_out(cluster, plan);
+    plan_and_recover(cluster);
 }
 
 /// Sends the order once, and returns as soon as the source has begun to carry it out.
@@ -205,10 +203,7 @@ fn a_first_anchor_restored_from_before_the_others_joined_stops_when_it_meets_the
     for (others_restart, image_of) in
         [(true, "one"), (false, "one"), (true, "none"), (true, "invitation")]
     {
-        let mut cluster = founded(1, 2, 8);
-        cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
-        cluster.restart_after(0, |_| {});
-        cluster.recovers_on(&[0]);
+        let mut cluster = about_to_grow(2, 8);
         if image_of == "invitation" {
             cluster.disk(1).set_delay(ms(500));
             cluster.start(1);

@@ -10,7 +10,7 @@ use protocol::{AnchorId, encode};
 use crate::cluster::{Cluster, ms};
 use crate::membership::replace_founders;
 use crate::notes::Command;
-use crate::recovery::{carry_out, plan};
+use crate::recovery::plan_and_recover;
 
 #[test]
 fn a_cluster_is_founded_only_when_every_voter_has_answered() {
@@ -81,8 +81,7 @@ fn two_empty_disks_wait_for_the_third_and_take_its_log_on_an_operators_order() {
     assert_eq!(cluster.acknowledged_since(wiped), []);
     cluster.start(2);
     cluster.until(|cluster| cluster.awaited(2) == Some(Awaited::Consent));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     cluster.recovers();
 }
 

@@ -1,24 +1,14 @@
 //! A lone anchor that meets the newcomers of an earlier run.
 
-use protocol::ClusterId;
-
 use crate::branches::{force_recovery, keep};
-use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
-use crate::membership::founded;
+use crate::cluster::{Action, COMPACT_EVERY, ms};
+use crate::membership::about_to_grow;
 use crate::recovery::choose;
-
-pub(crate) fn about_to_grow(seed: u64) -> Cluster {
-    let mut cluster = founded(1, 1, seed);
-    cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
-    cluster.restart_after(0, |_| {});
-    cluster.recovers_on(&[0]);
-    cluster
-}
 
 #[test]
 fn a_recovery_on_a_newcomer_does_not_give_up_what_the_lone_anchor_commits_after_its_order() {
     for commits_again in [true, false] {
-        let mut cluster = about_to_grow(2);
+        let mut cluster = about_to_grow(1, 2);
         cluster.start(1);
         cluster.until(|cluster| !cluster.state(1).notes.is_empty());
         cluster.run(ms(20));
@@ -47,7 +37,7 @@ fn a_recovery_on_a_newcomer_does_not_give_up_what_the_lone_anchor_commits_after_
 
 #[test]
 fn the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk() {
-    let mut cluster = about_to_grow(3);
+    let mut cluster = about_to_grow(1, 3);
     let image = cluster.disk(0).copy();
     cluster.start(1);
     cluster.until(|cluster| cluster.members(1)[0] == [0, 1]);
@@ -69,10 +59,7 @@ fn the_text_that_a_restored_first_anchor_gives_up_leaves_its_disk() {
 fn a_lone_anchor_does_not_give_up_its_log_for_that_of_a_newcomer_that_it_has_removed() {
     let (mut removals, mut promotions) = (0, 0);
     for moment in (0..440).step_by(40) {
-        let mut cluster = founded(1, 2, 1);
-        cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
-        cluster.restart_after(0, |_| {});
-        cluster.recovers_on(&[0]);
+        let mut cluster = about_to_grow(2, 1);
         // Anchor 2 dies as soon as it is listed, and anchor 1 is removed at about the time of its promotion.
         cluster.start(2);
         cluster.until(|cluster| cluster.members(0)[1].contains(&2));

@@ -32,6 +32,15 @@ pub(crate) fn founded(founders: usize, newcomers: usize, seed: u64) -> Cluster {
     cluster
 }
 
+/// A lone anchor that serves and has been told its cluster, so that it takes newcomers.
+pub(crate) fn about_to_grow(newcomers: usize, seed: u64) -> Cluster {
+    let mut cluster = founded(1, newcomers, seed);
+    cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
+    cluster.restart_after(0, |_| {});
+    cluster.recovers_on(&[0]);
+    cluster
+}
+
 #[test]
 fn a_fourth_anchor_learns_and_with_a_fifth_both_vote() {
     let mut cluster = founded(3, 2, 1);
@@ -150,10 +159,7 @@ fn a_newcomer_is_told_if_its_id_is_taken_or_the_cluster_is_a_lone_anchor() {
 #[test]
 fn a_lone_anchor_grows_to_three_and_never_serves_alone_again_from_an_old_or_empty_disk() {
     for is_wiped in [false, true] {
-        let mut cluster = founded(1, 2, 9);
-        cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
-        cluster.restart_after(0, |_| {});
-        cluster.recovers_on(&[0]);
+        let mut cluster = about_to_grow(2, 9);
         let old = cluster.disk(0).copy();
         (1..3).for_each(|anchor| cluster.start(anchor));
         cluster.until(|cluster| cluster.members(0) == [vec![0, 1, 2], vec![]]);

@@ -6,7 +6,7 @@ use protocol::cluster::Awaited;
 use crate::branches::{force_recovery, order_recovery};
 use crate::cluster::{Action, Cluster, ms};
 use crate::membership::founded;
-use crate::recovery::{carry_out, plan};
+use crate::recovery::plan_and_recover;
 use crate::removals::{
     assert_no_second_cluster, assert_the_retired_commit_nothing, retire_and_restore,
 };
@@ -61,8 +61,7 @@ fn erased_retired_anchors_do_not_carry_out_a_recovery_whose_source_has_been_cut_
     cluster.isolate(0);
     cluster.hide_from_operators(&[0]);
     cluster.run(ms(500));
-    let second = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, second);
+    plan_and_recover(&mut cluster);
     cluster.set_idle(false);
     for (old, new) in [(1, 3), (2, 4)] {
         cluster.start(new);
@@ -86,8 +85,7 @@ fn survivors_that_are_erased_during_a_recovery_carry_it_out_when_it_is_ordered_a
     (1..3).for_each(|anchor| cluster.restart_after(anchor, MemoryDisk::wipe));
     cluster.heal();
     cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Consent));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     cluster.set_idle(false);
     cluster.recovers_on(&[0, 1, 2]);
     cluster.take_restarts();

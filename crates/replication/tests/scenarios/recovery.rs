@@ -20,6 +20,11 @@ pub(crate) fn carry_out(cluster: &mut Cluster, plan: Recovery) {
     assert_eq!(outcome, Ok(()));
 }
 
+pub(crate) fn plan_and_recover(cluster: &mut Cluster) {
+    let plan = plan(cluster).unwrap();
+    carry_out(cluster, plan);
+}
+
 /// Keeps the ledger of `keeper`, and returns what the operator was told.
 pub(crate) fn choose(cluster: &mut Cluster, keeper: usize) -> Choice {
     cluster.operate(async move |links, addresses| {
@@ -119,8 +124,7 @@ fn a_disk_copied_while_its_anchor_voted_alone_does_not_serve_alone_again() {
     cluster.run(ms(500));
     (1..3).for_each(|anchor| cluster.cut_power(anchor));
     cluster.run(ms(1_000));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     let alone = cluster.disk(0).copy();
     cluster.set_idle(false);
     (1..3).for_each(|anchor| cluster.start(anchor));
@@ -141,8 +145,7 @@ fn a_sole_voter_that_loses_power_is_not_held_up_by_entries_that_it_never_synced(
     cluster.run(ms(500));
     (1..3).for_each(|anchor| cluster.kill(anchor));
     cluster.run(ms(1_000));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     cluster.start(1);
     cluster.until(|cluster| cluster.status(1).leader.is_some());
     cluster.disk(0).set_delay(ms(1_000));
@@ -180,8 +183,7 @@ fn a_learner_is_the_source_when_every_voter_has_lost_its_disk() {
     cluster.set_idle(false);
     stays_down(&mut cluster);
     assert_eq!(cluster.awaited(0), Some(Awaited::Recovery));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     cluster.recovers();
     assert_eq!(cluster.take_restarts(), [(3, Error::Recovering)]);
 }

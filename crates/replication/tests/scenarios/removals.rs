@@ -1,15 +1,15 @@
 //! A removal is final until an operator undoes it, and an undoing is final too.
 
 use draftmesh_replication::{Disk, DiskCopy, Error, MemoryDisk};
+use protocol::AnchorId;
 use protocol::cluster::{Awaited, MembershipId};
-use protocol::{AnchorId, ClusterId};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::cluster::{Action, Cluster, ms};
-use crate::membership::founded;
+use crate::membership::{about_to_grow, founded};
 use crate::random_faults::for_seeds;
-use crate::recovery::{carry_out, choose, plan};
+use crate::recovery::{carry_out, choose, plan, plan_and_recover};
 use crate::sockets::Firewall;
 
 /// Replaces anchors 0 to 2 by 3 to 5. Anchor 0 is dead by then, so its disk knows nothing of that.
@@ -59,8 +59,7 @@ fn recover_a_learner() -> Cluster {
     cluster.run(ms(500));
     (0..3).for_each(|anchor| cluster.cut_power(anchor));
     cluster.run(ms(2_000));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     cluster.set_idle(false);
     cluster.configure(4, |settings| settings.join = vec!["anchor-3:1".into()]);
     cluster.start(4);
@@ -148,8 +147,7 @@ fn two_members_that_lose_their_disks_and_their_records_serve_after_a_forced_reco
     cluster.set_idle(false);
     cluster.run(ms(3_000));
     assert_eq!(cluster.awaited(1), Some(Awaited::Consent));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     cluster.recovers();
     cluster.take_restarts();
 }
@@ -167,8 +165,7 @@ fn two_voters_that_lose_their_disks_wait_for_a_learner_and_then_for_a_forced_rec
     assert_eq!(cluster.awaited(1), Some(Awaited::Voters(vec![AnchorId(3)])));
     cluster.start(3);
     cluster.until(|cluster| cluster.awaited(1) == Some(Awaited::Consent));
-    let plan = plan(&mut cluster).unwrap();
-    carry_out(&mut cluster, plan);
+    plan_and_recover(&mut cluster);
     cluster.recovers();
     assert!(cluster.take_restarts().iter().all(|(_, why)| *why == Error::Recovering));
 }
@@ -188,8 +185,7 @@ fn voters_that_died_together_do_not_serve_beside_the_learner_that_was_recovered_
         cluster.accept_loss(cluster.stored(learner).notes.len());
         cluster.start(learner);
         cluster.run(ms(1_000));
-        let plan = plan(&mut cluster).unwrap();
-        carry_out(&mut cluster, plan);
+        plan_and_recover(&mut cluster);
         cluster.run(ms(3_000));
 
         voters.for_each(|anchor| cluster.start(anchor));
@@ -333,10 +329,7 @@ fn a_request_to_remove_an_anchor_that_is_held_up_does_not_overrule_a_later_one_t
 
 #[test]
 fn a_lone_anchor_restarts_without_a_newcomer_that_it_never_reached_and_can_remove_it() {
-    let mut cluster = founded(1, 1, 6);
-    cluster.configure(0, |settings| settings.cluster = Some(ClusterId(0)));
-    cluster.restart_after(0, |_| {});
-    cluster.recovers_on(&[0]);
+    let mut cluster = about_to_grow(1, 6);
     add_unreachable(&mut cluster, 1, 0);
     cluster.cut_power(1);
     cluster.recovers_on(&[0]);
