@@ -72,9 +72,6 @@ pub struct ModelChange {
     pub from: Fingerprint,
     /// The new model.
     pub to: Fingerprint,
-    /// Whether the two models have the same vocabulary. If not, finished streams are erased, since
-    /// their tokens would decode to a different text.
-    pub same_vocabulary: bool,
     /// The digest of the draft model that was sent with it. With none, the present one stays if it
     /// has the new vocabulary.
     pub draft: Option<[u8; 32]>,

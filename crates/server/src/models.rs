@@ -100,7 +100,8 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
 /// this command only watches.
 pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
     let mut sessions = flags.cluster.open().await?;
-    let change = flags.prepare(&mut sessions).await.context("the model was not changed")?;
+    let (change, same_vocabulary) =
+        flags.prepare(&mut sessions).await.context("the model was not changed")?;
     // An order for the present model changes nothing, but fails if the cluster is leaving that model.
     order(&mut sessions, change).await?;
     if change.to == change.from {
@@ -114,15 +115,16 @@ pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
     let anchors = sessions.into_iter().map(|session| session.address).collect();
     await_model(&links(&flags.cluster.secrets)?, anchors, change.to).await?;
     println!("Every anchor serves {}.", model::name(Some(&flags.file)));
-    if !change.same_vocabulary && flags.draft_model.is_none() {
+    if !same_vocabulary && flags.draft_model.is_none() {
         println!("Terminals can help only once you have run: draftmesh draft-model FILE.gguf");
     }
     Ok(())
 }
 
 impl TargetFlags {
-    /// Sends the files to every anchor, and has each try them.
-    async fn prepare(&self, sessions: &mut [Session]) -> Result<ModelChange> {
+    /// Sends the files to every anchor, and has each try them. Returns the order to give, and whether
+    /// the two models have the same vocabulary.
+    async fn prepare(&self, sessions: &mut [Session]) -> Result<(ModelChange, bool)> {
         // Each trial compares the vocabularies. An unusable file is refused before it is sent.
         self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
         let files = files(Some(&self.file), self.draft_model.as_deref())?;
@@ -144,7 +146,7 @@ impl TargetFlags {
         let same_vocabulary = old.vocabulary == new.vocabulary;
         // With the present model, the draft model is installed as `draft-model` would.
         let draft = draft.filter(|_| new.model != old.model);
-        Ok(ModelChange { from: old.model, to: new.model, same_vocabulary, draft })
+        Ok((ModelChange { from: old.model, to: new.model, draft }, same_vocabulary))
     }
 }
 

@@ -63,13 +63,7 @@ impl Parts {
             Some(served) if served == loaded.fingerprint => {}
             Some(served) if loaded.is_changeable && !(goes_back && is_idle) => {
                 // Going back waits for the replies of the new model, like any other change.
-                let same_vocabulary = target.vocabulary == Some(loaded.vocabulary);
-                let back = ModelChange {
-                    from: served,
-                    to: loaded.fingerprint,
-                    same_vocabulary,
-                    draft: None,
-                };
+                let back = ModelChange { from: served, to: loaded.fingerprint, draft: None };
                 target.change = target.change.or(goes_back.then_some(back));
                 target.holders.remove(&join.anchor);
                 return Err(ModelRefusal::Serves(served));

@@ -151,8 +151,7 @@ impl Completion {
             Step::Restart => (!streams.running().is_empty()).then(join),
             Step::Join => session.is_none().then(join),
             Step::OrderChange => {
-                let change =
-                    ModelChange { from: OLD, to: NEW, same_vocabulary: false, draft: None };
+                let change = ModelChange { from: OLD, to: NEW, draft: None };
                 Some(Command::ChangeModel(change, [ANCHOR].into()))
             }
             Step::Plan => {

@@ -47,13 +47,8 @@ impl Cluster {
         self.apply(Command::Join(Join { model, cancel_replies_of, ..join(anchor) }))
     }
 
-    pub(super) fn order(
-        &mut self,
-        from: Fingerprint,
-        to: Fingerprint,
-        same_vocabulary: bool,
-    ) -> bool {
-        let change = ModelChange { from, to, same_vocabulary, draft: None };
+    pub(super) fn order(&mut self, from: Fingerprint, to: Fingerprint) -> bool {
+        let change = ModelChange { from, to, draft: None };
         let tried_by = (0..3).map(AnchorId).collect();
         self.apply(Command::ChangeModel(change, tried_by)) == Outcome::ModelOrdered(true)
     }
@@ -78,7 +73,7 @@ fn serving() -> Cluster {
 #[test]
 fn the_model_changes_only_once_every_accepted_stream_has_ended() {
     let mut cluster = serving();
-    assert!(cluster.order(OLD, NEW, true));
+    assert!(cluster.order(OLD, NEW));
     assert!(matches!(cluster.open_with(1, OLD), Err(Refusal::Full { .. })));
     cluster.run(5 * SECOND, &[0, 1, 2]);
     assert_eq!(cluster.join_with(2, NEW), Outcome::OtherModel(Serves(OLD)));
@@ -150,10 +145,10 @@ fn an_anchor_that_lacks_the_new_model_stops_a_change_whether_it_joins_before_the
     let newcomer = || LoadedModel { tried: Vec::new(), ..loaded(OLD) };
     let mut before = serving();
     before.join_loaded(3, newcomer());
-    assert!(!before.order(OLD, NEW, true));
+    assert!(!before.order(OLD, NEW));
 
     let mut after = serving();
-    assert!(after.order(OLD, NEW, true));
+    assert!(after.order(OLD, NEW));
     after.join_with(2, OLD);
     after.apply(Command::Join(Join { model: Some(newcomer()), after_eviction: true, ..join(1) }));
     assert_eq!(after.state.settings().target().intended(), Some(NEW), "these two have tried it");
@@ -168,7 +163,7 @@ fn an_anchor_that_cannot_start_the_new_model_brings_the_old_one_back_unless_most
     for (started, expected) in [(0, OLD), (1, OLD), (2, NEW)] {
         let mut cluster = serving();
         cluster.finish(0);
-        cluster.order(OLD, NEW, true);
+        cluster.order(OLD, NEW);
         cluster.run(3 * SECOND, &[0, 1, 2]);
         let fallback = LoadedModel { is_fallback: true, ..loaded(OLD) };
         let not_restarted = Join { model: Some(fallback.clone()), after_eviction: true, ..join(2) };
@@ -185,7 +180,7 @@ fn going_back_waits_for_the_new_models_replies_and_is_called_off_if_most_start_i
     for expected in [OLD, NEW] {
         let mut cluster = serving();
         cluster.finish(0);
-        cluster.order(OLD, NEW, true);
+        cluster.order(OLD, NEW);
         cluster.run(3 * SECOND, &[0, 1, 2]);
         cluster.join_with(2, NEW);
         cluster.open_with(1, NEW).unwrap();
@@ -214,7 +209,7 @@ fn the_old_model_goes_on_serving_while_a_change_waits_for_a_stream_that_fits_now
         let model = Some(loaded(OLD));
         cluster.apply(Command::Join(Join { cache_tokens: 100_000, model, ..join(anchor) }));
     }
-    assert!(cluster.order(OLD, NEW, true));
+    assert!(cluster.order(OLD, NEW));
     cluster.run(40 * SECOND, &[0, 1, 2]);
     assert!(cluster.open_with(1, OLD).is_ok(), "every request is refused");
     cluster.finish(1);
@@ -227,7 +222,7 @@ fn the_old_model_goes_on_serving_while_a_change_waits_for_a_stream_that_fits_now
 fn a_change_waits_until_a_dead_anchor_cannot_hold_up_the_others_restart() {
     let mut cluster = serving();
     cluster.finish(0);
-    cluster.order(OLD, NEW, true);
+    cluster.order(OLD, NEW);
     cluster.run(12 * SECOND, &[0, 1]);
     assert_eq!(cluster.alive(), [0, 1]);
     cluster.run(4 * SECOND, &[0, 1]);
@@ -238,7 +233,7 @@ fn a_change_waits_until_a_dead_anchor_cannot_hold_up_the_others_restart() {
 fn a_change_waits_for_as_long_as_a_silent_anchor_keeps_its_vote() {
     let mut cluster = serving();
     cluster.finish(0);
-    cluster.order(OLD, NEW, true);
+    cluster.order(OLD, NEW);
     cluster.is_voter_away = true;
     cluster.run(60 * SECOND, &[0, 1]);
     assert_eq!(cluster.state.settings().target().model, Some(OLD));
@@ -251,7 +246,7 @@ fn a_change_waits_for_as_long_as_a_silent_anchor_keeps_its_vote() {
 #[test]
 fn the_old_model_goes_on_serving_while_a_change_waits_for_a_hung_voter() {
     let mut cluster = serving();
-    cluster.order(OLD, NEW, true);
+    cluster.order(OLD, NEW);
     cluster.is_voter_away = true;
     cluster.run(20 * SECOND, &[0, 1]);
     let early = cluster.open_with(1, OLD);
@@ -276,10 +271,10 @@ fn the_old_model_goes_on_serving_while_a_change_waits_for_a_hung_voter() {
 #[test]
 fn of_two_orders_the_first_stands_and_a_late_copy_changes_nothing() {
     let (mut cluster, third) = (serving(), Fingerprint([3; 16]));
-    assert!(cluster.order(OLD, NEW, true) && !cluster.order(OLD, third, true));
+    assert!(cluster.order(OLD, NEW) && !cluster.order(OLD, third));
     cluster.finish(0);
     cluster.run(3 * SECOND, &[0, 1, 2]);
-    assert!(cluster.order(OLD, NEW, true) && !cluster.order(OLD, third, true));
+    assert!(cluster.order(OLD, NEW) && !cluster.order(OLD, third));
     assert_eq!(cluster.state.settings().target().change, None);
 }
 
@@ -322,7 +317,7 @@ fn a_new_system_prompt_stops_no_resume_and_makes_no_private_chat_open() {
 #[test]
 fn a_late_decision_changes_no_model_under_a_stream_and_none_that_was_not_ordered() {
     let mut cluster = serving();
-    cluster.order(OLD, NEW, true);
+    cluster.order(OLD, NEW);
     let complete = |cluster: &mut Cluster, to| {
         let decisions = vec![Decision::CompleteModelChange { to }];
         cluster.apply(Command::Decide(Decisions {

@@ -204,7 +204,7 @@ fn history() -> Vec<Command> {
     cluster.apply(Command::CheckModel(Join { model: Some(loaded(OLD)), ..join(3) }));
     cluster.restart_with(1, loaded(NEW), Some(NEW));
     (1..3).for_each(|anchor| drop(cluster.join_with(anchor, OLD)));
-    cluster.order(OLD, NEW, false);
+    cluster.order(OLD, NEW);
     for stream in
         Vec::from_iter(cluster.state.streams().running().iter().map(|(&stream, _)| stream))
     {

@@ -50,12 +50,7 @@ fn changed(anchors: u32) -> Cluster {
     all.iter().for_each(|&anchor| drop(cluster.start(anchor, speaking(OLD))));
     cluster.open_with(0, OLD).unwrap();
     cluster.finish(0);
-    let change = protocol::maintenance::ModelChange {
-        from: OLD,
-        to: NEW,
-        same_vocabulary: false,
-        draft: None,
-    };
+    let change = protocol::maintenance::ModelChange { from: OLD, to: NEW, draft: None };
     cluster.apply(Command::ChangeModel(change, all.iter().copied().map(AnchorId).collect()));
     cluster.run(3 * SECOND, &all);
     assert_eq!(cluster.state.settings().target().model, Some(NEW), "it waited for a reader");
