@@ -6,8 +6,10 @@
 //! | module | what it does |
 //! |---|---|
 //! | `server`, `routes`, `state` | accept connections, and send each request to its handler |
+//! | `shutdown` | waits for a load balancer and for running replies before the gateway stops |
 //! | `health`, `openapi` | whether a request would be served; the description of the API |
 //! | `openai` | the wire formats; knows nothing of anchors |
+//! | `keep_alive` | shows a client that asks for it that its unstreamed reply is still coming |
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `cors` | which other origins' pages may call |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
@@ -19,6 +21,7 @@ mod admin;
 mod auth;
 mod cors;
 mod health;
+mod keep_alive;
 mod limits;
 mod metrics;
 mod openai;
@@ -26,6 +29,7 @@ mod openapi;
 mod pages;
 mod routes;
 mod server;
+mod shutdown;
 mod state;
 mod upstream;
 
@@ -44,6 +48,7 @@ use tokio::task::JoinSet;
 
 pub use admin::overview;
 pub use auth::Operator;
+pub use limits::proxies::TrustedProxy;
 pub use openai::error::{ApiError, ErrorBody};
 pub use openai::oracle::{describe_reply, parse_chat};
 pub use openai::request::FieldNames;
@@ -83,11 +88,15 @@ pub struct Settings {
     pub certificate: Option<Acceptor>,
     /// Take plain HTTP from other machines too, because something in front provides TLS.
     pub behind_proxy: bool,
+    /// The proxies whose `X-Forwarded-For` header gives a patron's address.
+    pub trusted_proxies: Vec<TrustedProxy>,
     /// Pages of these origins may call the API. `localhost` stands for any port, and `*` for all.
     pub allowed_origins: Vec<String>,
     /// The most client connections. Beyond this many, each new one takes the place of an idle one.
     pub max_connections: usize,
-    /// How long running replies may take to finish once the gateway is told to stop.
+    /// How long a stopping gateway goes on accepting requests, if its health is being checked.
+    pub shutdown_delay: Duration,
+    /// After that, it stops when its replies have ended, or none has advanced in a period this long.
     pub drain: Duration,
     /// The memory that the process really holds. New work is refused as it nears the limit.
     pub resident_bytes: watch::Receiver<usize>,
@@ -114,8 +123,10 @@ impl Settings {
             seed: Some(seed),
             certificate: None,
             behind_proxy: false,
+            trusted_proxies: Vec::new(),
             allowed_origins: Vec::new(),
             max_connections: 8192,
+            shutdown_delay: Duration::from_secs(10),
             drain: Duration::from_secs(30),
             resident_bytes: watch::channel(0).1,
             links_runtime: None,
@@ -146,14 +157,12 @@ pub fn run<Stop: Future<Output = ()>>(
             let _entered = settings.links_runtime.as_ref().map(Handle::enter);
             upstream.connect(&Links::new(network, identity), &settings)
         };
-        let (gateway, mut monitor) =
-            (Gateway::new(upstream.clone(), &settings, authority), JoinSet::new());
+        let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(admin::sample(gateway.clone(), name));
         }
-        let router = routes::router(gateway, metrics.clone(), &settings.allowed_origins);
-        let wind_up = upstream.finish_cancelling();
-        server::serve(listener, tls, router, &settings, &metrics, stop, wind_up).await;
+        let router = routes::router(gateway.clone(), metrics, &settings.allowed_origins);
+        server::serve(listener, tls, router, &settings, gateway, stop).await;
         Ok(())
     }
 }
