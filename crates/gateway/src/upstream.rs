@@ -10,6 +10,7 @@ mod connection;
 mod discovery;
 #[cfg(test)]
 pub(crate) mod fixtures;
+mod follows;
 mod page;
 mod randomness;
 mod reply;
@@ -43,6 +44,7 @@ pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
+use self::answers::Expected;
 use self::catch_up::CatchUps;
 use self::randomness::Randomness;
 use self::reply::HangUp;
@@ -266,7 +268,7 @@ impl Upstream {
         arrived: Instant,
     ) -> Result<Vec<Opened>, Refusal> {
         let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
-        let choices = retry::ask::<Vec<Opened>>(self, request, self.round_robin()).await;
+        let choices = self.ask::<Vec<Opened>>(request).await;
         if !repeatable && choices == Err(Refusal::Unavailable) {
             // The ledger may have opened the streams although no answer came, so cancel them.
             for stream in opening.stream.choices().take(opening.choices.into()) {
@@ -347,7 +349,7 @@ impl Upstream {
         seal: Option<SealKey>,
     ) -> Result<Opened, Refusal> {
         let request = |request_id| FromGateway::Act { request_id, stream, action, caller, seal };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
     /// Has any anchor run its tokenizer.
@@ -358,7 +360,7 @@ impl Upstream {
     ) -> Result<Tokenized, Refusal> {
         let request =
             |request_id| FromGateway::Tokenize { request_id, account, task: task.clone() };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
     /// The id for a new change that `operator` asks for.
@@ -372,7 +374,7 @@ impl Upstream {
         change: &KeyChange,
     ) -> Result<Result<(), KeyRefusal>, Refusal> {
         let request = |request_id| FromGateway::ChangeKeys { request_id, change: change.clone() };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
     /// Has the ledger replace the chat page's settings, if the operator may.
@@ -381,12 +383,12 @@ impl Upstream {
         change: &PageChange,
     ) -> Result<Result<(), PageRefusal>, Refusal> {
         let request = |request_id| FromGateway::ChangePage { request_id, change: change.clone() };
-        retry::ask(self, request, self.round_robin()).await
+        self.ask(request).await
     }
 
-    /// Spreads requests over the anchors.
-    fn round_robin(&self) -> usize {
-        self.requests_sent.fetch_add(1, Ordering::Relaxed)
+    /// Asks the anchors until one answers. Each request begins with the next, which spreads them out.
+    async fn ask<T: Expected>(&self, request: impl Fn(u64) -> FromGateway) -> Result<T, Refusal> {
+        retry::ask(self, request, self.requests_sent.fetch_add(1, Ordering::Relaxed)).await
     }
 
     fn unread(&self) -> MutexGuard<'_, Unread> {

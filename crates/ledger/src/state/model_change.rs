@@ -28,10 +28,10 @@ impl Parts {
     /// hold a change up for minutes, and so can a stream that fits on no anchor. The old model goes on
     /// serving meanwhile.
     pub(crate) fn admits_streams(&self) -> bool {
-        let (target, running) = (self.settings.target(), self.streams.running());
+        let target = self.settings.target();
         target.change.is_none()
             || target.is_postponed
-            || running.totals().orphans.iter().any(|id| self.is_stranded(&running[id]))
+            || self.streams.orphans().any(|stream| self.is_stranded(stream))
     }
 
     /// Records an order to change the model. Returns whether the cluster serves the models that it
@@ -63,13 +63,7 @@ impl Parts {
             Some(served) if served == loaded.fingerprint => {}
             Some(served) if loaded.is_changeable && !(goes_back && is_idle) => {
                 // Going back waits for the replies of the new model, like any other change.
-                let same_vocabulary = target.vocabulary == Some(loaded.vocabulary);
-                let back = ModelChange {
-                    from: served,
-                    to: loaded.fingerprint,
-                    same_vocabulary,
-                    draft: None,
-                };
+                let back = ModelChange { from: served, to: loaded.fingerprint, draft: None };
                 target.change = target.change.or(goes_back.then_some(back));
                 target.holders.remove(&join.anchor);
                 return Err(ModelRefusal::Serves(served));
