@@ -96,11 +96,11 @@ fn read_or_empty(disk: &dyn Disk, is_lone: bool) -> Result<Found, Error> {
 /// Whether a lone replica would begin a new ledger on this disk. No replica may be using the disk.
 pub fn has_no_ledger(disk: &dyn Disk) -> Result<bool, Error> {
     take_back_if_unfinished(disk)?;
-    if !disk.list()?.iter().any(|name| name == log_file::NAME) {
-        return Ok(true);
-    }
-    match LogFile::open(disk) {
-        Ok((_, Contents { header, .. })) => Ok(header.ancestry.is_none() && header.lead.is_none()),
+    match open_log(disk) {
+        Ok(None) => Ok(true),
+        Ok(Some((_, Contents { header, .. }))) => {
+            Ok(header.ancestry.is_none() && header.lead.is_none())
+        }
         Err(Unread::Corrupt(_)) => Ok(false),
         Err(Unread::Failed(error)) => Err(error),
     }
@@ -122,15 +122,21 @@ pub fn take_back_if_unfinished(disk: &dyn Disk) -> Result<(), Error> {
     Ok(former::take_back(disk)?)
 }
 
-fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
+/// `None` if the disk has never had a log.
+fn open_log(disk: &dyn Disk) -> Result<Option<(LogFile, Contents)>, Unread> {
     let names = disk.list()?;
-    if !names.iter().any(|name| name == log_file::NAME) {
-        if names.iter().any(|name| name.starts_with(snapshot_file::PREFIX)) {
-            return Err(Unread::Corrupt(format!("it has a snapshot, but no {}", log_file::NAME)));
-        }
-        return Ok(None);
+    if names.iter().any(|name| name == log_file::NAME) {
+        return LogFile::open(disk).map(Some);
     }
-    let (file, contents) = LogFile::open(disk)?;
+    if names.iter().any(|name| name.starts_with(snapshot_file::PREFIX)) {
+        return Err(Unread::Corrupt(format!("it has a snapshot, but no {}", log_file::NAME)));
+    }
+    Ok(None)
+}
+
+fn read(disk: &dyn Disk) -> Result<Option<Found>, Unread> {
+    let Some((file, contents)) = open_log(disk)? else { return Ok(None) };
+    let names = disk.list()?;
     let snapshot = contents.header.snapshot.as_ref();
     // Opening a missing file would create it.
     if let Some(name) = snapshot.map(|it| it.name()).filter(|name| !names.contains(name)) {
