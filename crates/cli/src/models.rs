@@ -20,8 +20,8 @@ pub struct Choice {
     /// Build the stand-in model from this text. Every anchor and peer needs the same
     #[arg(long, value_name = "FILE")]
     pub corpus: Option<PathBuf>,
-    /// Run this real model instead of the stand-in. An anchor also takes the folder that `draftmesh init` fills. See docs/real-models.md
-    #[arg(long, value_name = "FILE.gguf", conflicts_with = "corpus")]
+    /// Run this real model instead of the stand-in: a Hugging Face name, a folder of safetensors or a GGUF file. An anchor also takes the folder that `draftmesh init` fills. See docs/real-models.md
+    #[arg(long, value_name = "MODEL", conflicts_with = "corpus")]
     pub model: Option<PathBuf>,
     /// The most tokens in one chat with --model, reply included [default: 8192]
     #[arg(long, value_name = "N")]
@@ -63,6 +63,11 @@ pub struct Loaded {
 }
 
 impl Choice {
+    /// Replaces --model with the file to load. See [`resolve`].
+    pub fn resolve(&mut self) -> Result<()> {
+        resolve("--model", &mut self.model)
+    }
+
     /// The cost profile to use if none is given. A real model is charged nothing extra.
     pub fn usual_cost(&self) -> &'static str {
         if self.model.is_some() { "free" } else { "reference" }
@@ -134,6 +139,16 @@ impl Choice {
         let chat_template = self.read_template()?;
         Ok(cpu::Settings { context_tokens: self.context_tokens, chat_template })
     }
+}
+
+/// Replaces a Hugging Face name or a folder of safetensors with a GGUF file, which is downloaded or
+/// converted the first time. Any other path is left as it is. An error calls the model `flag`.
+pub fn resolve<'a>(flag: &str, models: impl IntoIterator<Item = &'a mut PathBuf>) -> Result<()> {
+    for model in models {
+        *model = hub::resolve(model, &hub::Settings::from_env())
+            .with_context(|| format!("cannot use {flag} {}", model.display()))?;
+    }
+    Ok(())
 }
 
 fn cpu_target(

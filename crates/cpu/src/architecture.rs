@@ -8,6 +8,9 @@ use crate::kernels::GROUP;
 use crate::kernels::elementwise::Activation;
 use crate::rope::{Pairing, Rope};
 
+/// What GGUF calls the architectures that can be run.
+pub const ARCHITECTURES: [&str; 5] = ["llama", "qwen2", "qwen3", "qwen3moe", "gemma3"];
+
 /// In Gemma 3 every sixth layer sees the whole text, and the others a sliding window.
 const GEMMA_PERIOD: usize = 6;
 /// Gemma 3's 27B model scales queries differently, and no key in the file says so. It is recognised
@@ -20,7 +23,7 @@ const WEIGHTS_PER_KV_ENTRY: usize = 512;
 /// The shortest row of a matrix that is accepted. Each row makes one float for each token of a
 /// pass, so this keeps a token's activations and logits under a twentieth of the size of the
 /// weights.
-const LEAST_WIDTH: usize = 256;
+pub const LEAST_WIDTH: usize = 256;
 
 pub(crate) struct Architecture {
     pub(crate) layers: usize,
@@ -55,7 +58,7 @@ impl Architecture {
         let family = file.require("general.architecture", MetadataValue::as_str)?.to_owned();
         let pairing = match &*family {
             "llama" => Pairing::Neighbours,
-            "qwen2" | "qwen3" | "qwen3moe" | "gemma3" => Pairing::Halves,
+            other if ARCHITECTURES.contains(&other) => Pairing::Halves,
             _ => return Err(Error::Unsupported(format!("the architecture {family}"))),
         };
         let keys = Keys { file, family: &family };

@@ -29,9 +29,11 @@ mod weights;
 use std::num::NonZero;
 use std::sync::Arc;
 
+pub use architecture::{ARCHITECTURES, LEAST_WIDTH};
 pub use draft::CpuDraft;
 pub use error::Error;
 pub use kernels::InstructionSet;
+pub use matrix::round_to_q8_0;
 pub use target::{CpuTarget, Settings};
 
 const _: () = assert!(cfg!(target_endian = "little"), "weights and KV blocks are little-endian");

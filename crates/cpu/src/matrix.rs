@@ -10,6 +10,7 @@ use memmap2::MmapMut;
 
 pub(crate) use self::format::{Format, IQ4_LEVELS, Scaling};
 pub(crate) use self::pack::floats;
+pub use self::pack::round_to_q8_0;
 use crate::kernels::{GROUP, InstructionSet, Line, checksum};
 use crate::threads::Threads;
 

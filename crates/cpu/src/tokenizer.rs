@@ -6,7 +6,10 @@ use std::sync::Arc;
 use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use chat_template::{ChatTemplate, ControlTokens, Piece, with_template_for_tools};
 use gguf_rs_lib::format::MetadataValue;
-use kitoken::{Configuration, Fallback, Kitoken, Regex, Split, SplitBehavior};
+use kitoken::{
+    Configuration, Fallback, Kitoken, Normalization, Regex, Split, SplitBehavior,
+    UnicodeNormalization,
+};
 use model::{
     Fingerprint, GrammarWorkers, Message, PromptOptions, ReplyFormat, Token, Tokenizer, Unservable,
     Vocabulary as _,
@@ -29,7 +32,10 @@ pub(crate) struct ChatTokenizer {
     template: ChatTemplate,
     bos: Token,
     adds_bos: bool,
+    adds_bos_to_chats: bool,
     adds_space: bool,
+    /// Whether only the start of the whole text gets a space, and then only if it has none.
+    adds_space_only_at_start: bool,
 }
 
 /// Tokens that are found by their spelling.
@@ -48,21 +54,24 @@ impl ChatTokenizer {
         let flag = |name: &str| file.get(&format!("tokenizer.ggml.{name}"), MetadataValue::as_bool);
         let is_sentence_piece = vocabulary.scheme == Scheme::SentencePiece;
         let pre = file.get("tokenizer.ggml.pre", MetadataValue::as_str).unwrap_or("default");
+        let adds_bos =
+            flag("add_bos_token").unwrap_or(is_sentence_piece || pre.starts_with("llama"));
         Ok(Self {
             template: read_template(file, &vocabulary, template)?,
             merges: merges(file, &vocabulary, pre)?,
             user_defined: Verbatim::new(&vocabulary, &[Kind::UserDefined]),
             special: Verbatim::new(&vocabulary, &[Kind::UserDefined, Kind::Control]),
             bos: bos(file, &vocabulary),
-            adds_bos: flag("add_bos_token")
-                .unwrap_or(is_sentence_piece || pre.starts_with("llama")),
+            adds_bos,
+            adds_bos_to_chats: own_flag(file, "adds_bos_to_chats").unwrap_or(adds_bos),
+            adds_space_only_at_start: own_flag(file, "adds_space_only_at_start").unwrap_or(false),
             adds_space: is_sentence_piece && flag("add_space_prefix").unwrap_or(true),
             vocabulary,
         })
     }
 
     /// The only control tokens that a piece of text can yield are those among the `verbatim`.
-    fn encode(&self, pieces: &[Piece], verbatim: &Verbatim) -> Vec<Token> {
+    fn encode(&self, pieces: &[Piece], verbatim: &Verbatim, adds_bos: bool) -> Vec<Token> {
         let mut tokens = Vec::new();
         for piece in pieces {
             match piece {
@@ -72,7 +81,7 @@ impl ChatTokenizer {
         }
         // Add the beginning-of-text token if the text is empty, or if the model expects one and the
         // template has not written it.
-        if tokens.first().is_none_or(|&first| self.adds_bos && first != self.bos) {
+        if tokens.first().is_none_or(|&first| adds_bos && first != self.bos) {
             tokens.insert(0, self.bos);
         }
         tokens
@@ -92,8 +101,11 @@ impl ChatTokenizer {
         let text = match self.vocabulary.scheme {
             Scheme::ByteLevel => text.to_owned(),
             Scheme::SentencePiece => {
-                let space = if self.adds_space && !text.is_empty() { " " } else { "" };
-                space.to_owned() + &text.replace(SPACE_MARK, " ")
+                let text = text.replace(SPACE_MARK, " ");
+                let is_due =
+                    !self.adds_space_only_at_start || (tokens.is_empty() && !text.starts_with(' '));
+                let space = if self.adds_space && is_due && !text.is_empty() { " " } else { "" };
+                space.to_owned() + &text
             }
         };
         let mut rest = text.as_str();
@@ -131,11 +143,11 @@ impl Tokenizer for ChatTokenizer {
         options: &PromptOptions,
     ) -> Result<(Vec<Token>, ReplyFormat), Unservable> {
         let (pieces, format) = self.template.render(messages, options)?;
-        Ok((self.encode(&pieces, &self.user_defined), format))
+        Ok((self.encode(&pieces, &self.user_defined, self.adds_bos_to_chats), format))
     }
 
     fn encode_text(&self, text: &str) -> Vec<Token> {
-        self.encode(&[Piece::Text(text.into())], &self.special)
+        self.encode(&[Piece::Text(text.into())], &self.special, self.adds_bos)
     }
 
     fn fingerprint(&self) -> Fingerprint {
@@ -164,6 +176,11 @@ pub(crate) fn read_template(
         (replacement, usual, _) => replacement.or(usual).ok_or(Error::NoTemplate)?,
     };
     Ok(ChatTemplate::new(source, &controls)?)
+}
+
+/// A setting that GGUF has no key for. Only a file that was converted from safetensors has it.
+fn own_flag(file: &Gguf, name: &str) -> Option<bool> {
+    file.get(&format!("draftmesh.{name}"), MetadataValue::as_bool)
 }
 
 fn bos(file: &Gguf, vocabulary: &Vocabulary) -> Token {
@@ -197,6 +214,9 @@ fn merges(file: &Gguf, vocabulary: &Vocabulary, pre: &str) -> Result<Kitoken, Er
     let mut ranked: Vec<_> = of_kinds(vocabulary, &[Kind::Normal]).collect();
     let mut config =
         Configuration { fallback: vec![Fallback::Bytes, Fallback::Skip], ..Default::default() };
+    if own_flag(file, "normalizes_to_nfc") == Some(true) {
+        config.normalization = vec![Normalization::Unicode { scheme: UnicodeNormalization::NFC }];
+    }
     match vocabulary.scheme {
         Scheme::ByteLevel => config.split = word_splits(pre)?,
         Scheme::SentencePiece => {

@@ -93,8 +93,10 @@ impl Vocabulary {
             (0..entries.len())
                 .find(|&id| entries[id].kind != Kind::Normal && spellings[id] == ending)
         };
-        let endings: BTreeSet<usize> =
+        let mut endings: BTreeSet<usize> =
             named.into_iter().chain(ENDINGS.map(spelled)).flatten().collect();
+        // A file that was converted from safetensors lists them all.
+        endings.extend(file.array("draftmesh.end_token_ids", id).unwrap_or_default());
         let other_endings: Vec<usize> = endings.into_iter().rev().filter(|&id| id != eos).collect();
         other_endings.iter().chain([&eos]).for_each(|&id| entries[id].kind = Kind::Control);
         Ok(Self {

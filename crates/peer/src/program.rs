@@ -34,7 +34,7 @@ struct Flags {
     #[command(flatten)]
     joining: JoinFlags,
     /// Draft with this model, and not the one that the anchors offer. It must have their vocabulary
-    #[arg(long, value_name = "FILE.gguf", conflicts_with_all = ["agreement", "corpus"])]
+    #[arg(long, value_name = "MODEL", conflicts_with_all = ["agreement", "corpus"])]
     model: Option<PathBuf>,
     /// Where to keep the model that the anchors offer [default: the account's cache folder]
     #[arg(long, value_name = "DIR")]
@@ -127,14 +127,16 @@ impl Flags {
     /// On one thread, at the lowest priority. The draft model adds its own threads.
     fn run(&self) -> Result<()> {
         crate::lower_priority().context("cannot lower this process's priority")?;
+        let mut own_model = self.model.clone();
+        cli::models::resolve("--model", &mut own_model)?;
         // Two blocking threads: one for the model, and one to look up an anchor's name or write a
         // file meanwhile.
         let runtime =
             runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build();
-        runtime?.block_on(self.draft())
+        runtime?.block_on(self.draft(own_model))
     }
 
-    async fn draft(&self) -> Result<()> {
+    async fn draft(&self, own_model: Option<PathBuf>) -> Result<()> {
         anyhow::ensure!((0.0..=1.0).contains(&self.agreement), "--agreement must be from 0 to 1");
         let network = self.joining.secure(self.network().context("cannot use --proxy")?)?;
         let join_token = self.joining.token()?;
@@ -158,8 +160,8 @@ impl Flags {
         // join token.
         let asking = dialer(Fingerprint([0; 16]));
         let mut downloader = Downloader::new(asking, availability.clone(), self.cache());
-        let is_following = self.model.is_none();
-        let mut path = if is_following { downloader.fetch().await? } else { self.model.clone() };
+        let is_following = own_model.is_none();
+        let mut path = if is_following { downloader.fetch().await? } else { own_model };
         loop {
             let (model, vocabulary) = self.load(path.as_deref())?;
             let dialer = dialer(vocabulary);

@@ -102,7 +102,7 @@ pub(crate) struct Flags {
     #[arg(long, default_value_t = 4096, value_name = "N")]
     max_peers: usize,
     /// The draft model, which peers fetch and this anchor runs too. Both follow when the file is replaced
-    #[arg(long, value_name = "FILE.gguf")]
+    #[arg(long, value_name = "MODEL")]
     pub draft_model: Option<PathBuf>,
     /// The most that all their downloads together may take of this anchor's network
     #[arg(long, default_value = "200", value_name = "MBIT/S")]
@@ -158,6 +158,7 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         flags.find_models()?;
         return try_model(&flags);
     }
+    flags.resolve_models()?;
     flags.count_start()?;
     flags.find_models()?;
     flags.resolve_model_settings()?;
@@ -238,6 +239,13 @@ async fn run(flags: Flags) -> Result<()> {
 }
 
 impl Flags {
+    /// Downloads or converts the models that need it. Any folder that --model names after this is
+    /// a [`ModelFolder`].
+    pub(crate) fn resolve_models(&mut self) -> Result<()> {
+        self.choice.resolve()?;
+        cli::models::resolve("--draft-model", &mut self.draft_model)
+    }
+
     /// If --model is a [`ModelFolder`], points it and --draft-model at the files in there.
     pub(crate) fn find_models(&mut self) -> Result<()> {
         let Some(folder) = self.choice.model.take_if(|path| path.is_dir()).map(ModelFolder) else {

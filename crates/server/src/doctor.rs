@@ -62,6 +62,9 @@ impl Findings {
 
 pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) -> Result<()> {
     let mut findings = Findings::default();
+    if let Err(error) = flags.resolve_models() {
+        findings.fail("model", format!("{error:#}"), "see docs/real-models.md");
+    }
     if let Err(error) = flags.find_models() {
         findings.fail(
             "model",
@@ -184,12 +187,7 @@ fn check_models(
     };
     let name = model::name(flags.choice.model.as_deref());
     let is_stand_in = flags.choice.model.is_none();
-    findings.warn_if(
-        is_stand_in,
-        "model",
-        name,
-        "run `draftmesh model FILE.gguf`, for real answers",
-    );
+    findings.warn_if(is_stand_in, "model", name, "run `draftmesh model MODEL`, for real answers");
     if let Some(hardware) = flags.choice.hardware() {
         findings.warn_if(
             hardware.instructions.is_portable(),
@@ -211,7 +209,7 @@ fn check_models(
     }
 
     const CHOOSE: &str =
-        "run `draftmesh draft-model FILE.gguf`, with a smaller model of the same family";
+        "run `draftmesh draft-model MODEL`, with a smaller model of the same family";
     let digests: Vec<_> =
         sessions.iter().map(|it| it.found.draft_model.map(|it| it.digest)).collect();
     match flags.draft_model.as_deref().filter(|path| path.exists()) {

@@ -21,7 +21,8 @@ pub(crate) struct Flags {
 
 /// Answers each request's body on standard input with one line: its reply, or an error. Blank lines
 /// are skipped.
-pub(crate) fn run(flags: Flags) -> anyhow::Result<()> {
+pub(crate) fn run(mut flags: Flags) -> anyhow::Result<()> {
+    flags.choice.resolve()?;
     let mut model = flags.choice.load(None)?.model;
     let mut output = io::stdout().lock();
     for body in text_file::decode(io::stdin().lock()).split(b'\n') {

@@ -28,10 +28,10 @@ const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
 #[derive(clap::Args)]
 pub(crate) struct TargetFlags {
     /// The model that is to answer. docs/real-models.md says which ones work
-    #[arg(value_name = "FILE.gguf")]
+    #[arg(value_name = "MODEL")]
     file: PathBuf,
     /// A smaller model of its family [default: the present one, if it has the same vocabulary]
-    #[arg(long, value_name = "FILE.gguf")]
+    #[arg(long, value_name = "MODEL")]
     draft_model: Option<PathBuf>,
     #[command(flatten)]
     cluster: Cluster,
@@ -41,7 +41,7 @@ pub(crate) struct TargetFlags {
 #[derive(clap::Args)]
 pub(crate) struct DraftFlags {
     /// A smaller model with the vocabulary of the anchors' own
-    #[arg(value_name = "FILE.gguf")]
+    #[arg(value_name = "MODEL")]
     file: PathBuf,
     #[command(flatten)]
     cluster: Cluster,
@@ -65,7 +65,8 @@ impl Cluster {
 }
 
 /// No anchor offers the file until all of them have it.
-pub(crate) async fn change_draft(DraftFlags { file, cluster }: DraftFlags) -> Result<()> {
+pub(crate) async fn change_draft(DraftFlags { mut file, cluster }: DraftFlags) -> Result<()> {
+    cli::models::resolve("the draft model", [&mut file])?;
     let vocabulary = draft_vocabulary(&file)?;
     let mut sessions = cluster.open().await?;
     ensure!(
@@ -98,7 +99,9 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
 /// Changes the target model. The service is not disturbed until every anchor has loaded the new
 /// model once. After the order has been given, the cluster carries out the change by itself, and
 /// this command only watches.
-pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
+pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
+    cli::models::resolve("the model", [&mut flags.file])?;
+    cli::models::resolve("--draft-model", &mut flags.draft_model)?;
     let mut sessions = flags.cluster.open().await?;
     let change = flags.prepare(&mut sessions).await.context("the model was not changed")?;
     // An order for the present model changes nothing, but fails if the cluster is leaving that model.
@@ -115,7 +118,7 @@ pub(crate) async fn change_target(flags: TargetFlags) -> Result<()> {
     await_model(&links(&flags.cluster.secrets)?, anchors, change.to).await?;
     println!("Every anchor serves {}.", model::name(Some(&flags.file)));
     if !change.same_vocabulary && flags.draft_model.is_none() {
-        println!("Terminals can help only once you have run: draftmesh draft-model FILE.gguf");
+        println!("Terminals can help only once you have run: draftmesh draft-model MODEL");
     }
     Ok(())
 }

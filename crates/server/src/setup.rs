@@ -72,7 +72,8 @@ pub(crate) struct Join {
 
 /// Sets up this server, waits for the others to join, and founds the cluster. If it is interrupted
 /// before that, it can be run again.
-pub(crate) async fn init(flags: Init) -> Result<()> {
+pub(crate) async fn init(mut flags: Init) -> Result<()> {
+    flags.cluster.resolve_models()?;
     let (cluster, here) = (&flags.cluster, &flags.cluster.inviting.installation);
     let (anchors, secrets) = (addresses(&cluster.servers, LINK_PORT), here.secrets());
     // A pilot records its cluster before its settings, and may have been interrupted in between.
@@ -155,7 +156,7 @@ impl Init {
             authority_key = here.secrets().authority_path().display(),
         );
         if self.cluster.model.is_some() && self.cluster.draft_model.is_none() {
-            println!("Terminals can help only once you have run: draftmesh draft-model FILE.gguf");
+            println!("Terminals can help only once you have run: draftmesh draft-model MODEL");
         }
         Ok(())
     }

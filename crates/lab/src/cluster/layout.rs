@@ -252,7 +252,12 @@ fn flags<const N: usize>(pairs: [(&str, String); N]) -> Vec<String> {
 /// A node's command may be run from any folder, so it holds no relative path.
 fn absolute(setting: &str, path: impl AsRef<Path>) -> Result<String> {
     let path = path.as_ref();
-    let found = path.canonicalize();
+    // A link in the hub's cache leads to a file that is named by its digest. Only the link has the
+    // model's name, and its other parts beside it.
+    let found = path.canonicalize().and_then(|found| match found.extension() == path.extension() {
+        true => Ok(found),
+        false => std::path::absolute(path),
+    });
     let found = found.with_context(|| format!("{setting}: cannot find {}", path.display()))?;
     Ok(found.to_str().with_context(|| format!("{setting}: the path must be UTF-8"))?.into())
 }

@@ -38,7 +38,7 @@ enum Part {
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
         /// The real model that the cluster served, if any.
-        #[arg(long, value_name = "FILE.gguf")]
+        #[arg(long, value_name = "MODEL")]
         model: Option<PathBuf>,
     },
 }
@@ -67,7 +67,7 @@ struct Local {
     #[arg(long, value_name = "FILE")]
     fleet: Option<PathBuf>,
     /// Serve this real model, with no simulated peers. Real ones may join, by cluster.json.
-    #[arg(long, value_name = "FILE.gguf", conflicts_with = "fleet")]
+    #[arg(long, value_name = "MODEL", conflicts_with = "fleet")]
     model: Option<PathBuf>,
     /// Whether anchors spin or sleep through the cost of a pass.
     #[arg(long, default_value = "spin")]
@@ -118,7 +118,8 @@ struct Remote {
     retention: Duration,
 }
 
-pub(crate) async fn run(flags: Flags) -> Result<()> {
+pub(crate) async fn run(mut flags: Flags) -> Result<()> {
+    cli::models::resolve("--model", &mut flags.local.model)?;
     let (model, files) = match flags.part {
         Some(Part::Load(remote)) => return send_load(remote).await,
         Some(Part::Check { model, files }) => (model, files),

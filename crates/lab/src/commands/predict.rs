@@ -30,7 +30,7 @@ pub(crate) struct Flags {
     #[command(flatten)]
     choice: Choice,
     /// A smaller model with the same vocabulary
-    #[arg(long, value_name = "FILE.gguf")]
+    #[arg(long, value_name = "MODEL")]
     draft_model: PathBuf,
     /// The loads to predict, as streams that are running on each anchor
     #[arg(long, value_delimiter = ',', default_value = "1,4,16", value_name = "N,..")]
@@ -61,7 +61,9 @@ pub(crate) struct Flags {
     round_trip_ms: u16,
 }
 
-pub(crate) fn run(flags: Flags) -> Result<()> {
+pub(crate) fn run(mut flags: Flags) -> Result<()> {
+    flags.choice.resolve()?;
+    cli::models::resolve("--draft-model", [&mut flags.draft_model])?;
     let shape = Shape {
         prompt_tokens: flags.prompt_tokens.into(),
         reply_tokens: flags.reply_tokens.into(),

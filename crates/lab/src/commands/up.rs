@@ -29,7 +29,7 @@ pub(crate) struct Flags {
     #[command(flatten)]
     choice: Choice,
     /// A smaller model with the vocabulary of --model. Real peers are started to draft with it.
-    #[arg(long, value_name = "FILE.gguf", requires = "model")]
+    #[arg(long, value_name = "MODEL", requires = "model")]
     draft_model: Option<PathBuf>,
     /// How many real peers [default: one for each anchor; with --fleet none, none].
     #[arg(long, value_name = "N", requires = "draft_model", conflicts_with = "fleet")]
@@ -127,7 +127,9 @@ fn usual_threads(model: Option<&Path>, sharers: usize) -> NonZero<u16> {
     NonZero::<u16>::MIN.saturating_add(needed).min(threads_each(sharers))
 }
 
-pub(crate) async fn run(flags: Flags) -> Result<()> {
+pub(crate) async fn run(mut flags: Flags) -> Result<()> {
+    flags.choice.resolve()?;
+    cli::models::resolve("--draft-model", &mut flags.draft_model)?;
     let settings = flags.settings()?;
     let mut stop = std::pin::pin!(cli::stop::signal()?);
     eprintln!("Starting the cluster...");

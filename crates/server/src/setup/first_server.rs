@@ -37,7 +37,7 @@ pub(super) struct FirstServer {
     #[arg(long)]
     pub no_standby: bool,
     /// The model that answers. docs/real-models.md says which ones work
-    #[arg(long, required_unless_present = "stand_in", value_name = "FILE.gguf")]
+    #[arg(long, required_unless_present = "stand_in", value_name = "MODEL")]
     pub model: Option<PathBuf>,
     // No model's file is needed with this. It is off because the answers are nonsense. Turn it on
     // to try the installation. The gain was not measured. See journal/stand-in.md.
@@ -45,7 +45,7 @@ pub(super) struct FirstServer {
     #[arg(long, conflicts_with_all = ["model", "draft_model"])]
     stand_in: bool,
     /// A smaller model of the same family, for terminals to draft with
-    #[arg(long, value_name = "FILE.gguf")]
+    #[arg(long, value_name = "MODEL")]
     pub draft_model: Option<PathBuf>,
     #[command(flatten)]
     pub inviting: Inviting,
@@ -61,6 +61,12 @@ pub(super) struct Inviting {
 }
 
 impl FirstServer {
+    /// Downloads or converts the models that need it. The other servers get the files from this one.
+    pub(super) fn resolve_models(&mut self) -> Result<()> {
+        cli::models::resolve("--model", &mut self.model)?;
+        cli::models::resolve("--draft-model", &mut self.draft_model)
+    }
+
     /// Checks the models before anything is written, since a bad model would otherwise show only in
     /// the services' logs.
     pub(super) fn check(&self) -> Result<()> {

@@ -53,7 +53,8 @@ pub(crate) struct Restore {
     cluster: FirstServer,
 }
 
-pub(crate) async fn restore(flags: Restore) -> Result<()> {
+pub(crate) async fn restore(mut flags: Restore) -> Result<()> {
+    flags.cluster.resolve_models()?;
     let backup = Backup::load(&flags.file);
     let backup = backup.with_context(|| format!("cannot restore {}", flags.file.display()))?;
     match &flags.secrets {

@@ -1,0 +1,323 @@
+//! A checkpoint's tokenizer, special tokens and chat templates. The steps that `tokenizer.json` lists
+//! must be ones that the backend's tokenizer takes too.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::config::Config;
+use super::folder::Folder;
+use crate::Error;
+use crate::error::refuse;
+
+const FILE: &str = "tokenizer.json";
+/// How SentencePiece writes a space.
+const SPACE_MARK: &str = "\u{2581}";
+
+pub(crate) struct Tokenizer {
+    pub(crate) scheme: Scheme,
+    /// One for each row of the embeddings.
+    pub(crate) tokens: Vec<Token>,
+    pub(crate) merges: Vec<[String; 2]>,
+    pub(crate) bos: Option<usize>,
+    /// Whether a text that is no chat gets `bos` put before it.
+    pub(crate) adds_bos: bool,
+    /// The token that a chat template calls `eos_token`.
+    pub(crate) eos: usize,
+    pub(crate) end_tokens: BTreeSet<usize>,
+    pub(crate) template: Option<String>,
+    pub(crate) template_for_tools: Option<String>,
+}
+
+pub(crate) enum Scheme {
+    /// `words` is llama.cpp's name for the way in which text is cut into words.
+    ByteLevel {
+        words: &'static str,
+        is_nfc: bool,
+    },
+    SentencePiece(SpacePrefix),
+}
+
+/// Which stretches of text between special tokens get a space put before them.
+#[derive(PartialEq)]
+pub(crate) enum SpacePrefix {
+    None,
+    /// The one that begins the text, unless it has a space already.
+    First,
+    All,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Token {
+    pub(crate) spelling: String,
+    pub(crate) kind: Kind,
+    /// The position of the first merge that makes it.
+    pub(crate) rank: Option<usize>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Kind {
+    Normal,
+    Control,
+    /// Text that is always one token.
+    Added,
+    Byte,
+    /// A row that pads the embeddings.
+    #[default]
+    Unused,
+}
+
+#[derive(Deserialize)]
+struct Merging {
+    vocab: HashMap<String, usize>,
+    merges: Vec<Merge>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Merge {
+    Pair([String; 2]),
+    Spaced(String),
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct AddedToken {
+    id: usize,
+    content: String,
+    special: bool,
+    normalized: bool,
+    single_word: bool,
+    lstrip: bool,
+    rstrip: bool,
+}
+
+impl Tokenizer {
+    pub(super) fn read(folder: &Folder, config: &Config) -> Result<Self, Error> {
+        let mut file: Value = folder.required(FILE)?;
+        let optional = |name| Ok::<Value, Error>(folder.json(name)?.unwrap_or_default());
+        let (settings, names) =
+            (optional("tokenizer_config.json")?, optional("special_tokens_map.json")?);
+        let scheme = scheme(&file)?;
+        let merging = Merging::deserialize(file["model"].take()).map_err(damaged)?;
+        let (mut tokens, merges) = merging.tokens(&scheme, config.vocabulary_size)?;
+        for (id, added) in added_tokens(&file, &settings)? {
+            // Gemma's smallest models have no row for the token that stands for an image.
+            if let Some(token) = tokens.get_mut(id) {
+                added.replace(token, &scheme)?;
+            }
+        }
+
+        let id = |spelling: &Value| {
+            let spelling = spelling.get("content").unwrap_or(spelling).as_str()?;
+            tokens.iter().position(|it| it.kind != Kind::Unused && it.spelling == spelling)
+        };
+        let named = |name: &str| id(&settings[name]).or_else(|| id(&names[name]));
+        let listed = optional("generation_config.json")?["eos_token_id"].clone();
+        let end_tokens =
+            ids(if listed.is_null() { &config.end_tokens } else { &listed }, tokens.len())?;
+        let eos = named("eos_token").or(end_tokens.first().copied());
+        let prefix = text_prefix(&file["post_processor"])?.and_then(id);
+        Ok(Self {
+            scheme,
+            merges,
+            bos: prefix.or(named("bos_token")),
+            adds_bos: prefix.is_some(),
+            eos: eos.ok_or_else(|| Error::NoFile("token that ends a reply".into()))?,
+            end_tokens,
+            template: (folder.text("chat_template.jinja")?)
+                .or(template(&settings, "default"))
+                .or(template(&optional("chat_template.json")?, "default")),
+            template_for_tools: (folder.text("additional_chat_templates/tool_use.jinja")?)
+                .or(template(&settings, "tool_use")),
+            tokens,
+        })
+    }
+}
+
+impl Merging {
+    fn tokens(self, scheme: &Scheme, rows: usize) -> Result<(Vec<Token>, Vec<[String; 2]>), Error> {
+        let is_byte_level = matches!(scheme, Scheme::ByteLevel { .. });
+        let mut tokens = vec![Token::default(); rows];
+        for (spelling, &id) in &self.vocab {
+            let free = tokens.get_mut(id).filter(|token| token.kind == Kind::Unused);
+            let token = free.ok_or_else(|| damaged("an id is repeated, or beyond vocab_size"))?;
+            let is_byte =
+                spelling.len() == 6 && spelling.starts_with("<0x") && spelling.ends_with('>');
+            token.kind = if is_byte && !is_byte_level { Kind::Byte } else { Kind::Normal };
+            token.spelling = spelling.clone();
+        }
+        let (mut merges, mut last) = (Vec::new(), 0);
+        for merge in self.merges {
+            let pair = match merge {
+                Merge::Pair(pair) => pair,
+                Merge::Spaced(text) => {
+                    let (left, right) = text.split_once(' ').unwrap_or((&text, ""));
+                    [left.into(), right.into()]
+                }
+            };
+            let made = self.vocab.get(&pair.concat());
+            let &id = made.ok_or_else(|| damaged("a merge makes no token"))?;
+            // With bytes, the backend merges first the pair that makes the token with the lowest id.
+            refuse([(
+                is_byte_level && id < last,
+                "a tokenizer whose merges are not in its tokens' order",
+            )])?;
+            tokens[id].rank.get_or_insert(merges.len());
+            merges.push(pair);
+            last = id;
+        }
+        Ok((tokens, merges))
+    }
+}
+
+impl AddedToken {
+    fn replace(self, token: &mut Token, scheme: &Scheme) -> Result<(), Error> {
+        let is_prefixed = matches!(scheme, Scheme::SentencePiece(SpacePrefix::All));
+        let takes_spaces = self.lstrip || self.rstrip || (self.normalized && is_prefixed);
+        if takes_spaces || self.single_word {
+            let what =
+                format!("the token {:?}, which depends on the spaces around it,", self.content);
+            return Err(Error::Unsupported(what));
+        }
+        // Some models do not mark the tokens that open a turn as special, and a message could forge one.
+        let has_bars = [("<|", "|>"), ("<\u{ff5c}", "\u{ff5c}>")]
+            .iter()
+            .any(|(open, close)| self.content.starts_with(open) && self.content.ends_with(close));
+        // Gemma lists its runs of spaces here, but a text reaches them only by merges.
+        let is_spaces =
+            matches!(scheme, Scheme::SentencePiece(_)) && self.content.contains(SPACE_MARK);
+        if self.special || has_bars {
+            token.kind = Kind::Control;
+        } else if !(is_spaces && token.kind == Kind::Normal) {
+            token.kind = Kind::Added;
+        }
+        token.spelling = self.content;
+        Ok(())
+    }
+}
+
+fn added_tokens(file: &Value, settings: &Value) -> Result<BTreeMap<usize, AddedToken>, Error> {
+    let listed = Option::<Vec<AddedToken>>::deserialize(&file["added_tokens"]).map_err(damaged)?;
+    let mut tokens = BTreeMap::from_iter(listed.into_iter().flatten().map(|it| (it.id, it)));
+    for (id, token) in settings["added_tokens_decoder"].as_object().into_iter().flatten() {
+        let parsed = id.parse::<usize>().ok().zip(AddedToken::deserialize(token).ok());
+        let fault = || Error::damaged("tokenizer_config.json", "an added token is malformed");
+        tokens.extend([parsed.ok_or_else(fault)?]);
+    }
+    Ok(tokens)
+}
+
+fn scheme(file: &Value) -> Result<Scheme, Error> {
+    let model = &file["model"];
+    let is_given = |key: &&str| !model[key].is_null() && model[key] != "" && model[key] != 0.0;
+    let options = ["dropout", "continuing_subword_prefix", "end_of_word_suffix"];
+    refuse([(
+        model["type"] != "BPE" || options.iter().any(is_given),
+        "a tokenizer other than plain BPE",
+    )])?;
+    let normalizers = steps(&file["normalizer"], "normalizers");
+    let splits = steps(&file["pre_tokenizer"], "pretokenizers");
+    let found = if model["byte_fallback"] == true {
+        space_prefix(&normalizers, &splits).map(Scheme::SentencePiece)
+    } else {
+        let is_nfc = are(&normalizers, &[json!({"type": "NFC"})]);
+        refuse([(!is_nfc && !normalizers.is_empty(), "this tokenizer's normalizer")])?;
+        words(&splits).map(|words| Scheme::ByteLevel { words, is_nfc })
+    };
+    found.ok_or_else(|| Error::Unsupported("this tokenizer's pre-tokenizer".into()))
+}
+
+fn space_prefix(normalizers: &[&Value], splits: &[&Value]) -> Option<SpacePrefix> {
+    let prepend = json!({"type": "Prepend", "prepend": SPACE_MARK});
+    let replace = json!({"type": "Replace", "pattern": {"String": " "}, "content": SPACE_MARK});
+    // This finds nothing to cut at, since the spaces have been replaced by then.
+    let at_spaces = json!({"type": "Split", "pattern": {"String": " "}, "invert": false});
+    let metaspace = |scheme| json!({"type": "Metaspace", "replacement": SPACE_MARK, "prepend_scheme": scheme, "split": false});
+    let known = [
+        (vec![prepend, replace.clone()], vec![], SpacePrefix::All),
+        (vec![replace.clone()], vec![], SpacePrefix::None),
+        (vec![replace], vec![at_spaces], SpacePrefix::None),
+        (vec![], vec![metaspace("never")], SpacePrefix::None),
+        (vec![], vec![metaspace("first")], SpacePrefix::First),
+    ];
+    known.into_iter().find(|it| are(normalizers, &it.0) && are(splits, &it.1)).map(|it| it.2)
+}
+
+fn words(splits: &[&Value]) -> Option<&'static str> {
+    const LEAD: &str = r"[^\r\n\p{L}\p{N}]?";
+    const UPPER: &str = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]";
+    const LOWER: &str = r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]";
+    let bytes = |cuts| json!({"type": "ByteLevel", "add_prefix_space": false, "use_regex": cuts});
+    let regex = |letters: &str, digits: &str, breaks: &str| {
+        let regex = format!(
+            r"{letters}|\p{{N}}{digits}| ?[^\s\p{{L}}\p{{N}}]+[{breaks}]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+        );
+        let pattern = json!({"Regex": regex});
+        let split =
+            json!({"type": "Split", "pattern": pattern, "behavior": "Isolated", "invert": false});
+        vec![split, bytes(false)]
+    };
+    let any_case = format!(r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|{LEAD}\p{{L}}+");
+    let by_case = format!("{LEAD}{UPPER}*{LOWER}+|{LEAD}{UPPER}+{LOWER}*");
+    let known = [
+        ("gpt-2", vec![bytes(true)]),
+        ("smollm", vec![json!({"type": "Digits", "individual_digits": true}), bytes(true)]),
+        ("llama-bpe", regex(&any_case, "{1,3}", r"\r\n")),
+        ("qwen2", regex(&any_case, "", r"\r\n")),
+        ("tekken", regex(&by_case, "", r"\r\n/")),
+    ];
+    known.into_iter().find(|(_, expected)| are(splits, expected)).map(|(name, _)| name)
+}
+
+/// The spelling of the token that is put before every text, if there is one.
+fn text_prefix(post_processor: &Value) -> Result<Option<&Value>, Error> {
+    let mut steps = steps(post_processor, "processors");
+    steps.retain(|step| step["type"] != "ByteLevel");
+    let parts = steps.first().and_then(|step| step["single"].as_array());
+    match (steps.len(), parts.map(Vec::as_slice)) {
+        (0, _) | (1, Some([_])) => Ok(None),
+        (1, Some([first, _])) if first["SpecialToken"].is_object() => {
+            Ok(Some(&first["SpecialToken"]["id"]))
+        }
+        _ => Err(Error::Unsupported("this tokenizer's post-processor".into())),
+    }
+}
+
+/// The steps of one stage, which is null, one step, or a sequence that lists them under `key`.
+fn steps<'a>(stage: &'a Value, key: &str) -> Vec<&'a Value> {
+    match stage[key].as_array() {
+        Some(sequence) => sequence.iter().flat_map(|step| steps(step, key)).collect(),
+        None => Vec::from_iter(Some(stage).filter(|stage| !stage.is_null())),
+    }
+}
+
+/// Whether each step has the fields of the one that is expected in its place.
+fn are(steps: &[&Value], expected: &[Value]) -> bool {
+    let has_fields = |(step, expected): (&&Value, &Value)| {
+        expected.as_object().into_iter().flatten().all(|(key, value)| step[key] == *value)
+    };
+    steps.len() == expected.len() && steps.iter().zip(expected).all(has_fields)
+}
+
+/// A file's chat template of this name. A lone template is called `default`.
+fn template(file: &Value, name: &str) -> Option<String> {
+    let template = match &file["chat_template"] {
+        Value::Array(named) => &named.iter().find(|it| it["name"] == name)?["template"],
+        lone => Some(lone).filter(|_| name == "default")?,
+    };
+    template.as_str().map(Into::into)
+}
+
+/// Reads null, one id or a list of them.
+fn ids(value: &Value, tokens: usize) -> Result<BTreeSet<usize>, Error> {
+    let all = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+    let id = |value: &Value| value.as_u64().filter(|&id| id < tokens as u64).map(|id| id as usize);
+    let ids: Option<_> = all.iter().filter(|value| !value.is_null()).map(id).collect();
+    ids.ok_or_else(|| Error::damaged("eos_token_id", "it names no token"))
+}
+
+fn damaged(fault: impl ToString) -> Error {
+    Error::damaged(FILE, fault)
+}

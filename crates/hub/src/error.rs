@@ -1,0 +1,81 @@
+//! Why a model cannot be had, and what to do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a model cannot be had. The caller says which model.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// What follows `hf:` is no name.
+    #[error("a model on the hub is named OWNER/NAME, OWNER/NAME@REVISION or OWNER/NAME/FILE.gguf")]
+    BadName,
+    /// The hub does not tell a private model from one that does not exist.
+    #[error(
+        "there is no such file or folder, and no such model on the hub; check the spelling, or set \
+         HF_TOKEN if the model is private"
+    )]
+    NoModel,
+    /// The model has no such branch, tag or commit.
+    #[error("the model has no such revision on the hub")]
+    NoRevision,
+    /// Its owner must let each user in.
+    #[error(
+        "the model is gated; ask for access on its page on the hub, and set HF_TOKEN to a token of \
+         the account that has it"
+    )]
+    Gated,
+    /// The hub, or something on the way to it, answered with this HTTP status.
+    #[error("there is no such file or folder, and the hub refused the request with status {0}")]
+    Refused(u16),
+    /// The hub gave no usable answer.
+    #[error("there is no such file or folder, and the hub cannot be reached ({0})")]
+    Unreachable(String),
+    /// The network may not be used, and the cache does not have the model.
+    #[error("there is no such file or folder, and HF_HUB_OFFLINE forbids downloading it")]
+    Offline,
+    /// A download kept breaking off.
+    #[error("the download of {0} was cut short ({1}); run this again to resume it")]
+    Cut(String, String),
+    /// A download has other bytes than the hub lists.
+    #[error("{0} does not have the digest that the hub lists, and was discarded; try again")]
+    WrongDigest(String),
+    /// A file that the model needs is not there.
+    #[error("it has no {0}")]
+    NoFile(String),
+    /// The repository has these GGUF files, and none of them was named.
+    #[error("name one of its GGUF files, as OWNER/NAME/FILE.gguf: {}", .0.join(", "))]
+    WhichGguf(Vec<String>),
+    /// A file breaks its format, or contradicts another.
+    #[error("{0} is damaged or cut short ({1})")]
+    Damaged(String, String),
+    /// The backend would not compute what `transformers` does.
+    #[error("{0} is not supported; docs/real-models.md lists what is")]
+    Unsupported(String),
+    /// The folder was written to during its conversion.
+    #[error("its files changed while they were being converted; try again")]
+    Changed,
+    /// No variable says where the cache is.
+    #[error("there is no home folder to keep models in; set HF_HOME")]
+    NoCache,
+    /// A file cannot be read or written.
+    #[error("{}: {}", .0.display(), .1)]
+    Io(PathBuf, io::Error),
+}
+
+impl Error {
+    pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |error| Self::Io(path.into(), error)
+    }
+
+    pub(crate) fn damaged(file: &str, fault: impl ToString) -> Self {
+        Self::Damaged(file.into(), fault.to_string())
+    }
+}
+
+/// Refuses the first of these features that a model needs.
+pub(crate) fn refuse<const N: usize>(features: [(bool, &str); N]) -> Result<(), Error> {
+    match features.into_iter().find(|&(is_needed, _)| is_needed) {
+        Some((_, feature)) => Err(Error::Unsupported(feature.into())),
+        None => Ok(()),
+    }
+}

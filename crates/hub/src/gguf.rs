@@ -1,0 +1,136 @@
+//! Writes a checkpoint as a GGUF file with its matrices in Q8_0.
+//!
+//! The bytes depend on the checkpoint's contents alone, since anchors serve together only if their
+//! files have one digest. So the file holds no name, path or date, its keys are sorted, and every
+//! number in it comes from arithmetic that IEEE 754 defines or from `libm`.
+
+mod layout;
+mod metadata;
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use gguf_rs_lib::format::{GGUFTensorType, GGUFValueType, MetadataValue};
+use rayon::prelude::*;
+
+use self::layout::{Change, Source, Weight};
+use crate::Error;
+use crate::checkpoint::Checkpoint;
+use crate::progress::Progress;
+
+/// Raise this whenever the same checkpoint would get other bytes, so that it is converted again.
+/// That changes its fingerprint.
+const VERSION: u32 = 1;
+const ALIGNMENT: usize = 32;
+/// A thread converts the rows of one attention head at a time, and this many are held in memory.
+const RUNS_AT_ONCE: usize = 64;
+
+/// Where a model's conversion is kept in its `folder`. Clients ask for a model by its file's name.
+pub(crate) fn path(folder: &Path, model: &str) -> PathBuf {
+    folder.join(format!("v{VERSION}")).join(format!("{model}.Q8_0.gguf"))
+}
+
+pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
+    let weights = layout::weights(&checkpoint.config, checkpoint.tensors()?)?;
+    let total = weights.iter().map(|weight| bytes(weight) as u64).sum();
+    let mut progress = Progress::start("converting the model to Q8_0".into(), total);
+    let mut file = BufWriter::new(File::create(path).map_err(Error::at(path))?);
+    let mut put = |bytes: &[u8]| file.write_all(bytes).map_err(Error::at(path));
+    put(&header(checkpoint, &weights)?)?;
+
+    // Rayon's global pool would keep its threads for as long as the process runs.
+    let threads = rayon::ThreadPoolBuilder::new().build();
+    let threads = threads.map_err(|error| Error::Io(path.into(), std::io::Error::other(error)))?;
+    let mut done = 0;
+    for weight in &weights {
+        match &weight.source {
+            Source::Computed(values) => put(&encode(weight, values))?,
+            Source::Tensors(tensors, change) => {
+                let head = checkpoint.config.head_width;
+                let runs = tensors.iter().flat_map(|it| it.runs(head).map(move |rows| (it, rows)));
+                for runs in Vec::from_iter(runs).chunks(RUNS_AT_ONCE) {
+                    let encoded = runs.par_iter().map(|(tensor, rows)| {
+                        let values = apply(*change, tensor.read(rows.clone())?, weight.shape[0]);
+                        Ok(encode(weight, &values))
+                    });
+                    let encoded: Vec<Result<_, Error>> = threads.install(|| encoded.collect());
+                    encoded.into_iter().try_for_each(|bytes| put(&bytes?))?;
+                }
+            }
+        }
+        put(&vec![0; bytes(weight).next_multiple_of(ALIGNMENT) - bytes(weight)])?;
+        done += bytes(weight) as u64;
+        progress.reach(done);
+    }
+    file.flush().map_err(Error::at(path))
+}
+
+/// The `values` are one attention head's rows, or a whole vector.
+fn apply(change: Change, values: Vec<f32>, columns: usize) -> Vec<f32> {
+    match change {
+        Change::None => values,
+        Change::AddOne => values.into_iter().map(|value| value + 1.0).collect(),
+        Change::InterleaveHalves => {
+            let (first, second) = values.split_at(values.len() / 2);
+            let pairs = first.chunks(columns).zip(second.chunks(columns));
+            Vec::from_iter(pairs.flat_map(|(first, second)| [first, second])).concat()
+        }
+    }
+}
+
+fn encode(weight: &Weight, values: &[f32]) -> Vec<u8> {
+    match weight.is_rounded {
+        true => cpu::round_to_q8_0(values),
+        false => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
+    }
+}
+
+fn bytes(weight: &Weight) -> usize {
+    let values: usize = weight.shape.iter().product();
+    // A block of Q8_0 has 32 bytes of values, and a scale of two.
+    if weight.is_rounded { values / 32 * 34 } else { values * 4 }
+}
+
+fn header(checkpoint: &Checkpoint, weights: &[Weight]) -> Result<Vec<u8>, Error> {
+    let long = |number: usize| (number as u64).to_le_bytes();
+    let too_large = |error| Error::Unsupported(format!("so large a tokenizer ({error})"));
+    let metadata = metadata::describe(checkpoint).map_err(too_large)?;
+    let mut header =
+        [&b"GGUF"[..], &3u32.to_le_bytes(), &long(weights.len()), &long(metadata.len())].concat();
+    metadata.write_to(&mut header).map_err(too_large)?;
+    let mut offset = 0;
+    for weight in weights {
+        let kind = if weight.is_rounded { GGUFTensorType::Q8_0 } else { GGUFTensorType::F32 };
+        header.extend(long(weight.name.len()).into_iter().chain(weight.name.bytes()));
+        header.extend((weight.shape.len() as u32).to_le_bytes());
+        header.extend(weight.shape.iter().copied().flat_map(long));
+        header.extend((kind as u32).to_le_bytes().into_iter().chain(long(offset)));
+        offset += bytes(weight).next_multiple_of(ALIGNMENT);
+    }
+    header.resize(header.len().next_multiple_of(ALIGNMENT), 0);
+    Ok(header)
+}
+
+/// Refuses a GGUF file whose first bytes show that it cannot be run.
+pub(crate) fn check_beginning(name: &str, beginning: &[u8]) -> Result<(), Error> {
+    if !beginning.starts_with(b"GGUF") {
+        return Err(Error::damaged(name, "it is not a GGUF file"));
+    }
+    // The keys follow the format's version and two counts.
+    let mut rest = beginning.get(24..).unwrap_or_default();
+    let mut next = || {
+        let key = MetadataValue::read_from(&mut rest, GGUFValueType::String).ok()?;
+        let kind = MetadataValue::read_from(&mut rest, GGUFValueType::U32).ok()?.as_u64()?;
+        let kind = GGUFValueType::from_u32(kind as u32).ok()?;
+        Some((key, MetadataValue::read_from(&mut rest, kind).ok()?))
+    };
+    let found =
+        std::iter::from_fn(&mut next).find(|it| it.0.as_str() == Some("general.architecture"));
+    match found.as_ref().and_then(|(_, value)| value.as_str()) {
+        Some(family) if !cpu::ARCHITECTURES.contains(&family) => {
+            Err(Error::Unsupported(format!("the architecture {family}")))
+        }
+        _ => Ok(()),
+    }
+}

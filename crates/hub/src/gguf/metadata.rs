@@ -1,0 +1,127 @@
+//! A checkpoint's sizes and tokenizer, as GGUF's keys. Those that begin with `draftmesh` say what
+//! GGUF has no key for.
+
+use gguf_rs_lib::Result;
+use gguf_rs_lib::format::{GGUFValueType, Metadata, MetadataArray, MetadataValue};
+
+use crate::checkpoint::Checkpoint;
+use crate::checkpoint::config::{Config, Family, Scaling};
+use crate::checkpoint::tokenizer::{Kind, Scheme, SpacePrefix, Token, Tokenizer};
+
+pub(super) fn describe(checkpoint: &Checkpoint) -> Result<Metadata> {
+    let mut metadata = Metadata::new();
+    add_sizes(&mut metadata, &checkpoint.config);
+    add_tokenizer(&mut metadata, &checkpoint.tokenizer)?;
+    Ok(metadata)
+}
+
+fn add_sizes(metadata: &mut Metadata, config: &Config) {
+    let family = match config.family {
+        Family::Llama | Family::Mixtral => "llama",
+        Family::Qwen2 => "qwen2",
+        Family::Qwen3 => "qwen3",
+        Family::Qwen3Moe => "qwen3moe",
+        Family::Gemma3 => "gemma3",
+    };
+    metadata.insert("general.architecture".into(), text(family));
+    let mut set = |key: &str, value| metadata.insert(format!("{family}.{key}"), value);
+    set("block_count", count(config.layers));
+    set("context_length", count(config.context_tokens));
+    set("embedding_length", count(config.width));
+    set("feed_forward_length", count(config.feed_forward_width));
+    set("attention.head_count", count(config.heads));
+    set("attention.head_count_kv", count(config.kv_heads));
+    set("attention.key_length", count(config.head_width));
+    set("attention.value_length", count(config.head_width));
+    set("attention.layer_norm_rms_epsilon", float(config.norm_epsilon));
+    set("rope.freq_base", float(config.rope.base));
+    if let Scaling::Linear(factor) = config.rope.scaling {
+        set("rope.scaling.type", text("linear"));
+        set("rope.scaling.factor", float(factor));
+    }
+    if let Some((window, base)) = config.sliding {
+        set("attention.sliding_window", count(window));
+        set("rope.freq_base_swa", float(base));
+    }
+    if let Some((experts, active)) = config.experts {
+        set("expert_count", count(experts));
+        set("expert_used_count", count(active));
+        set("expert_feed_forward_length", count(config.feed_forward_width));
+    }
+}
+
+fn add_tokenizer(metadata: &mut Metadata, tokenizer: &Tokenizer) -> Result<()> {
+    use GGUFValueType::{F32, I32, String, U32};
+    use MetadataValue::Bool;
+    let mut set = |key: &str, value| metadata.insert(key.into(), value);
+    let tokens = tokenizer.tokens.iter();
+    set("tokenizer.ggml.tokens", array(String, tokens.clone().enumerate().map(spelling))?);
+    set("tokenizer.ggml.token_type", array(I32, tokens.clone().map(token_type))?);
+    match &tokenizer.scheme {
+        Scheme::ByteLevel { words, is_nfc } => {
+            set("tokenizer.ggml.model", text("gpt2"));
+            set("tokenizer.ggml.pre", text(words));
+            let merges = tokenizer.merges.iter().map(|pair| text(&pair.join(" ")));
+            set("tokenizer.ggml.merges", array(String, merges)?);
+            set("draftmesh.normalizes_to_nfc", Bool(*is_nfc));
+        }
+        Scheme::SentencePiece(prefix) => {
+            set("tokenizer.ggml.model", text("llama"));
+            // The earlier a token's merge is, the higher is its score.
+            let score =
+                |token: &Token| float(-(token.rank.unwrap_or(tokenizer.merges.len()) as f64));
+            set("tokenizer.ggml.scores", array(F32, tokens.map(score))?);
+            set("tokenizer.ggml.add_space_prefix", Bool(*prefix != SpacePrefix::None));
+            set("draftmesh.adds_space_only_at_start", Bool(*prefix == SpacePrefix::First));
+        }
+    }
+    set("tokenizer.ggml.eos_token_id", count(tokenizer.eos));
+    set("draftmesh.end_token_ids", array(U32, tokenizer.end_tokens.iter().copied().map(count))?);
+    set("tokenizer.ggml.add_bos_token", Bool(tokenizer.adds_bos));
+    // `transformers` adds nothing to what a chat template writes.
+    set("draftmesh.adds_bos_to_chats", Bool(false));
+    if let Some(bos) = tokenizer.bos {
+        set("tokenizer.ggml.bos_token_id", count(bos));
+    }
+    for (suffix, template) in
+        [("", &tokenizer.template), (".tool_use", &tokenizer.template_for_tools)]
+    {
+        if let Some(template) = template {
+            set(&format!("tokenizer.chat_template{suffix}"), text(template));
+        }
+    }
+    Ok(())
+}
+
+fn spelling((id, token): (usize, &Token)) -> MetadataValue {
+    if token.kind == Kind::Unused { text(&format!("[PAD{id}]")) } else { text(&token.spelling) }
+}
+
+fn token_type(token: &Token) -> MetadataValue {
+    MetadataValue::I32(match token.kind {
+        Kind::Normal => 1,
+        Kind::Control => 3,
+        Kind::Added => 4,
+        Kind::Unused => 5,
+        Kind::Byte => 6,
+    })
+}
+
+fn array(
+    kind: GGUFValueType,
+    values: impl Iterator<Item = MetadataValue>,
+) -> Result<MetadataValue> {
+    Ok(MetadataValue::Array(MetadataArray::new(kind, values.collect())?.into()))
+}
+
+fn text(text: &str) -> MetadataValue {
+    MetadataValue::String(text.into())
+}
+
+fn count(count: usize) -> MetadataValue {
+    MetadataValue::U32(count as u32)
+}
+
+fn float(number: f64) -> MetadataValue {
+    MetadataValue::F32(number as f32)
+}

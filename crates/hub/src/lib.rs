@@ -1,0 +1,83 @@
+//! Turns what a user gives as a model into a file that the CPU backend loads.
+//!
+//! | given | result |
+//! |---|---|
+//! | `OWNER/NAME` | the hub's safetensors, downloaded and converted |
+//! | `OWNER/NAME/FILE.gguf` | that file of the hub's, downloaded |
+//! | a folder of safetensors | the folder, converted |
+//! | any other path | the same path |
+//!
+//! `client.rs` speaks to the hub, and `repository.rs` keeps its files in the cache that other Hugging
+//! Face programs use. `checkpoint.rs` reads a model as `transformers` saves it, and knows no output
+//! format. `gguf.rs` writes one.
+
+mod checkpoint;
+mod client;
+mod error;
+mod files;
+mod gguf;
+mod name;
+mod progress;
+mod repository;
+mod settings;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use checkpoint::Checkpoint;
+pub use error::Error;
+use name::Name;
+use repository::Repository;
+pub use settings::Settings;
+
+/// The file to load for `given`. Only the first call for a model is slow, or uses the network.
+pub fn resolve(given: &Path, settings: &Settings) -> Result<PathBuf, Error> {
+    if checkpoint::is_in(given) {
+        return convert_folder(given, settings);
+    }
+    match Name::parse(given)? {
+        Some(name) => fetch(&name, settings),
+        None => Ok(given.into()),
+    }
+}
+
+/// A name keeps meaning the commit that it meant when it was first fetched. Otherwise a push to the
+/// hub would change an anchor's model at its next restart.
+fn fetch(name: &Name, settings: &Settings) -> Result<PathBuf, Error> {
+    let folder = settings.converted()?.join(name.cache_folder());
+    let pin = folder.join("pins").join(name.pin());
+    let fetch_commit = |commit: &str| {
+        let repository = Repository::new(name, commit, settings)?;
+        if let Some(file) = &name.file {
+            return repository.gguf(file);
+        }
+        let converted = gguf::path(&folder.join(commit), name.model());
+        files::make_once(&converted, |part| {
+            let snapshot = repository.description()?;
+            // This refuses a model that cannot be run, before any weights are downloaded.
+            let checkpoint = Checkpoint::read(&snapshot)?;
+            repository.weights(&checkpoint.shards)?;
+            gguf::write(&checkpoint, part)
+        })?;
+        Ok(converted)
+    };
+    files::make_once(&pin, |part| {
+        let commit = repository::commit(name, settings)?;
+        fetch_commit(&commit)?;
+        fs::write(part, commit).map_err(Error::at(part))
+    })?;
+    fetch_commit(fs::read_to_string(&pin).map_err(Error::at(&pin))?.trim())
+}
+
+fn convert_folder(folder: &Path, settings: &Settings) -> Result<PathBuf, Error> {
+    let folder = folder.canonicalize().map_err(Error::at(folder))?;
+    let stamp = || files::stamp(&folder, checkpoint::is_source).map_err(Error::at(&folder));
+    let before = stamp()?;
+    let name = folder.file_name().map_or("model".into(), |name| name.to_string_lossy());
+    let converted = gguf::path(&settings.converted()?.join("folders").join(&before), &name);
+    files::make_once(&converted, |part| {
+        gguf::write(&Checkpoint::read(&folder)?, part)?;
+        if stamp()? == before { Ok(()) } else { Err(Error::Changed) }
+    })?;
+    Ok(converted)
+}

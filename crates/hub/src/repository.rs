@@ -1,0 +1,197 @@
+//! One commit of a model on the hub, as the cache of `huggingface_hub` keeps it. With that library's
+//! layout and locks, neither it nor draftmesh downloads what the other has.
+//!
+//! ```text
+//! models--OWNER--NAME/blobs/DIGEST              a file's bytes
+//! models--OWNER--NAME/snapshots/COMMIT/PATH     a link to them
+//! .locks/models--OWNER--NAME/DIGEST.lock        held while they are downloaded
+//! ```
+
+use std::cell::OnceCell;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use ring::digest::{Context, SHA1_FOR_LEGACY_USE_ONLY, SHA256};
+
+use crate::client::{Client, Entry};
+use crate::name::Name;
+use crate::{Error, Settings, checkpoint, files, gguf};
+
+/// A GGUF file names its architecture among its first keys, well within this many bytes.
+const GGUF_BEGINNING: u64 = 64 << 10;
+
+pub(crate) struct Repository<'a> {
+    name: &'a Name,
+    commit: &'a str,
+    settings: &'a Settings,
+    snapshot: PathBuf,
+    /// The hub is asked only once something is missing.
+    listing: OnceCell<(Client<'a>, Vec<Entry>)>,
+}
+
+/// The commit that a name means now. Offline, it is the one that another program last downloaded.
+pub(crate) fn commit(name: &Name, settings: &Settings) -> Result<String, Error> {
+    if is_hex(&name.revision, 40) {
+        return Ok(name.revision.clone());
+    }
+    if settings.is_offline {
+        let refs = settings.downloads()?.join(name.cache_folder()).join("refs");
+        let commit = fs::read_to_string(refs.join(&name.revision)).map_err(|_| Error::Offline)?;
+        return Ok(commit.trim().into());
+    }
+    Client::new(&name.repository, settings).commit(&name.revision)
+}
+
+impl<'a> Repository<'a> {
+    pub(crate) fn new(
+        name: &'a Name,
+        commit: &'a str,
+        settings: &'a Settings,
+    ) -> Result<Self, Error> {
+        if !is_hex(commit, 40) {
+            return Err(Error::damaged("the model's commit", "it is not 40 hexadecimal digits"));
+        }
+        let folder = settings.downloads()?.join(name.cache_folder());
+        let snapshot = folder.join("snapshots").join(commit);
+        Ok(Self { name, commit, settings, snapshot, listing: OnceCell::new() })
+    }
+
+    /// Fetches the small files that describe a model in safetensors, and returns their folder.
+    pub(crate) fn description(&self) -> Result<PathBuf, Error> {
+        if self.settings.is_offline {
+            return Some(self.snapshot.clone()).filter(|it| it.exists()).ok_or(Error::Offline);
+        }
+        let (_, entries) = self.listing()?;
+        if !entries.iter().any(|entry| entry.path.ends_with(".safetensors")) {
+            return Err(self.lacks("weights in safetensors or GGUF"));
+        }
+        for entry in entries.iter().filter(|it| checkpoint::DESCRIPTION.contains(&&*it.path)) {
+            self.fetch(entry)?;
+        }
+        Ok(self.snapshot.clone())
+    }
+
+    pub(crate) fn weights(&self, shards: &[String]) -> Result<(), Error> {
+        if self.settings.is_offline {
+            return Ok(());
+        }
+        let entries: Result<Vec<_>, _> = shards.iter().map(|shard| self.entry(shard)).collect();
+        entries?.into_iter().try_for_each(|entry| self.fetch(entry))
+    }
+
+    /// Fetches a GGUF file, with its other parts if it is split, and returns the first.
+    pub(crate) fn gguf(&self, file: &str) -> Result<PathBuf, Error> {
+        let parts = gguf_parts(file);
+        if !parts.iter().all(|part| self.snapshot.join(part).exists()) {
+            let entries: Result<Vec<_>, _> = parts.iter().map(|part| self.entry(part)).collect();
+            let (entries, (client, _)) = (entries?, self.listing()?);
+            let beginning = client.beginning(self.commit, &parts[0], GGUF_BEGINNING)?;
+            gguf::check_beginning(&parts[0], &beginning)?;
+            entries.into_iter().try_for_each(|entry| self.fetch(entry))?;
+        }
+        Ok(self.snapshot.join(&parts[0]))
+    }
+
+    fn listing(&self) -> Result<&(Client<'a>, Vec<Entry>), Error> {
+        if let Some(listing) = self.listing.get() {
+            return Ok(listing);
+        }
+        let client = Client::new(&self.name.repository, self.settings);
+        let entries = client.list(self.commit)?;
+        Ok(self.listing.get_or_init(|| (client, entries)))
+    }
+
+    fn entry(&self, path: &str) -> Result<&Entry, Error> {
+        let found = self.listing()?.1.iter().find(|entry| entry.path == path);
+        found.ok_or_else(|| self.lacks(path))
+    }
+
+    fn lacks(&self, what: &str) -> Error {
+        let paths = self.listing.get().into_iter().flat_map(|it| &it.1).map(|entry| &entry.path);
+        let is_first_part =
+            |path: &&String| path.ends_with(".gguf") && gguf_parts(path)[0] == **path;
+        let choices = Vec::from_iter(paths.filter(is_first_part).cloned());
+        if choices.is_empty() || choices.iter().any(|it| gguf_parts(it).contains(&what.into())) {
+            return Error::NoFile(what.into());
+        }
+        Error::WhichGguf(choices)
+    }
+
+    /// Puts a file in the snapshot. One that is cached already is checked too.
+    fn fetch(&self, entry: &Entry) -> Result<(), Error> {
+        let digest = entry.lfs.as_ref().map_or(&entry.oid, |large| &large.oid);
+        if !is_hex(digest, 40) && !is_hex(digest, 64) {
+            return Err(Error::damaged("the hub's list", format!("{} has no digest", entry.path)));
+        }
+        let (cache, folder) = (self.settings.downloads()?, self.name.cache_folder());
+        let _lock =
+            files::lock(&cache.join(".locks").join(&folder).join(format!("{digest}.lock")))?;
+        let blob = cache.join(folder).join("blobs").join(digest);
+        let is_intact = |path: &Path| digest_of(path, entry).is_ok_and(|found| found == *digest);
+        let link = self.snapshot.join(&entry.path);
+        if is_intact(&link) {
+            return Ok(());
+        }
+        if !is_intact(&blob) {
+            files::make_parent(&blob)?;
+            let part = files::with_suffix(&blob, ".incomplete");
+            // What an earlier run left may be at fault, so a resumed download gets a second try.
+            let mut tries = 1 + u8::from(part.exists());
+            loop {
+                self.listing()?.0.download(self.commit, entry, &part)?;
+                if is_intact(&part) {
+                    break;
+                }
+                fs::remove_file(&part).map_err(Error::at(&part))?;
+                tries -= 1;
+                if tries == 0 {
+                    return Err(Error::WrongDigest(entry.path.clone()));
+                }
+            }
+            files::publish(&part, &blob)?;
+        }
+        files::make_parent(&link)?;
+        fs::remove_file(&link).ok();
+        // The link is relative so that the cache can be moved. Windows lets few users make one.
+        #[cfg(unix)]
+        let linked = {
+            let up = "../".repeat(1 + entry.path.split('/').count());
+            std::os::unix::fs::symlink(format!("{up}blobs/{digest}"), &link)
+        };
+        #[cfg(not(unix))]
+        let linked = fs::hard_link(&blob, &link);
+        linked.map_err(Error::at(&link))
+    }
+}
+
+/// The digest of a file, of the kind that the hub lists for `entry`.
+fn digest_of(path: &Path, entry: &Entry) -> io::Result<String> {
+    let mut file = File::open(path)?;
+    let mut digest = Context::new(&SHA256);
+    if entry.lfs.is_none() {
+        digest = Context::new(&SHA1_FOR_LEGACY_USE_ONLY);
+        digest.update(format!("blob {}\0", entry.size).as_bytes());
+    }
+    let mut buffer = vec![0; 1 << 20];
+    while let bytes @ 1.. = file.read(&mut buffer)? {
+        digest.update(&buffer[..bytes]);
+    }
+    Ok(digest.finish().as_ref().iter().map(|byte| format!("{byte:02x}")).collect())
+}
+
+/// All the parts of a file such as `big-00002-of-00003.gguf`, or else the file alone.
+fn gguf_parts(file: &str) -> Vec<String> {
+    let split = || {
+        let (numbered, count) = file.strip_suffix(".gguf")?.rsplit_once("-of-")?;
+        let (stem, _) = numbered.rsplit_once('-')?;
+        let name = |part| format!("{stem}-{part:05}-of-{count}.gguf");
+        let parts = Vec::from_iter((1..=count.parse::<u16>().ok()?).map(name));
+        parts.iter().any(|part| part == file).then_some(parts)
+    };
+    split().unwrap_or_else(|| vec![file.into()])
+}
+
+fn is_hex(text: &str, digits: usize) -> bool {
+    text.len() == digits && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}

@@ -1,0 +1,150 @@
+//! Tiny checkpoints with random weights, in the files that `transformers` saves.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use half::{bf16, f16};
+use safetensors::tensor::{Dtype, TensorView};
+use serde_json::{Value, json};
+
+use crate::tokenizers::{FIRST_ADDED, Style, TEMPLATE, tokenizer};
+
+const WIDTH: usize = 256;
+const HIDDEN: usize = 320;
+const VOCABULARY: usize = 352;
+
+pub(crate) type Files = BTreeMap<String, Vec<u8>>;
+type Shapes = BTreeMap<String, Vec<usize>>;
+
+pub(crate) fn llama() -> Files {
+    checkpoint(json!({"model_type": "llama"}), Style::Llama3, Dtype::BF16)
+}
+
+/// `keys` are added to those of `config.json`. The weights are in two shards.
+pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
+    let mut config = json!({
+        "hidden_size": WIDTH, "intermediate_size": HIDDEN, "vocab_size": VOCABULARY,
+        "num_hidden_layers": 2, "num_attention_heads": 4, "num_key_value_heads": 2,
+        "max_position_embeddings": 512, "eos_token_id": FIRST_ADDED + 1,
+    });
+    config.as_object_mut().unwrap().extend(keys.as_object().unwrap().clone());
+    // Gemma adds one to a norm's weights. Larger norms would magnify the backend's rounding.
+    let norm_offset = f32::from(config["model_type"].as_str().unwrap().starts_with("gemma"));
+    let tensors = Vec::from_iter(shapes(&config));
+    let (mut files, mut weight_map) = (Files::new(), BTreeMap::new());
+    for (shard, number) in tensors.chunks(tensors.len().div_ceil(2)).zip(1..) {
+        let file = format!("model-0000{number}-of-00002.safetensors");
+        weight_map.extend(shard.iter().map(|(name, _)| (name, file.clone())));
+        let data = Vec::from_iter(
+            shard.iter().map(|(name, shape)| random(name, shape, kind, norm_offset)),
+        );
+        let views = (shard.iter().zip(&data)).map(|((name, shape), data)| {
+            (name, TensorView::new(kind, shape.clone(), data).unwrap())
+        });
+        files.insert(file, safetensors::serialize(views, None).unwrap());
+    }
+    if config["model_type"] == "gemma3" {
+        config["model_type"] = "gemma3_text".into();
+        config = json!({"model_type": "gemma3", "text_config": config});
+    }
+    let settings =
+        json!({"bos_token": "<bos>", "eos_token": "<stop>", "chat_template": "outdated"});
+    let described = [
+        ("config.json", config),
+        ("generation_config.json", json!({"eos_token_id": [FIRST_ADDED + 1, FIRST_ADDED + 3]})),
+        ("model.safetensors.index.json", json!({"metadata": {}, "weight_map": weight_map})),
+        ("tokenizer.json", tokenizer(style)),
+        ("tokenizer_config.json", settings),
+    ];
+    files.extend(described.map(|(name, json)| (name.into(), json.to_string().into())));
+    files.insert("chat_template.jinja".into(), TEMPLATE.into());
+    files
+}
+
+pub(crate) fn save(files: &Files, folder: &Path) {
+    std::fs::create_dir_all(folder).unwrap();
+    for (name, bytes) in files {
+        std::fs::write(folder.join(name), bytes).unwrap();
+    }
+}
+
+/// Sets one key of a JSON file.
+pub(crate) fn with(mut files: Files, file: &str, key: &str, value: Value) -> Files {
+    let mut json: Value = serde_json::from_slice(&files[file]).unwrap();
+    json[key] = value;
+    files.insert(file.into(), json.to_string().into());
+    files
+}
+
+fn shapes(config: &Value) -> Shapes {
+    let family = config["model_type"].as_str().unwrap();
+    let size = |key: &str| config[key].as_u64().map(|size| size as usize);
+    let (head, is_gemma) = (size("head_dim").unwrap_or(64), family.starts_with("gemma"));
+    let mut shapes = Shapes::new();
+    let prefix = if family == "gemma3" { "language_model." } else { "" };
+    let mut add =
+        |name: &str, shape: &[usize]| shapes.insert(format!("{prefix}{name}"), shape.into());
+    add("model.embed_tokens.weight", &[VOCABULARY, WIDTH]);
+    add("model.norm.weight", &[WIDTH]);
+    if !is_gemma && config["tie_word_embeddings"] != true {
+        add("lm_head.weight", &[VOCABULARY, WIDTH]);
+    }
+    for layer in 0..size("num_hidden_layers").unwrap() {
+        let mut add =
+            |name: &str, shape: &[usize]| add(&format!("model.layers.{layer}.{name}"), shape);
+        let norms = ["input", "post_attention", "pre_feedforward", "post_feedforward"];
+        for norm in &norms[..if is_gemma { 4 } else { 2 }] {
+            add(&format!("{norm}_layernorm.weight"), &[WIDTH]);
+        }
+        add("self_attn.o_proj.weight", &[WIDTH, 4 * head]);
+        for (part, heads) in [("q", 4), ("k", 2), ("v", 2)] {
+            add(&format!("self_attn.{part}_proj.weight"), &[heads * head, WIDTH]);
+            if family == "qwen2" {
+                add(&format!("self_attn.{part}_proj.bias"), &[heads * head]);
+            } else if part != "v" && (is_gemma || family.starts_with("qwen3")) {
+                add(&format!("self_attn.{part}_norm.weight"), &[head]);
+            }
+        }
+        let (block, [gate, up, down]) = match family {
+            "mixtral" => ("block_sparse_moe", ["w1", "w3", "w2"]),
+            _ => ("mlp", ["gate_proj", "up_proj", "down_proj"]),
+        };
+        let mut networks = vec![block.to_owned()];
+        if let Some(experts) = size("num_experts").or(size("num_local_experts")) {
+            add(&format!("{block}.gate.weight"), &[experts, WIDTH]);
+            networks = (0..experts).map(|expert| format!("{block}.experts.{expert}")).collect();
+        }
+        let hidden = size("moe_intermediate_size").unwrap_or(HIDDEN);
+        for network in networks {
+            add(&format!("{network}.{gate}.weight"), &[hidden, WIDTH]);
+            add(&format!("{network}.{up}.weight"), &[hidden, WIDTH]);
+            add(&format!("{network}.{down}.weight"), &[WIDTH, hidden]);
+        }
+    }
+    if family == "gemma3" {
+        shapes.insert("multi_modal_projector.mm_soft_emb_norm.weight".into(), vec![32]);
+    }
+    shapes
+}
+
+/// Values that every type holds exactly, Q8_0 included, since each block's largest is 127 steps.
+fn random(name: &str, shape: &[usize], kind: Dtype, norm_offset: f32) -> Vec<u8> {
+    let mut noise = vec![0; shape.iter().product()];
+    let seed = name.trim_start_matches("language_model.");
+    blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut noise);
+    let value = |(index, byte): (usize, u8)| {
+        let steps = f32::from(byte.cast_signed().max(-127));
+        match shape {
+            [_] if name.ends_with("bias") => steps / 128.0,
+            [_] => f32::from(64 + byte / 2) / 128.0 - norm_offset,
+            _ if index % 32 == 0 => 127f32.copysign(steps) / 1024.0,
+            _ => steps / 1024.0,
+        }
+    };
+    let values = noise.into_iter().enumerate().map(value);
+    match kind {
+        Dtype::BF16 => values.flat_map(|value| bf16::from_f32(value).to_le_bytes()).collect(),
+        Dtype::F16 => values.flat_map(|value| f16::from_f32(value).to_le_bytes()).collect(),
+        _ => values.flat_map(f32::to_le_bytes).collect(),
+    }
+}

@@ -1,0 +1,161 @@
+//! Models by name, from a hub that misbehaves in each way that the real one can.
+
+use std::fs;
+
+use crate::checkpoints::{Files, llama, with};
+use crate::folders::convert;
+use crate::load;
+use crate::mock::{Mock, is_large};
+
+const NAME: &str = "owner/tiny";
+const SHARD: &str = "model-00001-of-00002.safetensors";
+
+fn weight_bytes() -> usize {
+    llama().iter().filter(|(name, _)| is_large(name)).map(|(_, bytes)| bytes.len()).sum()
+}
+
+/// The model must come out as it does from a folder.
+#[track_caller]
+fn assert_fetches(hub: &Mock) {
+    assert!(fs::read(hub.resolve(NAME).unwrap()).unwrap() == convert(&llama()).unwrap());
+}
+
+#[track_caller]
+fn assert_fails(hub: &Mock, name: &str, expected: &str) {
+    let error = hub.resolve(name).unwrap_err();
+    assert!(error.contains(expected), "{error:?} does not mention {expected:?}");
+}
+
+#[test]
+fn starts_at_the_same_time_download_once_and_later_ones_ask_nothing() {
+    let hub = Mock::start(llama());
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| assert_fetches(&hub));
+        }
+    });
+    assert_eq!(hub.state().sent, weight_bytes());
+
+    // Neither a push nor the loss of the downloads changes what the name means.
+    fs::remove_dir_all(hub.settings.downloads.as_ref().unwrap()).unwrap();
+    hub.state().files = with(llama(), "config.json", "rope_theta", 5.0.into());
+    hub.state().commit = "b".repeat(40);
+    hub.state().requests = 0;
+    assert_fetches(&hub);
+    assert_eq!(hub.state().requests, 0);
+    let newer = hub.resolve(&format!("{NAME}@{}", "b".repeat(40))).unwrap();
+    assert!(fs::read(newer).unwrap() != convert(&llama()).unwrap());
+}
+
+#[test]
+fn a_download_that_keeps_breaking_off_goes_on_from_where_it_was() {
+    let hub = Mock::start(llama());
+    hub.state().cut_after = Some(100_000);
+    assert_fetches(&hub);
+    assert_eq!(hub.state().sent, weight_bytes());
+}
+
+#[test]
+fn a_cut_download_says_so_and_the_next_start_resumes_it() {
+    for (ignores_ranges, repeated) in [(false, 0), (true, 100_000)] {
+        let hub = Mock::start(llama());
+        hub.state().stuck_at = Some(100_000);
+        assert_fails(&hub, NAME, &format!("the download of {SHARD} was cut short"));
+        hub.state().stuck_at = None;
+        hub.state().ignores_ranges = ignores_ranges;
+        assert_fetches(&hub);
+        assert_eq!(hub.state().sent, weight_bytes() + repeated);
+    }
+}
+
+#[test]
+fn a_file_with_a_wrong_digest_is_never_used() {
+    for file in [SHARD, "chat_template.jinja"] {
+        let hub = Mock::start(llama());
+        hub.state().corrupt = Some(file);
+        assert_fails(&hub, NAME, &format!("{file} does not have the digest"));
+        hub.state().corrupt = None;
+        assert_fetches(&hub);
+    }
+}
+
+#[test]
+fn what_is_in_the_shared_cache_is_used_if_it_is_intact() {
+    let mut hub = Mock::start(llama());
+    assert_fetches(&hub);
+    let assets = hub.settings.assets.clone().unwrap();
+    let cached = hub.settings.downloads.clone().unwrap().join("models--owner--tiny");
+    fs::remove_dir_all(&assets).unwrap();
+    fs::write(cached.join("snapshots").join("a".repeat(40)).join(SHARD), "damage").unwrap();
+    assert_fetches(&hub);
+    assert_eq!(hub.state().sent, weight_bytes() + llama()[SHARD].len());
+
+    fs::remove_dir_all(&assets).unwrap();
+    hub.settings.is_offline = true;
+    assert_fails(&hub, NAME, "HF_HUB_OFFLINE");
+    // `huggingface_hub` writes this when it downloads a model.
+    fs::create_dir(cached.join("refs")).unwrap();
+    fs::write(cached.join("refs/main"), "a".repeat(40)).unwrap();
+    assert_fetches(&hub);
+}
+
+#[test]
+fn a_gated_model_needs_a_token_which_only_the_hub_sees() {
+    let mut hub = Mock::start(llama());
+    hub.state().is_gated = true;
+    assert_fails(&hub, NAME, "the model is gated");
+    hub.settings.token = Some("secret".into());
+    assert_fetches(&hub);
+    assert!(!hub.state().has_leaked_token);
+}
+
+#[test]
+fn an_error_says_what_is_missing() {
+    let hub = Mock::start(llama());
+    assert_fails(&hub, "owner/other", "no such file or folder, and no such model");
+    assert_fails(&hub, "owner/tiny@v2", "no such revision");
+    assert_fails(&hub, "owner/tiny/tiny.gguf", "it has no tiny.gguf");
+    hub.state().files.remove(SHARD);
+    assert_fails(&hub, NAME, &format!("it has no {SHARD}"));
+    hub.state().files.retain(|name, _| !is_large(name));
+    assert_fails(&hub, NAME, "it has no weights in safetensors or GGUF");
+    hub.state().refusal = Some(403);
+    assert_fails(&hub, NAME, "refused the request with status 403");
+    hub.state().refusal = Some(503);
+    assert_fails(&hub, NAME, "cannot be reached (status 503)");
+}
+
+#[test]
+fn an_unsupported_architecture_is_refused_before_its_weights_are_downloaded() {
+    let hub = Mock::start(with(llama(), "config.json", "model_type", "mamba".into()));
+    assert_fails(&hub, NAME, "the architecture mamba is not supported");
+    assert_eq!(hub.state().sent, 0);
+
+    let mut gguf = convert(&llama()).unwrap();
+    let key = gguf.windows(20).position(|it| it == b"general.architecture").unwrap();
+    // The value's type and length come between.
+    gguf[key + 20 + 12..][..5].copy_from_slice(b"mamba");
+    hub.state().files.insert("tiny.gguf".into(), gguf);
+    assert_fails(&hub, "owner/tiny/tiny.gguf", "the architecture mamba is not supported");
+    assert_eq!(hub.state().sent, 64 << 10);
+}
+
+#[test]
+fn a_gguf_file_is_used_as_it_is_and_comes_with_its_other_parts() {
+    let gguf = convert(&llama()).unwrap();
+    let names = ["tiny.gguf", "q8/big-00001-of-00002.gguf", "q8/big-00002-of-00002.gguf"];
+    let hub = Mock::start(Files::from(
+        names.map(|name| (name.into(), [&gguf, name.as_bytes()].concat())),
+    ));
+    assert_fails(&hub, NAME, "as OWNER/NAME/FILE.gguf: q8/big-00001-of-00002.gguf, tiny.gguf");
+
+    let first = hub.resolve(&format!("{NAME}/{}", names[1])).unwrap();
+    let second = first.with_file_name("big-00002-of-00002.gguf");
+    assert!(first.ends_with(names[1]) && fs::read(second).unwrap() == hub.state().files[names[2]]);
+
+    let file = hub.resolve("owner/tiny/tiny.gguf").unwrap();
+    assert!(fs::read(&file).unwrap() == hub.state().files["tiny.gguf"]);
+    load(&file);
+    hub.state().refusal = Some(503);
+    assert_eq!(hub.resolve("owner/tiny/tiny.gguf"), Ok(file));
+}

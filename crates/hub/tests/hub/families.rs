@@ -1,0 +1,147 @@
+//! Each family's tokens and logits, against those that `transformers` gave for the same checkpoint.
+//!
+//! To record them again, set `RECORD_WITH` to a Python that has `torch` and `transformers`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use model::{Message, Model, Role, Segment, Token, block_table};
+use safetensors::tensor::Dtype;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::checkpoints::{checkpoint, save};
+use crate::tokenizers::{FIRST_ADDED, Style, TEXT};
+use crate::{load, offline};
+
+/// The backend rounds activations to eight bits, which moves these logits by a few hundredths. A
+/// slightly wrong window or RoPE moves them several times as far.
+const MOST_ERROR: f32 = 0.04;
+
+#[derive(Deserialize)]
+struct Recorded {
+    text: Vec<u32>,
+    chat: Vec<u32>,
+    /// Those of the first tokens of the vocabulary, after the chat.
+    logits: Vec<f32>,
+}
+
+fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path().join(name);
+    save(&checkpoint(keys, style, kind), &folder);
+    let reference = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/reference");
+    let record = reference.join(format!("{name}.json"));
+    if let Some(python) = std::env::var_os("RECORD_WITH") {
+        let mut ask = Command::new(python);
+        ask.arg(reference.join("ask.py")).arg(&folder).arg(TEXT).arg(&record);
+        assert!(ask.status().unwrap().success());
+    }
+    let expected: Recorded = serde_json::from_slice(&fs::read(record).unwrap()).unwrap();
+
+    let mut model = load(&draftmesh_hub::resolve(&folder, &offline(scratch.path())).unwrap());
+    let ids = |tokens: &[Token]| Vec::from_iter(tokens.iter().map(|token| token.0));
+    let tokenizer = model.tokenizer();
+    assert_eq!(ids(&tokenizer.encode_text(TEXT)), expected.text);
+    let (tokens, _) =
+        tokenizer.encode_prompt(&[Message::new(Role::User, TEXT)], &Default::default()).unwrap();
+    assert_eq!(ids(&tokens), expected.chat);
+
+    let blocks = block_table(&model, 0, tokens.len());
+    model.forward(&[Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }]);
+    let logits = model.logits(0, None);
+    let errors = logits.iter().zip(&expected.logits).map(|(found, expected)| found.1 - expected);
+    let squares: f32 = expected.logits.iter().map(|logit| logit * logit).sum();
+    let error = (errors.map(|error| error * error).sum::<f32>() / squares).sqrt();
+    eprintln!("the logits of {name} are off by {error}");
+    assert!(error < MOST_ERROR);
+
+    // The backend lists the tokens that end a reply as one.
+    assert_eq!(tokenizer.end_of_reply(), Token(FIRST_ADDED + 1));
+    assert!(logits.iter().all(|&(token, _)| token != Token(FIRST_ADDED + 3)));
+}
+
+#[test]
+fn llama_2_with_linear_rope() {
+    let keys = json!({"model_type": "llama", "rope_scaling": {"type": "linear", "factor": 2.0}});
+    compare("llama2", keys, Style::Llama2, Dtype::F16);
+}
+
+#[test]
+fn llama_3_with_its_own_rope() {
+    let scaling = json!({
+        "rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0,
+        "original_max_position_embeddings": 64,
+    });
+    let keys = json!({"model_type": "llama", "rope_theta": 5e5, "rope_scaling": scaling});
+    compare("llama3", keys, Style::Llama3, Dtype::BF16);
+}
+
+#[test]
+fn smollm_with_tied_embeddings_and_the_keys_of_transformers_5() {
+    let rope = json!({"rope_type": "default", "rope_theta": 1e5});
+    let keys = json!({"model_type": "llama", "tie_word_embeddings": true, "rope_parameters": rope});
+    compare("smollm", keys, Style::SmolLm, Dtype::F32);
+}
+
+#[test]
+fn mistral_with_narrow_heads() {
+    compare(
+        "mistral",
+        json!({"model_type": "mistral", "head_dim": 32}),
+        Style::Tekken,
+        Dtype::BF16,
+    );
+}
+
+#[test]
+fn mixtral() {
+    let keys = json!({"model_type": "mixtral", "num_local_experts": 4, "num_experts_per_tok": 2});
+    compare("mixtral", keys, Style::Mistral, Dtype::BF16);
+}
+
+#[test]
+fn qwen_2() {
+    let keys = json!({"model_type": "qwen2", "sliding_window": 8, "use_sliding_window": false});
+    compare("qwen2", keys, Style::Qwen, Dtype::BF16);
+}
+
+#[test]
+fn qwen_3() {
+    compare("qwen3", json!({"model_type": "qwen3", "head_dim": 96}), Style::Gpt2, Dtype::BF16);
+}
+
+#[test]
+fn qwen_3_with_experts() {
+    let keys = json!({
+        "model_type": "qwen3_moe", "num_experts": 12, "num_experts_per_tok": 8,
+        "moe_intermediate_size": 96, "norm_topk_prob": true,
+    });
+    compare("qwen3_moe", keys, Style::Qwen, Dtype::BF16);
+}
+
+fn gemma(model_type: &str) -> Value {
+    json!({
+        "model_type": model_type, "num_hidden_layers": 7, "head_dim": 32, "query_pre_attn_scalar": 32,
+        "sliding_window": 24, "rope_scaling": {"rope_type": "linear", "factor": 8.0},
+    })
+}
+
+#[test]
+fn gemma_3() {
+    compare("gemma3", gemma("gemma3_text"), Style::Gemma, Dtype::BF16);
+}
+
+#[test]
+fn a_gemma_3_that_sees_images_gives_the_file_of_its_language_model() {
+    let mut newer = gemma("gemma3_text");
+    newer["rope_scaling"].take();
+    newer["rope_parameters"] = json!({
+        "full_attention": {"rope_type": "linear", "factor": 8.0, "rope_theta": 1e6},
+        "sliding_attention": {"rope_type": "default", "rope_theta": 1e4},
+    });
+    let files = [gemma("gemma3_text"), gemma("gemma3"), newer]
+        .map(|keys| crate::folders::convert(&checkpoint(keys, Style::Gemma, Dtype::BF16)).unwrap());
+    assert!(files[0] == files[1] && files[0] == files[2]);
+}

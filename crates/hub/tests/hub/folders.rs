@@ -1,0 +1,117 @@
+//! Converting a folder: once, to the same bytes everywhere, or else with an error that says why not.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::checkpoints::{Files, llama, save, with};
+use crate::offline;
+
+const SHARD: &str = "model-00002-of-00002.safetensors";
+
+/// The converted file's bytes, or the error's message.
+pub(crate) fn convert(files: &Files) -> Result<Vec<u8>, String> {
+    let scratch = tempfile::tempdir().unwrap();
+    let folder = scratch.path().join("tiny");
+    save(files, &folder);
+    let file = draftmesh_hub::resolve(&folder, &offline(scratch.path()));
+    file.map(|file| fs::read(file).unwrap()).map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_refused(files: &Files, expected: &str) {
+    let error = convert(files).err().unwrap_or_default();
+    assert!(error.contains(expected), "{error:?} does not mention {expected:?}");
+}
+
+/// If this fails, the same model has a new fingerprint. If that is meant, raise the format's version.
+#[test]
+fn a_conversion_has_the_same_bytes_on_every_machine() {
+    let scaling = json!({
+        "rope_type": "llama3", "factor": 32.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0,
+        "original_max_position_embeddings": 8192,
+    });
+    let bytes = convert(&with(llama(), "config.json", "rope_scaling", scaling)).unwrap();
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..32], "b7edb32a873ef4f164aa0ddfed1964fe");
+}
+
+#[test]
+fn a_folder_is_converted_again_only_when_it_changes() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (folder, settings) = (scratch.path().join("tiny"), offline(scratch.path()));
+    save(&llama(), &folder);
+    let resolve = || draftmesh_hub::resolve(&folder, &settings).unwrap();
+    let first = resolve();
+    assert!(first.ends_with("tiny.Q8_0.gguf"));
+    fs::write(&first, "a mark").unwrap();
+    fs::write(folder.join("notes.txt"), "no part of the model").unwrap();
+    assert_eq!(fs::read(resolve()).unwrap(), b"a mark");
+
+    fs::write(folder.join("chat_template.jinja"), "another").unwrap();
+    let second = resolve();
+    let bytes = fs::read(&second).unwrap();
+    assert!(bytes.starts_with(b"GGUF"));
+
+    // This is what a process that was killed leaves.
+    fs::remove_file(&second).unwrap();
+    fs::write(second.with_extension("gguf.incomplete"), vec![7; 2 * bytes.len()]).unwrap();
+    assert!(fs::read(resolve()).unwrap() == bytes);
+}
+
+#[test]
+fn what_the_backend_would_compute_differently_is_refused() {
+    let cases: [(&str, Value, &str); 10] = [
+        ("model_type", "phi3".into(), "the architecture phi3 is not supported"),
+        ("architectures", json!(["LlamaForSequenceClassification"]), "ForSequenceClassification"),
+        ("rope_scaling", json!({"rope_type": "yarn", "factor": 4.0}), "yarn scaling"),
+        ("quantization_config", json!({"quant_method": "awq"}), "a quantized checkpoint"),
+        ("hidden_act", "relu".into(), "activation"),
+        ("attention_bias", true.into(), "attention_bias"),
+        ("partial_rotary_factor", 0.5.into(), "part of a head"),
+        ("layer_types", json!(["sliding_attention", "full_attention"]), "layer_types"),
+        ("num_hidden_layers", 1.into(), "the tensor layers.1."),
+        ("intermediate_size", 100.into(), "32 does not divide"),
+    ];
+    for (key, value, expected) in cases {
+        assert_refused(&with(llama(), "config.json", key, value), expected);
+    }
+    for (key, kind, expected) in [
+        ("normalizer", "Lowercase", "normalizer"),
+        ("pre_tokenizer", "Whitespace", "pre-tokenizer"),
+        ("post_processor", "BertProcessing", "post-processor"),
+        ("model", "Unigram", "plain BPE"),
+    ] {
+        assert_refused(&with(llama(), "tokenizer.json", key, json!({"type": kind})), expected);
+    }
+}
+
+#[test]
+fn a_damaged_folder_gets_an_error_that_names_the_fault() {
+    let edited = |edit: fn(&mut Vec<u8>)| {
+        let mut files = llama();
+        edit(files.get_mut(SHARD).unwrap());
+        files
+    };
+    let cut = format!("{SHARD} is damaged or cut short");
+    assert_refused(&edited(|bytes| bytes.truncate(bytes.len() - 1)), &cut);
+    assert_refused(&edited(|bytes| bytes.truncate(20)), &cut);
+    assert_refused(&edited(|bytes| bytes[..8].fill(255)), &cut);
+    assert_refused(&edited(|bytes| *bytes = b"version 1".into()), "git lfs pull");
+    assert_refused(&edited(|bytes| bytes.rchunks_mut(2).next().unwrap().fill(255)), "NaN");
+    for name in [SHARD, "config.json", "tokenizer.json"] {
+        let mut files = llama();
+        files.remove(name);
+        assert_refused(&files, &format!("it has no {name}"));
+    }
+    assert_refused(&with(llama(), "config.json", "num_key_value_heads", 4.into()), "its shape is");
+    assert_refused(&with(llama(), "config.json", "num_attention_heads", 0.into()), "malformed");
+    assert_refused(
+        &with(llama(), "generation_config.json", "eos_token_id", 999.into()),
+        "no token",
+    );
+    let outside = json!({"lm_head.weight": "../model.safetensors"});
+    assert_refused(
+        &with(llama(), "model.safetensors.index.json", "weight_map", outside),
+        "outside",
+    );
+}
