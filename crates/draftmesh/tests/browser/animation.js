@@ -14,7 +14,7 @@ const PAUSE_MS = 2500;
 const FILTERS =
   "fps=10,split[a][b];[a]palettegen=max_colors=96[p];[b][p]paletteuse=dither=none:diff_mode=rectangle";
 
-// These are the flags of `scripts/run --real`.
+// As in `scripts/run --real` on a small machine, a real model is charged a large one's cost.
 const cluster = await Cluster.start(
   `--model=${smallModel()}`,
   `--draft-model=${smallModel("--draft")}`,

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::checkpoints::{Files, llama, save, with};
 use crate::offline;
+use crate::tokenizers::TEMPLATE;
 
 const SHARD: &str = "model-00002-of-00002.safetensors";
 
@@ -56,6 +57,20 @@ fn a_folder_is_converted_again_only_when_it_changes() {
     fs::remove_file(&second).unwrap();
     fs::write(second.with_extension("gguf.incomplete"), vec![7; 2 * bytes.len()]).unwrap();
     assert!(fs::read(resolve()).unwrap() == bytes);
+}
+
+#[test]
+fn a_chat_template_is_found_in_each_place_where_transformers_has_kept_it() {
+    let mut without = llama();
+    without.remove("chat_template.jinja");
+    let set = |template| with(without.clone(), "tokenizer_config.json", "chat_template", template);
+    let mut beside = set(Value::Null);
+    beside
+        .insert("chat_template.json".into(), json!({"chat_template": TEMPLATE}).to_string().into());
+    let named = json!([{"name": "rag", "template": ""}, {"name": "default", "template": TEMPLATE}]);
+    for files in [set(TEMPLATE.into()), set(named), beside] {
+        assert!(convert(&files).unwrap() == convert(&llama()).unwrap());
+    }
 }
 
 #[test]

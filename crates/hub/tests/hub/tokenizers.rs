@@ -47,10 +47,14 @@ pub(crate) fn tokenizer(style: Style) -> Value {
             json!({"type": "Metaspace", "replacement": "▁", "prepend_scheme": "first", "split": false}),
         ),
     };
+    let model = model([Style::Llama2, Style::Mistral, Style::Gemma].contains(&style));
     let added = ["<bos>", "<stop>", "<|turn|>", "<halt>", "<tool>"].into_iter().zip(FIRST_ADDED..);
-    let added = Vec::from_iter(added.map(|(content, id)| {
+    // Gemma also lists some of its ordinary tokens, which are runs of spaces or of newlines.
+    let runs = ["▁▁", "\n\n"].into_iter().filter(|_| style == Style::Gemma);
+    let runs = runs.map(|run| (run, model["vocab"][run].as_u64().unwrap() as u32));
+    let added = Vec::from_iter(runs.chain(added).map(|(content, id)| {
         json!({
-            "id": id, "content": content, "special": content != "<tool>",
+            "id": id, "content": content, "special": id >= FIRST_ADDED && content != "<tool>",
             "normalized": false, "single_word": false, "lstrip": false, "rstrip": false,
         })
     }));
@@ -65,7 +69,7 @@ pub(crate) fn tokenizer(style: Style) -> Value {
         "normalizer": normalizer,
         "pre_tokenizer": pre_tokenizer,
         "post_processor": (![Style::Gpt2, Style::SmolLm, Style::Qwen].contains(&style)).then_some(adds_bos),
-        "model": model([Style::Llama2, Style::Mistral, Style::Gemma].contains(&style)),
+        "model": model,
     })
 }
 
