@@ -38,6 +38,7 @@ since changed; [a table below](#old-words) translates them.
   CPU.
 - [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
   libraries compared.
+- [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 
 ## Serving clients
@@ -109,6 +110,7 @@ since changed; [a table below](#old-words) translates them.
 - [outside-tools.md](outside-tools.md): testing the API with llm-comply and aiperf.
 - [loosened-limits.md](loosened-limits.md): the limits and tests that had been loosened, and which have been put back.
 - [tests-after-the-redesign.md](tests-after-the-redesign.md): the tests that the redesign dropped or changed, and which have been put back.
+- [size-after-the-redesign.md](size-after-the-redesign.md): how many lines the redesign removed, and why it fell short of its target.
 - [bugs.md](bugs.md): the earlier bugs, and what found each.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes after efa2275 cost in speed and behaviour.
 - [check-after-the-fixes.md](check-after-the-fixes.md): every promise checked against records of real clients.
