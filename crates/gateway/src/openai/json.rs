@@ -27,11 +27,12 @@ pub(crate) async fn receive(body: Body, permit: &Permit) -> Result<Value, ApiErr
 
 /// The JSON object that a body holds. A member that is null counts as absent.
 pub(crate) fn parse(body: &[u8]) -> Result<Value, ApiError> {
-    let invalid = |error| {
+    let invalid = |error: serde_json::Error| {
         let message = format!("the body must be a JSON object: {error}");
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
     };
-    let body = &*without_lone_surrogates(body);
+    let text = str::from_utf8(body).map_err(|_| invalid(Error::custom("it is not UTF-8 text")))?;
+    let body = &*without_lone_surrogates(text.trim_start_matches('\u{feff}').as_bytes());
     json_shape::check(body).map_err(invalid)?;
     let rounded = schema_numbers::round_inward(body)?;
     let mut members: serde_json::Map<_, _> =
@@ -158,6 +159,21 @@ impl<'de> Deserialize<'de> for Unsupported {
             Value::Array(items) if items.is_empty() => Ok(Self),
             Value::Bool(false) => Ok(Self),
             _ => Err(Error::custom("this is not supported; leave it out")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_may_have_a_byte_order_mark_and_another_encoding_is_named_as_the_fault() {
+        let marked = "\u{feff}{\"input\": \"café\"}\r\n";
+        assert_eq!(parse(marked.as_bytes()).unwrap()["input"], "café");
+        let utf_16 = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+        for body in [&utf_16[..], b"{\"input\": \"caf\xe9\"}"] {
+            assert!(format!("{:?}", parse(body).unwrap_err()).contains("not UTF-8"));
         }
     }
 }

@@ -165,8 +165,11 @@ impl From<Function> for Tool {
 impl Function {
     /// The JSON with which a response object repeats these settings.
     pub(crate) fn echo(&self) -> Value {
-        let Self { name, description, parameters, .. } = self;
-        json!({"type": "function", "name": name, "description": description, "parameters": parameters, "strict": true})
+        let Self { name, description, parameters, strict, .. } = self;
+        json!({
+            "type": "function", "name": name, "description": description,
+            "parameters": parameters, "strict": *strict == true,
+        })
     }
 }
 
@@ -203,6 +206,19 @@ impl ResponseFormat {
                 "type": "json_schema", "name": self.name.as_deref().unwrap_or_default(),
                 "description": null, "schema": self.schema, "strict": true,
             }),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_response_calls_a_tool_strict_only_if_its_request_did() {
+        for (asked, echoed) in [(json!(true), true), (json!(false), false), (Value::Null, false)] {
+            let function = Function::deserialize(json!({"name": "renew", "strict": asked}));
+            assert_eq!(function.unwrap().echo()["strict"], echoed);
         }
     }
 }
