@@ -81,7 +81,7 @@ each one wait for the leader. Neither was built. Now a gateway notices a pause o
 
 **Replies paused for up to 1.16 s at a kill (A3; the limit is 1 s).** The evidence points to the machine. The dead anchor was evicted after 0.42 s, and replies on the two
 survivors paused too, until the same moment. The share of time in which tasks waited for the disk rose from 14% to 25% then. Three other clusters ran on that disk, and each also delivered nothing
-for 0.2 s or more in the same second. The anchors' sync times were not recorded, so this is not proof.
+for 0.2 s or more in the same second. But they were under faults of their own, and the anchors' sync times were not recorded, so this is not proof.
 
 **Two of three anchors served nothing (A12).** These are [bug 78](bugs/bug-78-two-voters-then-a-crash.md) in `second_failure`, and
 [bug 79](bugs/bug-79-restart-after-a-death.md) in `two_return`. Both were known, and neither lost anything. In `two_return`, replies went on within 2.1 s of each recovery's order.
