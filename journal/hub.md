@@ -51,3 +51,19 @@ the first checkpoints, a window one token too long gave 52%, half the RoPE facto
 
 The tiny tokenizers have each family's steps, but only merges of two characters. No published tokenizer of Llama, Mistral, Qwen or
 Gemma has been converted.
+
+## A first look at the demo's pair
+
+The demo's race was run once for each of six questions, with SmolLM2-1.7B as the target and the 135M as the drafter, at 8ee71efb. Each reply had 120 tokens.
+The machine was a 32-core AMD EPYC with a load average of about 25, so these are no benchmark. Both sides gave the same text each time.
+
+| question | no drafts, ms a token | with the mesh | speed-up |
+|---|--:|--:|--:|
+| renewing a book | 33.5 | 32.8 | 1.02 |
+| photosynthesis | 33.5 | 27.4 | 1.22 |
+| a cover letter | 36.6 | 30.4 | 1.20 |
+| saving money | 35.0 | 29.0 | 1.21 |
+| a Python function | 29.1 | 16.9 | 1.72 |
+| a story | 35.2 | 28.5 | 1.24 |
+
+The mesh's anchors also draft for themselves, and the peers' share of the gain was not separated.
