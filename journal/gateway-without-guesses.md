@@ -44,7 +44,7 @@ may run. So the share now counts all but the 682 tokens that a reply with the de
 | 1,500 streams, 600 peers, no attack | 22.7 | 30.1 | 745 | 0 |
 | the same, with one patron | 31.0 | 36.3 | 1,009 | 0 |
 
-The last TTFT is just over its limit. The machine's load average was near 100, so that run must be repeated on idle cores.
+The last TTFT is just over its limit. The machine's load average was near 100, so the attack was [measured again](#the-cost-on-quieter-machines).
 
 ## A key that hangs up
 One key may fill eight ninths of the KV cache, and the default `--at-once` of 1,024 does not stop it. So with no grace, a key that hung up broke the limits, as the first table shows.
@@ -58,3 +58,33 @@ Four cures were considered:
   a 429. It ends nothing, and the ledger knows nothing of it. The gateway looks its counted streams up in the ledger only when the key is at its limit, so it needs no timer.
 
 A key can still fill the cache with `background` responses or open connections, as it always could.
+
+## The cost on quieter machines
+Release builds of 5c974819 and 0f1c7601 ran in turn, three times each, on an otherwise idle 32-core AMD EPYC. The commands of one turn ran side by side, each on eight cores of its own,
+with the new seed 732301. No output differed, and no ordinary request was refused. Each cell is the range of the three runs.
+
+| `bench peak` | 5c974819 | 0f1c7601 |
+|---|---|---|
+| TPOT at p50 with the mesh, ms | 33.40–33.58 | 33.59–33.74 |
+| TPOT at p99 with the mesh, ms | 36.57–36.69 | 36.66–36.94 |
+| speed-up at p50 | 1.370–1.381 | 1.369–1.377 |
+| speed-up at p99 | 1.329–1.333 | 1.325–1.332 |
+
+| 400 streams, `--rate 10`, 600 peers | 5c974819 | 0f1c7601 |
+|---|---|---|
+| one patron: TPOT at p50, as a multiple of that with no attack | 1.34 | 1.23–1.25 |
+| the same at p99 | 1.29–1.32 | 1.26–1.31 |
+| TTFT at p99, ms | 252–264 | 250–267 |
+| one key: TPOT at p50, as a multiple | not run | 1.22–1.24 |
+| the same at p99 | not run | 1.23–1.30 |
+| TTFT at p99, ms | not run | 245–250 |
+
+So the redesign left `peak` within half a percent. The new build ran one cluster more on the same disk, which may explain even that. The clients' clock ran 3 to 5 ms late at p99, which is more than the benchmark likes.
+
+Those attacks were too short for TPOT to stop rising. So 1,500 streams were run once more, at 8ee71efb with the seed 905117, on a machine with a load average of about 30. TPOT peaked after about 80 s, when the first abandoned streams ended.
+
+| 1,500 streams, 600 peers | TPOT at p50, ms | TPOT at p99, ms | TTFT at p99, ms | others refused |
+|---|---|---|---|---|
+| no attack | 12.1 | 14.7 | 258 | 0 |
+| one patron | 15.5 | 19.0 | 259 | 0 |
+| one key | 15.0 | 18.7 | 265 | 0 |

@@ -9,7 +9,7 @@ part of this tree. The machine had 32 cores and a load average of 60 to 215. The
 - **Two of three anchors return from a power cut**, and serve nothing until the third returns or an operator recovers. That is [bug 79](bugs/bug-79-restart-after-a-death.md), which is open.
 - **An unstreamed reply under overload took 96 s**, against a limit of 90 ([bug 73](bugs/bug-73-slow-anchors-admit-too-much.md)). That bug admitted about 1,100 streams, and this run had the right 600.
   Its control, with no overload, took 90 s, where a quieter machine has taken 64. The two releases were then run at the same time: 5c974819 took 91 s, and 1245ecef took 88.
-  So the machine was the cause, but the limit has not been seen to hold with room to spare.
+  So the machine was the cause. One later run, of 8ee71efb at a load average of 23, took 71 s.
 
 The scripts of bugs 71, 75 and 78 held. A forced recovery paused replies for up to 8.2 s in four losses of power, against a limit of 8.5. That is still marginal.
 

@@ -52,7 +52,7 @@ The compiler does not warn of a public function that no one calls. So each was m
   choosing the first anchor to ask, looking up the orphans, marking the log's header as changed, and three pieces of tests' set-up.
 - **Two ideas in one file.** The gateway's router gave up the followed streams to `upstream/follows.rs`. That made the code 70 lines longer, since the connections are now passed as an argument.
 
-Together these added 14 lines of source and removed 30 of tests. Fixes and features that came later are not in these counts.
+Together these added 14 lines of source and removed 30 of tests. Fixes and features that came later are not in these counts. With them, at 8ee71efb, the four crates have lost about 1,800 lines.
 
 Some repetition stays. `ledger::Settings` repeats nine fields of `replication::Settings`, so that those who set up a ledger need not know of the replica.
 `Listener` has three ways to accept, so that a simulated one need only supply the simplest. `Guarded` resembles `Checked`, but covers only the fields that a type names.
