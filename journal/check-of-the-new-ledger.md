@@ -68,8 +68,8 @@ A seed fixes the faults, but not the processes' timing.
 | b33b3a25 | `split` (added) | 8133 | 338,786 | 7 | 44 to 80 | held |
 | b33b3a25 | `solo` | 8137 | 431,949 | 19 | 32 to 93 | held |
 
-After the last changes to the code, five more runs were made at 8ee71efb, and none had a breach. They were `requests` (seed 8201), `overlap` (8202), `storm` with a retention of 25 s (8203),
-`overlap` with recoveries (8204) and `brief` (8206).
+Six more runs were made at 8ee71efb. Five had no breach: `requests` (seed 8201), `overlap` (8202), `storm` with a retention of 25 s (8203),
+`overlap` with recoveries (8204) and `brief` (8206). `long_faults` (8205) had one of R13.
 
 ## The breaches
 **The control now fails in another way.** Its anchors' `fsync` does nothing, so a power cut shortens their logs. The secrets folders still had the later keys, so the anchors
@@ -81,6 +81,10 @@ waiting health checks from the statuses that it had held before the pause, and g
 
 Closing every link after a pause would have cured it, but would also break links that are well. Asking an anchor at every check would make
 each one wait for the leader. Neither was built. Now a gateway notices a pause of over 1 s, and for the next second `/health` passes only once an anchor has confirmed a quorum.
+
+**A repeat of an erased stream got 429 in place of 410 (R13), which is fixed.** It got no text. Its key had left too many long streams unread, so the gateway asked the ledger only
+to find the stream. The ledger gave one answer for a stream that was erased and for one that it had never seen, and the gateway took both for a new request. A key over its quota
+had the same fault. Now the ledger answers `Unknown` if it has no trace of the stream, and only that becomes a 429.
 
 **Replies paused for up to 1.16 s at a kill (A3; the limit is 1 s).** The evidence points to the machine. The dead anchor was evicted after 0.42 s, and replies on the two
 survivors paused too, until the same moment. The share of time in which tasks waited for the disk rose from 14% to 25% then. Three other clusters ran on that disk, and each also delivered nothing

@@ -87,7 +87,7 @@ impl Metrics {
                 "invalid"
             }
             Refusal::Conflict => "conflict",
-            Refusal::Erased => "erased",
+            Refusal::Erased | Refusal::Unknown => "erased",
             Refusal::Full { .. } => "full",
             Refusal::OverQuota { .. } => "over_quota",
             Refusal::Unavailable => "unavailable",

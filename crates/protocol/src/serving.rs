@@ -382,7 +382,7 @@ pub enum Refusal {
     /// The stream exists, but was started by a different request with the same idempotency key.
     #[error("this idempotency key was used for a different request")]
     Conflict,
-    /// The stream existed and has been erased, or was to be resumed and is unknown.
+    /// The stream has been erased. A [`StreamAction`] also gets this if there never was one.
     #[error("this stream has been erased")]
     Erased,
     /// There is no room, for anyone or for this caller.
@@ -405,6 +405,9 @@ pub enum Refusal {
     /// The caller's key has been revoked, although its gateway had not heard of that.
     #[error("this API key has been revoked")]
     Revoked,
+    /// The request was only to find its stream, and the ledger has no trace of one.
+    #[error("this stream has been erased, or was never started")]
+    Unknown,
 }
 
 /// Committed tokens of one stream.

@@ -121,7 +121,7 @@ impl From<Refusal> for ApiError {
             Refusal::Conflict => error(StatusCode::UNPROCESSABLE_ENTITY, "idempotency_key_reused")
                 .about("Idempotency-Key"),
             Refusal::Revoked => error(StatusCode::UNAUTHORIZED, "invalid_api_key"),
-            Refusal::Erased => error(StatusCode::GONE, "stream_erased"),
+            Refusal::Erased | Refusal::Unknown => error(StatusCode::GONE, "stream_erased"),
             Refusal::Full { retry_after, .. } => {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
             }

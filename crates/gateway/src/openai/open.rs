@@ -105,12 +105,12 @@ pub(super) async fn open(
     let replies = replies.map_err(|refusal| match refusal {
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
-        Refusal::Erased if is_held_back => ApiError::over_quota(
+        Refusal::Unknown if is_held_back => ApiError::over_quota(
             "this key has hung up on too many long streams, which are still running; erase them by \
              their Idempotency-Key, or wait until they end",
             Duration::from_secs(1),
         ),
-        Refusal::Erased => permit.over_quota().unwrap_or_else(|| refusal.into()),
+        Refusal::Unknown => permit.over_quota().unwrap_or_else(|| refusal.into()),
         refusal => refusal.into(),
     })??;
     if reading.repeatable && replies.iter().any(|it| it.opened.committed > Position(0)) {

@@ -118,6 +118,7 @@ async fn each_refusal_has_its_status() {
         (invalid, (400, json!("max_completion_tokens")), None),
         (Refusal::Conflict, (422, json!("Idempotency-Key")), None),
         (Refusal::Erased, (410, json!(null)), None),
+        (Refusal::Unknown, (410, json!(null)), None),
         (full, (429, json!(null)), Some("3")),
     ] {
         let response = rig.ask(&[], json!({"max_completion_tokens": 9000}));

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 
+use protocol::serving::Refusal;
 use secrets::KeyLimits;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
@@ -64,6 +65,15 @@ async fn a_key_over_its_quota_can_resume_and_erase_its_stream_but_start_no_other
         assert_eq!(service.ledger.streams.len(), 1);
         assert_eq!(service.status("DELETE /v1/chat/completions", &[ACCEPTED]).await, 204);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_over_its_quota_is_still_told_that_its_stream_was_erased() {
+    let mut service = Service::with_quota(0, 1).await;
+    assert_eq!(service.chat(&[ACCEPTED]).await.status, 200);
+    assert_eq!(service.chat(&[UNKNOWN]).await.status, 429);
+    service.ledger.refusal = Some(Refusal::Erased);
+    assert_eq!(service.chat(&[ACCEPTED]).await.status, 410);
 }
 
 #[tokio::test(start_paused = true)]

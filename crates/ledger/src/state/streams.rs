@@ -86,10 +86,10 @@ impl Streams {
     /// Every choice of the completion that `request` repeats. `None` if it asks for a new one.
     pub(super) fn find(&self, request: Lookup) -> Result<Option<Vec<Opened>>, Refusal> {
         let (body, first) = match self.get(request.stream) {
-            None | Some(Stream::Pending | Stream::Refused(_)) if !request.resuming => {
-                return Ok(None);
+            None | Some(Stream::Pending | Stream::Refused(_)) => {
+                return if request.resuming { Err(Refusal::Unknown) } else { Ok(None) };
             }
-            stream => stream.ok_or(Refusal::Erased)?.describe(request.seal)?,
+            Some(stream) => stream.describe(request.seal)?,
         };
         if body != Some(request.body) {
             return Err(Refusal::Conflict);

@@ -17,7 +17,16 @@ fn a_finished_stream_is_erased_after_the_retention_and_is_not_started_again() {
 #[test]
 fn an_unknown_stream_cannot_be_resumed() {
     let resume = OpenStream { resuming: true, ..opening(1) };
-    assert_eq!(Cluster::new().open(&resume), Err(Refusal::Erased));
+    assert_eq!(Cluster::new().open(&resume), Err(Refusal::Unknown));
+}
+
+#[test]
+fn a_resume_tells_an_erased_stream_from_an_unknown_one() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    assert_eq!(cluster.act(1, StreamAction::Erase), Err(Refusal::Erased));
+    let resume = OpenStream { resuming: true, ..opening(1) };
+    assert_eq!(cluster.open(&resume), Err(Refusal::Erased));
 }
 
 #[test]

@@ -128,6 +128,9 @@ impl Ledger {
             self.seals.extend(opening.seal.map(|seal| (stream, seal)));
             self.streams.insert(stream, (opening.label.clone(), self.end));
         }
+        if self.refusal.is_none() && !self.streams.contains_key(&stream) {
+            return Err(Refusal::Unknown);
+        }
         match self.describe(stream, opening.seal)? {
             opened if opened.label != opening.label => Err(Refusal::Conflict),
             opened if starts => Ok(Opened { committed: Position(0), ..opened }),
