@@ -85,6 +85,7 @@ each one wait for the leader. Neither was built. Now a gateway notices a pause o
 **A repeat of an erased stream got 429 in place of 410 (R13), which is fixed.** It got no text. Its key had left too many long streams unread, so the gateway asked the ledger only
 to find the stream. The ledger gave one answer for a stream that was erased and for one that it had never seen, and the gateway took both for a new request. A key over its quota
 had the same fault. Now the ledger answers `Unknown` if it has no trace of the stream, and only that becomes a 429.
+At 6000eae5, which has the fix, `long_faults` (seed 8205 again), `requests` (8207) and `overlap` (8208) had no breach.
 
 **Replies paused for up to 1.16 s at a kill (A3; the limit is 1 s).** The evidence points to the machine. The dead anchor was evicted after 0.42 s, and replies on the two
 survivors paused too, until the same moment. The share of time in which tasks waited for the disk rose from 14% to 25% then. Three other clusters ran on that disk, and each also delivered nothing

@@ -42,13 +42,18 @@ test("the dashboard is also at its address with a slash", async (t) => {
 });
 
 test("a key is revoked whatever a URL would make of its name", async (t) => {
-  const { press } = await signIn(t);
+  const { page, press } = await signIn(t);
   for (const name of ["a/../b", "/", "50% +1 & ?#", "%2e", "é\\"]) {
     const key = await addKey(name);
     assert.equal(await statusFor(key), 200);
     await press(`Revoke ${name}`);
-    await press("Revoke");
-    await until(`${name} is refused`, async () => (await statusFor(key)) === 401);
+    // A request that is in progress as its key is revoked is cut off, so none is sent until then.
+    const [answer] = await Promise.all([
+      page.waitForResponse((it) => it.request().method() === "DELETE"),
+      press("Revoke"),
+    ]);
+    assert.equal(answer.status(), 204);
+    assert.equal(await statusFor(key), 401);
   }
   assert.equal((await call("DELETE", "/operator/keys")).status, 400);
   assert.equal((await call("DELETE", "/operator/keys?name=..")).status, 404);
