@@ -14,6 +14,7 @@ mod options;
 mod page;
 mod point;
 mod progress;
+pub(crate) mod real;
 mod report;
 mod results;
 mod rules;
@@ -34,6 +35,7 @@ pub use self::report::Report;
 pub use self::rules::ttft_limits_ms;
 pub use self::scenario::Scenario;
 use self::trial::Trial;
+pub(crate) use self::trial::temporary_folder;
 
 /// Runs a scenario with `program`'s nodes. `on_point` sees the report so far after each point.
 pub async fn run(

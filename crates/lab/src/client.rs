@@ -1,6 +1,7 @@
 //! The lab's one API client: it sends a Chat Completions request, and records all that comes back.
 
 mod exchange;
+mod other_servers;
 
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ pub use crate::http::Http;
 /// notices that the client is not reading.
 const SLOW_BUFFER_BYTES: u32 = 2_048;
 
+/// Reads one server-sent event. See [`take_event`].
+type TakeEvent = fn(&str, &str, Millis, &mut Attempt) -> Result<Option<Ending>>;
+
 /// Sends requests to a cluster's gateways.
 #[derive(Clone)]
 pub struct Client {
@@ -38,6 +42,7 @@ pub struct Client {
     keys: Vec<String>,
     pub(crate) model: Option<String>,
     epoch: Instant,
+    take_event: TakeEvent,
 }
 
 /// How one attempt is made.
@@ -70,6 +75,7 @@ impl Client {
             keys,
             model: None,
             epoch,
+            take_event,
         }
     }
 
@@ -174,7 +180,9 @@ impl Client {
                 (Ok(Some(Err(error))), _) => return Ok(Ending::Malformed(error.to_string())),
                 (Err(elapsed), _) => return Err(elapsed.into()),
             };
-            match take_event(&sse.id, &sse.data, (self.clock)(), seen) {
+            let tokens = seen.events.len();
+            match (self.take_event)(&sse.id, &sse.data, (self.clock)(), seen) {
+                Ok(None) if seen.events.len() == tokens => continue,
                 Ok(None) => on_event(seen),
                 Ok(last) => {
                     ending = last;

@@ -1,6 +1,7 @@
 //! The commands of `draftmesh-lab`. `draftmesh` hands each of them over to it.
 
 mod bench;
+mod bench_real;
 mod chaos;
 mod fleet;
 mod liar;
@@ -21,6 +22,8 @@ enum Command {
     Up(up::Flags),
     /// Measure time per token with peers and without, on a cluster on this machine
     Bench(bench::Flags),
+    /// Measure a real model with real peers and without, beside other inference servers
+    BenchReal(bench_real::Flags),
     /// Inject faults under load, and check what clients saw against every promise
     Chaos(chaos::Flags),
     /// Estimate in seconds, in virtual time, what a fleet of peers would gain
@@ -39,6 +42,7 @@ pub fn main(commit: &str) -> ExitCode {
     cli::main(commit, cli::SERVER_SERVICES, |command| match command {
         Command::Up(flags) => Runtime::new()?.block_on(up::run(flags)),
         Command::Bench(flags) => Runtime::new()?.block_on(bench::run(flags)),
+        Command::BenchReal(flags) => Runtime::new()?.block_on(bench_real::run(flags)),
         Command::Chaos(flags) => Runtime::new()?.block_on(chaos::run(flags)),
         Command::Rehearse(flags) => rehearse::run(flags),
         Command::Predict(flags) => predict::run(flags),

@@ -17,7 +17,7 @@
 //! | `cluster`, `scrape` | start nodes on this machine, and read their metrics |
 //! | `fleet` | simulated peers, honest and hostile |
 //! | `client`, `http` | send one request, and record all that comes back |
-//! | `workload`, `load` | what a benchmark's clients ask, and when |
+//! | `workload`, `questions`, `load` | what a benchmark's clients ask, and when |
 //! | `users`, `faults` | what a fault test's clients do, and what is done to the cluster |
 //! | `key_changes` | adds, uses and revokes API keys during a fault test, and checks the answers |
 //! | `history`, `check`, `oracle` | the record of a fault test, the check of it, and the right replies |
@@ -37,6 +37,7 @@ pub mod key_changes;
 pub mod load;
 pub mod oracle;
 mod prediction;
+mod questions;
 pub mod rehearsal;
 pub mod scrape;
 #[cfg(feature = "simulation")]

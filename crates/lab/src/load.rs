@@ -20,7 +20,7 @@ use crate::workload::{CallerAttack, SampleRequest, Workload};
 const MOST_STAGGERED: u32 = 600;
 
 /// A client waits this long after a failure, or it would use up request numbers in a tight loop.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+pub(crate) const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// The warm-up of an open-loop run, which is not measured. Nearly every stream is shorter than this,
 /// so by its end the number of running streams has settled.

@@ -13,6 +13,9 @@ use tokio::process::Command;
 use crate::client::{Exchange, Outcome};
 use crate::history::Reply;
 
+/// The most oracles that run side by side.
+pub(crate) const MOST_AT_ONCE: usize = 8;
+
 /// Describes each exchange that differs from what `program generate` says.
 ///
 /// A finished reply must be equal to the oracle's; any other must be a prefix of it.
@@ -42,7 +45,7 @@ pub(crate) async fn replies_with(
     flags: &[&str],
     bodies: &[Value],
 ) -> Result<Vec<Reply>> {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get).min(MOST_AT_ONCE);
     let shares = bodies.chunks(bodies.len().div_ceil(cores).max(1));
     let replies = try_join_all(shares.map(|share| generate(program, flags, share))).await?;
     Ok(replies.into_iter().flatten().collect())

@@ -62,6 +62,8 @@ enum Command {
     Up(External),
     /// Measure time per token with peers and without [needs draftmesh-lab]
     Bench(External),
+    /// Measure a real model with real peers and without, beside other servers [needs draftmesh-lab]
+    BenchReal(External),
     /// Inject faults under load, and check every promise [needs draftmesh-lab]
     Chaos(External),
     /// Estimate in virtual time what a fleet of peers would gain [needs draftmesh-lab]
@@ -115,6 +117,7 @@ pub fn main(commit: &str) -> ExitCode {
         | Command::Bench(_)
         | Command::Chaos(_)
         | Command::Rehearse(_)
+        | Command::BenchReal(_)
         | Command::Predict(_)
         | Command::Fleet(_) => exec("draftmesh-lab", std::env::args_os().skip(1)),
     })

@@ -46,7 +46,7 @@ pub(super) struct Trial<'a> {
 
 impl Trial<'_> {
     pub(super) async fn run(&self) -> Result<Results> {
-        let folder = tempfile::Builder::new().prefix("draftmesh-bench-").tempdir_in(real_disk())?;
+        let folder = temporary_folder()?;
         match self.run_in(folder.path()).await {
             Ok(results) if results.mismatches.is_empty() && results.broken.is_empty() => {
                 Ok(results)
@@ -146,10 +146,6 @@ impl Trial<'_> {
         let totals =
             totals.prefilling(ratio(audit.needed_prefill_tokens, audit.sent_prompt_tokens));
         let outcomes = || exchanges.iter().map(|each| &each.outcome);
-        let broken = exchanges.iter().filter_map(|each| match &each.outcome {
-            Outcome::Broken(why) => Some(format!("chat {}: {why}", each.request.number)),
-            _ => None,
-        });
         let first_sent = measured().map(|each| each.sent).min().unwrap_or_default();
         Results {
             all: Latencies::of(measured()),
@@ -165,7 +161,7 @@ impl Trial<'_> {
             predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
             requests: exchanges.len(),
             refusals: outcomes().filter(|outcome| matches!(outcome, Outcome::Refused(_))).count(),
-            broken: broken.collect(),
+            broken: exchanges.iter().filter_map(Exchange::breakage).collect(),
             measured_s: (first_sent.as_secs_f64(), end_s),
             timeline: Timeline::of(exchanges, end_s),
             audit,
@@ -238,6 +234,11 @@ async fn timer_lag(over: CancellationToken) -> Percentiles {
         lags.push(due.elapsed());
     }
     Sample::of(lags).percentiles()
+}
+
+/// A folder for the nodes of a run.
+pub(crate) fn temporary_folder() -> std::io::Result<tempfile::TempDir> {
+    tempfile::Builder::new().prefix("draftmesh-bench-").tempdir_in(real_disk())
 }
 
 /// Where to keep the ledgers. `/tmp` is avoided: it is often in memory, where a sync costs nothing.

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, Result};
+use http_body_util::BodyExt;
+use serde_json::Value;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -56,6 +59,12 @@ impl Exchange {
         matches!(self.outcome, Outcome::Finished(_))
     }
 
+    /// Which chat this is and why its stream broke, if it did.
+    pub fn breakage(&self) -> Option<String> {
+        let Outcome::Broken(why) = &self.outcome else { return None };
+        Some(format!("chat {}: {why}", self.request.number))
+    }
+
     /// The wait for the first token.
     pub fn ttft(&self) -> Option<Duration> {
         Some(*self.arrivals.first()? - self.sent)
@@ -92,15 +101,17 @@ impl Client {
     /// Sends `request`, and reads the reply until it ends or `hang_up` is cancelled. Like a stock
     /// client, it never retries or resumes.
     pub async fn send(&self, request: SampleRequest, hang_up: &CancellationToken) -> Exchange {
-        let mut chat = Chat {
-            number: request.number,
-            caller: request.caller,
-            body: request.body(),
-            ..Chat::default()
-        };
-        if let Some(model) = &self.model {
-            chat.body["model"] = model.as_str().into();
-        }
+        self.send_watching(request, hang_up, || ()).await
+    }
+
+    /// The same, and calls `on_token` as each token arrives.
+    pub(crate) async fn send_watching(
+        &self,
+        request: SampleRequest,
+        hang_up: &CancellationToken,
+        mut on_token: impl FnMut(),
+    ) -> Exchange {
+        let chat = self.chat(&request);
         let gateway = request.number as usize % self.gateways();
         let options = Options { gateway, timeout: TIMEOUT, ..Options::default() };
         let mut exchange = Exchange::new(request, self.epoch.elapsed());
@@ -110,9 +121,29 @@ impl Client {
             exchange.anchor = seen.head.and_then(|head| head.anchor);
             exchange.tokens.push(event.token);
             exchange.text += &event.text;
+            on_token();
         });
         exchange.outcome = hang_up.run_until_cancelled(attempt).await.map_or(Outcome::Cut, outcome);
         exchange
+    }
+
+    /// Asks for the reply in one piece, and returns the length of the prompt as the server counts it.
+    pub(crate) async fn prompt_tokens(&self, request: SampleRequest) -> Result<u64> {
+        let mut chat = self.chat(&request);
+        chat.body["stream"] = false.into();
+        let response = self.http.send(self.request(&chat, &Options::default())?).await?;
+        let body = response.collect().await?.to_bytes();
+        let completion: Value = serde_json::from_slice(&body).unwrap_or_default();
+        let tokens = completion["usage"]["prompt_tokens"].as_u64();
+        tokens.with_context(|| format!("the server answered {}", String::from_utf8_lossy(&body)))
+    }
+
+    fn chat(&self, request: &SampleRequest) -> Chat {
+        let mut body = request.body();
+        if let Some(model) = &self.model {
+            body["model"] = model.as_str().into();
+        }
+        Chat { number: request.number, caller: request.caller, body, ..Chat::default() }
     }
 }
 

@@ -1,0 +1,160 @@
+//! One of our arms: an anchor, a gateway and real peers, each on its own cores.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use super::Options;
+use super::cores::Cores;
+use super::figures::peak_memory_mib;
+use crate::bench::Arm;
+use crate::bench::run::POLL;
+use crate::client::{Client, Exchange};
+use crate::cluster::{Cluster, Node, Role, Settings};
+use crate::oracle;
+use crate::scrape::Metrics;
+
+/// Holds a document, or a first reply and a second question, and then the longest reply.
+const CONTEXT_TOKENS: usize = 2_048;
+/// Peers may first have to fetch gigabytes of draft models.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(900);
+
+pub(super) struct Ours<'a> {
+    options: &'a Options,
+    program: PathBuf,
+    cluster: Cluster,
+    /// The anchor's folder, which is deleted with this. The secrets stay, for peers elsewhere.
+    _ledger: tempfile::TempDir,
+}
+
+impl<'a> Ours<'a> {
+    /// Returns once the cluster serves, and its peers are ready to draft.
+    pub(super) async fn start(
+        options: &'a Options,
+        arm: Arm,
+        clients: usize,
+        folder: &Path,
+    ) -> Result<Self> {
+        let (program, ledger) = (cli::sibling("draftmesh")?, tempfile::tempdir_in(folder)?);
+        let peers = if arm.has_peers() { options.local_peers(clients) } else { Vec::new() };
+        let cluster = if let Some(manifest) = &options.cluster {
+            Cluster::attach(manifest).context("--cluster")?
+        } else {
+            let settings = Settings {
+                anchors: 1,
+                fleet: None,
+                cost: "free".into(),
+                model: Some(options.model.clone()),
+                draft_model: (arm != Arm::NoPeers).then(|| options.draft_model[0].clone()),
+                real_peers: peers.len(),
+                peer_threads: options.peer_threads.try_into().context("--peer-threads")?,
+                anchor_flags: anchor_flags(options, arm, clients),
+                ..Settings::new(&program, folder)
+            };
+            let data = fs::canonicalize(ledger.path())?.join("anchor-0");
+            let rewire = |nodes: &mut [Node]| rewire(nodes, options, arm, &peers, data);
+            Cluster::start_rewired(&settings, rewire).await?
+        };
+        let ours = Self { options, program, cluster, _ledger: ledger };
+        if arm.has_peers() {
+            let joined =
+                timeout(JOIN_TIMEOUT, ours.until_probed(peers.len() + options.remote_peers));
+            ours.unless_a_node_dies(joined).await?.context("too few peers joined")?;
+        }
+        Ok(ours)
+    }
+
+    pub(super) fn client(&self) -> Client {
+        let manifest = self.cluster.manifest();
+        Client::new(&manifest.urls, &manifest.api_keys).asking_for(&manifest.model)
+    }
+
+    pub(super) async fn metrics(&self) -> Metrics {
+        self.cluster.scrape_all(Role::Anchor).await
+    }
+
+    pub(super) async fn unless_a_node_dies<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            outcome = work => Ok(outcome),
+            death = self.cluster.next_death() => bail!("{death}"),
+        }
+    }
+
+    /// The most that the anchor has held, and the most that any peer on this machine has.
+    pub(super) fn memory_mib(&self) -> (Option<f64>, Option<f64>) {
+        let nodes = self.cluster.manifest().nodes;
+        let most = |role| {
+            let nodes = nodes.iter().filter(|node| node.role == role);
+            nodes.filter_map(|node| peak_memory_mib(node.pid)).reduce(f64::max)
+        };
+        (most(Role::Anchor), most(Role::Peer))
+    }
+
+    /// Compares an evenly spread sample of the replies with the oracle's. Returns its size, and a
+    /// description of each reply that differs.
+    pub(super) async fn stop_and_check(
+        self,
+        exchanges: &[Exchange],
+    ) -> Result<(usize, Vec<String>)> {
+        let Self { options, program, cluster, .. } = self;
+        if options.cluster.is_none() {
+            cluster.stop().await;
+        }
+        let finished: Vec<_> = exchanges.iter().filter(|each| each.is_finished()).collect();
+        let size = options.check.min(finished.len());
+        let middle = |part: usize| finished[(2 * part + 1) * finished.len() / (2 * size)].clone();
+        let sample: Vec<_> = (0..size).map(middle).collect();
+        let threads = Cores::count_or_all(None) / size.clamp(1, oracle::MOST_AT_ONCE);
+        let (model, threads) = (options.model.to_string_lossy(), threads.clamp(1, 8).to_string());
+        let flags = ["--model", &model, "--threads", &threads];
+        Ok((size, oracle::mismatches_with(&program, &flags, &sample).await?))
+    }
+
+    async fn until_probed(&self, peers: usize) {
+        while self.metrics().await.sum_where("draftmesh_peers", "\"idle\"") < peers as f64 {
+            sleep(POLL).await;
+        }
+    }
+}
+
+fn anchor_flags(options: &Options, arm: Arm, clients: usize) -> Vec<String> {
+    let mut policy = options.policy.clone();
+    policy.insert("self_draft".into(), arm.self_drafts().into());
+    vec![
+        format!("--policy={}", Value::Object(policy)),
+        format!("--threads={}", options.threads()),
+        format!("--context-tokens={CONTEXT_TOKENS}"),
+        format!("--cache-mib={}", options.cache_mib(clients)),
+        // Peers have their models before anything is timed, so the downloads need not be paced.
+        "--download-rate=10000".into(),
+    ]
+}
+
+/// Gives each node its cores, and the anchor its folder and its address for peers.
+fn rewire(
+    nodes: &mut [Node],
+    options: &Options,
+    arm: Arm,
+    peers: &[Cores],
+    data: PathBuf,
+) -> Result<()> {
+    *nodes[0].flag_mut("--data").context("the anchor comes first")? = data.display().to_string();
+    nodes[0].data = Some(data);
+    let mut peers = peers.iter();
+    for node in nodes {
+        let (cores, address_flag) = match node.role {
+            Role::Peer => (peers.next(), "--join"),
+            _ => (options.cores.as_ref(), "--peer-listen"),
+        };
+        let public = options.peer_listen.filter(|_| arm.has_peers());
+        if let (Some(address), Some(public)) = (node.flag_mut(address_flag), public) {
+            *address = public.to_string();
+        }
+        node.command.splice(..0, cores.into_iter().flat_map(Cores::taskset));
+    }
+    Ok(())
+}
