@@ -38,7 +38,9 @@ pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};
 pub use oracle::{Reply, fingerprint, generate};
-pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_table};
+pub use pass::{
+    BlockId, DraftNode, Logits, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
+};
 pub use reply_format::{
     REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,
 };

@@ -53,6 +53,25 @@ pub(crate) fn are_finite(logits: &Logits) -> bool {
     logits.iter().fold(true, |so_far, (_, logit)| so_far & logit.is_finite())
 }
 
+/// The logits that the last pass computed for one segment.
+pub trait SegmentLogits {
+    /// The logits after one of the segment's draft nodes, or after its `tokens`.
+    fn after(&mut self, node: Option<usize>) -> &Logits;
+}
+
+/// Reads one segment's logits through [`Model::logits`].
+struct SegmentOf<'a, M: ?Sized>(&'a mut M, usize);
+
+impl<M: Model + ?Sized> SegmentLogits for SegmentOf<'_, M> {
+    fn after(&mut self, node: Option<usize>) -> &Logits {
+        self.0.logits(self.1, node)
+    }
+}
+
+/// Takes the index of a segment and its logits, and returns the path of its draft nodes that were
+/// right.
+pub type Verifier<'a> = dyn Fn(usize, &mut dyn SegmentLogits) -> Vec<usize> + Sync + 'a;
+
 /// The error for importing bytes that are not the size of one of this model's blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the bytes are not a KV block of this model")]
@@ -95,6 +114,17 @@ pub trait Model: Send {
     /// Copies a path of the last pass's draft nodes into that segment's blocks, and forgets the
     /// others. Called once for each segment that had drafts, after its logits have been read.
     fn keep(&mut self, segment: usize, path: &[usize]);
+
+    /// Calls `verify` once for each segment of `batch`, which is the last pass's, and keeps the
+    /// paths that it returns. A model with several threads makes the calls side by side.
+    fn verify_each(&mut self, batch: &[Segment], verify: &Verifier) {
+        for (index, segment) in batch.iter().enumerate() {
+            let path = verify(index, &mut SegmentOf(self, index));
+            if !segment.drafts.is_empty() {
+                self.keep(index, &path);
+            }
+        }
+    }
 
     /// Waits until all the work that it was given has finished, as one does for a GPU. Call it before
     /// reading the clock to time that work, as [`Clock::time`](crate::Clock::time) does.

@@ -1,11 +1,11 @@
 //! Runs one pass and verifies its drafts. This is the only place where a token is decided.
 
 use std::ops::AddAssign;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use model::{Clock, DraftNode, Model, Segment, Token};
+use model::{Clock, DraftNode, Model, Segment, SegmentLogits, Token};
 use protocol::StreamId;
 use protocol::serving::DraftSource;
 
@@ -198,13 +198,16 @@ impl PassPlan {
         if !model.forward_unless(&self.batch, &self.cancelled) {
             return PassOutput { outcomes: Vec::new(), plan: self };
         }
-        let segments = self.batch.iter().zip(&self.parts).enumerate();
-        let outcomes = segments.map(|(index, (segment, part))| {
+        let outcomes: Vec<_> = self.batch.iter().map(|_| OnceLock::new()).collect();
+        // Each stream has its own sampler, so the order of these calls cannot change a token.
+        model.verify_each(&self.batch, &|index, logits| {
             let began = clock.now();
-            let (tokens, path) = verify(model, index, segment, &part.sampler);
-            Outcome { tokens, path, time: clock.now() - began }
+            let (tokens, path) = verify(logits, &self.batch[index], &self.parts[index].sampler);
+            let outcome = Outcome { tokens, path, time: clock.now() - began };
+            outcomes[index].get_or_init(|| outcome).path.clone()
         });
-        PassOutput { outcomes: outcomes.collect(), plan: self }
+        let outcomes: Option<_> = outcomes.into_iter().map(OnceLock::into_inner).collect();
+        PassOutput { outcomes: outcomes.expect("every segment was verified"), plan: self }
     }
 }
 
@@ -213,8 +216,7 @@ impl PassPlan {
 /// Every token comes from the anchor's own sampler. A draft cannot change one: all that a right
 /// one does is to have the *next* token's logits ready in the same pass.
 fn verify(
-    model: &mut dyn Model,
-    index: usize,
+    logits: &mut dyn SegmentLogits,
     segment: &Segment,
     sampler: &StreamSampler,
 ) -> (Vec<Token>, Vec<usize>) {
@@ -223,8 +225,7 @@ fn verify(
     while segment.samples && tokens.len() == path.len() {
         let parent = path.last().copied();
         let position = segment.cached + segment.tokens.len() + path.len();
-        let Some(token) = sampler.sample(model.logits(index, parent), position, path.is_empty())
-        else {
+        let Some(token) = sampler.sample(logits.after(parent), position, path.is_empty()) else {
             // The grammar's mask is missing, so stop here. Take the last accepted token off the
             // path: a stream's newest token is never cached, since it is the next pass's input.
             path.pop();
@@ -234,9 +235,6 @@ fn verify(
         path.extend(
             segment.drafts.iter().position(|draft| draft.parent == parent && draft.token == token),
         );
-    }
-    if !segment.drafts.is_empty() {
-        model.keep(index, &path);
     }
     (tokens, path)
 }
