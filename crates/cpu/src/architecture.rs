@@ -25,7 +25,31 @@ const WEIGHTS_PER_KV_ENTRY: usize = 512;
 /// weights.
 pub const LEAST_WIDTH: usize = 256;
 
+/// The metadata key and value with which a file asks for a KV cache of 8 bits.
+pub const INT8_ARITHMETIC: (&str, &str) = ("draftmesh.arithmetic", "int8");
+
+/// How a pass rounds its intermediate results. This decides the logits, so the file chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Arithmetic {
+    /// That of a standard GGUF file, whose keys and values are in half precision.
+    Gguf,
+    /// That of a file which draftmesh has converted, whose keys and values have 8 bits.
+    Int8,
+}
+
+impl Arithmetic {
+    fn read(file: &Gguf) -> Result<Self, Error> {
+        let (key, int8) = INT8_ARITHMETIC;
+        match file.get(key, Some) {
+            None => Ok(Self::Gguf),
+            Some(value) if value.as_str() == Some(int8) => Ok(Self::Int8),
+            Some(_) => Err(Error::Unsupported(format!("this value of {key}"))),
+        }
+    }
+}
+
 pub(crate) struct Architecture {
+    pub(crate) arithmetic: Arithmetic,
     pub(crate) layers: usize,
     pub(crate) width: usize,
     /// The width of the feed-forward network, or in a mixture of experts that of one expert.
@@ -66,6 +90,7 @@ impl Architecture {
         let heads = keys.size("attention.head_count")?;
         let head_width = keys.count("attention.key_length").unwrap_or(width / heads);
         let mut this = Self {
+            arithmetic: Arithmetic::read(file)?,
             layers,
             width,
             feed_forward_width: keys
@@ -104,7 +129,7 @@ impl Architecture {
             [self.heads, self.kv_heads, self.head_width],
             [self.norm_epsilon, self.embedding_scale, self.query_scale],
             self.experts.map(|it| (it.count, it.active)),
-            (self.activation as u8, self.sliding_window),
+            (self.arithmetic as u8, self.activation as u8, self.sliding_window),
             Vec::from_iter(self.ropes.iter().map(Rope::checksum)),
         ))
     }

@@ -29,7 +29,7 @@ mod weights;
 use std::num::NonZero;
 use std::sync::Arc;
 
-pub use architecture::{ARCHITECTURES, LEAST_WIDTH};
+pub use architecture::{ARCHITECTURES, INT8_ARITHMETIC, LEAST_WIDTH};
 pub use draft::CpuDraft;
 pub use error::Error;
 pub use kernels::InstructionSet;
