@@ -10,7 +10,8 @@ use gguf_rs_lib::reader::GGUFFileReader;
 
 use crate::Error;
 use crate::kernels::GROUP;
-use crate::matrix::{Format, Rows, floats};
+use crate::matrix::rotated::rotated_row_bytes;
+use crate::matrix::{Encoding, Rows, floats};
 
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
 pub(crate) struct Gguf {
@@ -118,8 +119,9 @@ impl Gguf {
         let lines = self.tensors.values().map(|tensor| match &tensor.shape[..] {
             [] | [_] => 0,
             [columns, rows @ ..] => {
-                let format = Format::of(tensor.kind).unwrap_or(Format::Q8_0);
-                rows.iter().product::<usize>().div_ceil(GROUP) * format.strip_lines(columns / GROUP)
+                let lines =
+                    Encoding::of(tensor.kind).map_or(0, |it| it.strip_lines(columns / GROUP));
+                rows.iter().product::<usize>().div_ceil(GROUP) * lines
             }
         });
         lines.sum()
@@ -133,13 +135,18 @@ impl Gguf {
 
     /// `shape` has the columns, the rows, and for a tensor of experts their number.
     pub(crate) fn matrix(&mut self, name: &str, shape: &[usize]) -> Result<Rows<'_>, Error> {
-        let kind = self.read(name, shape)?;
-        let format = Format::of(kind).or_else(|| floats(kind, &[]).map(|_| Format::Q8_0));
-        let format = format.ok_or_else(|| unsupported(name, kind))?;
-        if !shape[0].is_multiple_of(GROUP * format.superblock_groups()) {
+        let mut stored = shape.to_vec();
+        if self.tensors.get(name).is_some_and(|tensor| tensor.kind == GGUFTensorType::I8) {
+            stored[0] = rotated_row_bytes(shape[0]);
+        }
+        let kind = self.read(name, &stored)?;
+        let encoding = Encoding::of(kind).ok_or_else(|| unsupported(name, kind))?;
+        if let Encoding::Gguf(format) = encoding
+            && !shape[0].is_multiple_of(GROUP * format.superblock_groups())
+        {
             return Err(Error::Damaged(format!("{name} has rows that end inside a block")));
         }
-        Ok(Rows { kind, format, count: shape[1..].iter().product(), bytes: &self.buffer })
+        Ok(Rows { kind, encoding, count: shape[1..].iter().product(), bytes: &self.buffer })
     }
 
     /// Reads a tensor into the buffer.

@@ -33,10 +33,12 @@ mod checksum;
 pub(crate) mod elementwise;
 mod instructions;
 pub(crate) mod matmul;
+pub(crate) mod rotated_matmul;
+pub(crate) mod rotation;
 
 use bytemuck::{Pod, Zeroable};
-use fearless_simd::f32x16;
 use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i32x16};
 
 pub(crate) use self::checksum::checksum;
 use self::instructions::{Instructions, Portable, portable};
@@ -125,6 +127,11 @@ impl Floats {
 }
 
 impl Line {
+    #[inline(always)]
+    fn words<S: Simd>(&self, simd: S) -> i32x16<S> {
+        i32x16::load_array_ref(simd, bytemuck::cast_ref(self))
+    }
+
     /// The first or the second 16 of its 32 half-precision floats.
     #[inline(always)]
     fn widen<S: Instructions>(&self, simd: S, half: usize) -> f32x16<S> {

@@ -33,7 +33,7 @@ pub use architecture::{ARCHITECTURES, INT8_ARITHMETIC, LEAST_WIDTH};
 pub use draft::CpuDraft;
 pub use error::Error;
 pub use kernels::InstructionSet;
-pub use matrix::round_to_q8_0;
+pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
 pub use target::{CpuTarget, Settings};
 
 const _: () = assert!(cfg!(target_endian = "little"), "weights and KV blocks are little-endian");

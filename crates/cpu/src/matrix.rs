@@ -2,6 +2,7 @@
 
 mod format;
 mod pack;
+pub(crate) mod rotated;
 
 use std::ops::Range;
 
@@ -10,24 +11,64 @@ use memmap2::MmapMut;
 
 pub(crate) use self::format::{Format, IQ4_LEVELS, Scaling};
 pub(crate) use self::pack::floats;
-pub use self::pack::round_to_q8_0;
-use crate::kernels::{GROUP, InstructionSet, Line, checksum};
+use crate::Error;
+use crate::kernels::rotation::BLOCK_GROUPS;
+use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, matmul};
 use crate::threads::Threads;
+
+/// How a matrix's weights are quantized.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Encoding {
+    Gguf(Format),
+    /// As [`rotated`] describes.
+    Rotated,
+}
+
+impl Encoding {
+    /// How a tensor of this type is kept in memory. Floats are rounded to Q8_0.
+    pub(crate) fn of(kind: GGUFTensorType) -> Option<Self> {
+        let rounded = floats(kind, &[]).map(|_| Format::Q8_0);
+        let rotated = (kind == GGUFTensorType::I8).then_some(Self::Rotated);
+        Format::of(kind).or(rounded).map(Self::Gguf).or(rotated)
+    }
+
+    /// A row can be cut only at multiples of this many groups.
+    pub(crate) fn block_groups(self) -> usize {
+        match self {
+            Self::Gguf(format) => format.superblock_groups(),
+            Self::Rotated => BLOCK_GROUPS,
+        }
+    }
+
+    pub(crate) fn strip_lines(self, groups: usize) -> usize {
+        match self {
+            Self::Gguf(format) => format.strip_lines(groups),
+            Self::Rotated => rotated::strip_lines(groups),
+        }
+    }
+
+    fn file_bytes(self, groups: usize) -> usize {
+        match self {
+            Self::Gguf(format) => format.file_bytes(groups),
+            Self::Rotated => rotated::rotated_row_bytes(groups * GROUP),
+        }
+    }
+}
 
 /// Some columns of a tensor, stored in an [`Arena`] as strips of 32 rows.
 #[derive(Clone)]
 pub(crate) struct Matrix {
-    format: Format,
+    pub(crate) encoding: Encoding,
     /// The groups of the input that it multiplies.
     pub(crate) groups: Range<usize>,
     /// A last strip that is not full has rows of zeros.
     pub(crate) strips: usize,
     first_line: usize,
     /// One for each strip, made as it was loaded.
-    checksums: Vec<u64>,
+    pub(crate) checksums: Vec<u64>,
 }
 
-/// Thirty-two rows of a matrix, which make one group of its output.
+/// Thirty-two rows of a matrix in one of GGUF's formats, which make one group of its output.
 #[derive(Clone, Copy)]
 pub(crate) struct Strip<'a> {
     pub(crate) format: Format,
@@ -37,9 +78,7 @@ pub(crate) struct Strip<'a> {
 /// A tensor as a GGUF file stores it: row after row.
 pub(crate) struct Rows<'a> {
     pub(crate) kind: GGUFTensorType,
-    /// The format in which it is stored in memory. That is the file's own, except that floats are
-    /// rounded to Q8_0.
-    pub(crate) format: Format,
+    pub(crate) encoding: Encoding,
     pub(crate) count: usize,
     pub(crate) bytes: &'a [u8],
 }
@@ -47,18 +86,22 @@ pub(crate) struct Rows<'a> {
 impl Matrix {
     /// All that says how its strips are read, for a checksum.
     pub(crate) fn shape(&self) -> [usize; 4] {
-        [self.format as usize, self.groups.start, self.groups.end, self.strips]
+        let encoding = match self.encoding {
+            Encoding::Gguf(format) => format as usize,
+            Encoding::Rotated => Format::ALL.len(),
+        };
+        [encoding, self.groups.start, self.groups.end, self.strips]
     }
 
     /// Splits its rows into `parts` equal matrices, as a tensor of experts needs.
     pub(crate) fn split(self, parts: usize) -> impl Iterator<Item = Self> {
         let strips = self.strips / parts;
-        let lines = strips * self.format.strip_lines(self.groups.len());
+        let lines = strips * self.encoding.strip_lines(self.groups.len());
         let part = move |index| Self {
             strips,
             first_line: self.first_line + index * lines,
             checksums: self.checksums[index * strips..][..strips].to_vec(),
-            format: self.format,
+            encoding: self.encoding,
             groups: self.groups.clone(),
         };
         (0..parts).map(part)
@@ -81,47 +124,75 @@ impl Arena {
         Ok(Self { memory, used_lines: 0 })
     }
 
-    /// Copies in the columns of `groups`, which must not cut a K-quant's superblock.
-    pub(crate) fn add(&mut self, threads: &Threads, rows: &Rows, groups: Range<usize>) -> Matrix {
-        let Rows { kind, format, count, bytes } = *rows;
+    /// Copies in the columns of `groups`, which must not cut a block.
+    pub(crate) fn add(
+        &mut self,
+        threads: &Threads,
+        rows: &Rows,
+        groups: Range<usize>,
+    ) -> Result<Matrix, Error> {
+        let Rows { kind, encoding, count, bytes } = *rows;
         let row_bytes = bytes.len() / count;
-        let wanted = format.file_bytes(groups.start)..format.file_bytes(groups.end);
+        let wanted = encoding.file_bytes(groups.start)..encoding.file_bytes(groups.end);
         let strips = count.div_ceil(GROUP);
-        let strip_lines = format.strip_lines(groups.len());
-        let first_line = self.used_lines;
+        let strip_lines = encoding.strip_lines(groups.len());
+        let (first_line, set) = (self.used_lines, InstructionSet::best());
         self.used_lines += strips * strip_lines;
         let lines = &mut bytemuck::cast_slice_mut(&mut self.memory)[first_line..self.used_lines];
-        threads.for_each_chunk(lines, strip_lines, |strip, lines| {
+        let mut jobs = Vec::from_iter(lines.chunks_mut(strip_lines).map(|lines| (lines, None)));
+        threads.for_each_chunk(&mut jobs, 1, |strip, job| {
+            let (lines, sum) = &mut job[0];
             let rows = bytes[strip * GROUP * row_bytes..].chunks(row_bytes).take(GROUP);
             for (row, bytes) in rows.enumerate() {
                 let rounded = floats(kind, bytes).as_deref().map(pack::round_to_q8_0);
-                let bytes = rounded.as_deref().unwrap_or(bytes);
-                pack::pack_row(format, &bytes[wanted.clone()], row, lines);
+                let bytes = &rounded.as_deref().unwrap_or(bytes)[wanted.clone()];
+                match encoding {
+                    Encoding::Gguf(format) => pack::pack_row(format, bytes, row, lines),
+                    Encoding::Rotated if !rotated::is_valid(bytes) => return,
+                    Encoding::Rotated => rotated::pack_row(bytes, row, lines),
+                }
             }
+            *sum = Some(checksum(set, lines));
         });
-        let (mut checksums, set) = (vec![0; strips], InstructionSet::best());
-        threads.for_each_chunk(&mut checksums, 1, |strip, sum| {
-            sum[0] = checksum(set, &lines[strip * strip_lines..][..strip_lines]);
-        });
-        Matrix { format, groups, strips, first_line, checksums }
+        let checksums = jobs.into_iter().map(|(_, sum)| sum).collect::<Option<_>>();
+        let checksums =
+            checksums.ok_or_else(|| Error::Damaged("a rotated weight is out of range".into()))?;
+        Ok(Matrix { encoding, groups, strips, first_line, checksums })
     }
 
-    pub(crate) fn strip(&self, matrix: &Matrix, index: usize) -> Strip<'_> {
-        let (format, groups) = (matrix.format, matrix.groups.len());
-        let strip_lines = format.strip_lines(groups);
-        let lines = &bytemuck::cast_slice(&self.memory)[matrix.first_line + index * strip_lines..];
-        Strip { format, lines: &lines[..strip_lines] }
+    pub(crate) fn strip(&self, matrix: &Matrix, index: usize) -> &[Line] {
+        let lines = matrix.encoding.strip_lines(matrix.groups.len());
+        &bytemuck::cast_slice(&self.memory)[matrix.first_line + index * lines..][..lines]
+    }
+
+    /// The weights of one row, as an embedding table is read.
+    pub(crate) fn unpack_row(
+        &self,
+        set: InstructionSet,
+        matrix: &Matrix,
+        row: usize,
+        weights: &mut [Floats],
+    ) {
+        let (lines, row) = (self.strip(matrix, row / GROUP), row % GROUP);
+        match matrix.encoding {
+            Encoding::Gguf(format) => {
+                for (group, weights) in weights.iter_mut().enumerate() {
+                    *weights = matmul::dequantize(Strip { format, lines }, row, group);
+                }
+            }
+            Encoding::Rotated => rotated::unpack_row(set, lines, row, weights),
+        }
     }
 
     /// Whether a strip is as it was loaded.
     pub(crate) fn is_intact(&self, set: InstructionSet, matrix: &Matrix, index: usize) -> bool {
-        checksum(set, self.strip(matrix, index).lines) == matrix.checksums[index]
+        checksum(set, self.strip(matrix, index)) == matrix.checksums[index]
     }
 
     /// Flips a bit in every strip of a matrix, as faulty memory would.
     #[cfg(test)]
     pub(crate) fn damage(&mut self, matrix: &Matrix) {
-        let lines = matrix.format.strip_lines(matrix.groups.len());
+        let lines = matrix.encoding.strip_lines(matrix.groups.len());
         for strip in 0..matrix.strips {
             self.memory[(matrix.first_line + (strip + 1) * lines) * size_of::<Line>() - 1] ^= 1;
         }

@@ -3,6 +3,7 @@
 mod attention;
 mod experts;
 mod grid;
+mod inputs;
 mod ops;
 
 use std::sync::Arc;
@@ -12,14 +13,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use model::{BlockId, Token};
 
 use self::grid::Grid;
+use self::inputs::Inputs;
 use self::ops::Ops;
-use crate::kernels::{Floats, InstructionSet, Quants, even_ranges};
+use crate::kernels::{Floats, InstructionSet, even_ranges};
 use crate::kv_cache::{KvCache, Slot};
 use crate::threads::Threads;
-use crate::weights::{FeedForward, Weights};
+use crate::weights::{FeedForward, Layer, Weights};
 
 /// A larger pass is run in parts of at most this many tokens, whose activations fit in the caches.
-const MICRO_BATCH_TOKENS: usize = 96;
+const MICRO_BATCH_TOKENS: usize = 192;
 /// The most tokens in one part of a pass, for a mixture of experts. It is larger than for a dense
 /// model because each part reads the weights again, and a mixture does little arithmetic with each
 /// weight.
@@ -98,10 +100,11 @@ pub(crate) struct Transformer {
 /// A pass's buffers, which are kept between passes to avoid allocating them again.
 #[derive(Default)]
 struct Activations {
-    residual: Grid<Floats>,
-    inputs: Grid<Quants>,
+    /// The residual stream, one token's row after another.
+    residual: Vec<Floats>,
+    inputs: Inputs,
     products: Grid<Floats>,
-    hidden: Grid<Quants>,
+    hidden: Grid<Floats>,
 }
 
 impl Transformer {
@@ -167,39 +170,60 @@ impl Activations {
         let Self { residual, inputs, products, hidden } = self;
         let weights = &*ops.0.weights;
         let attention = attention::Plan::new(ops, batch);
-        ops.embed(batch, residual);
+        let groups = weights.output_norm.len();
+        // The norm that a layer applies to its input. The output's comes after the last layer.
+        let norm = |index| {
+            weights.layers.get(index).map_or(&weights.output_norm, |it: &Layer| &it.attention_norm)
+        };
+        residual.resize(batch.len() * groups, Floats::default());
+        ops.update_and_normalize(residual, norm(0), inputs, |token, row| {
+            ops.embed(batch[token].token, row);
+        });
         for (index, layer) in weights.layers.iter().enumerate() {
             if index > 0 && cancelled.load(Relaxed) {
                 return false;
             }
-            ops.normalize(residual, &layer.attention_norm, inputs);
             ops.multiply(&layer.qkv, inputs, products);
             attention.store(index, products, cache);
             attention.attend(index, products, cache, hidden);
-            ops.project(&layer.attention_output, hidden, products, residual);
 
             // After the last layer's keys and values are stored, only the tokens whose logits are
             // wanted need any more work.
-            if index + 1 == weights.layers.len() {
-                residual.retain_tokens(|token| batch[token].wants_logits);
-                if residual.tokens() == 0 {
-                    *logits = Grid::default();
+            if index + 1 == weights.layers.len() && !batch.iter().all(|it| it.wants_logits) {
+                let kept = Vec::from_iter((0..batch.len()).filter(|&it| batch[it].wants_logits));
+                if kept.is_empty() {
+                    logits.reshape(0, 0);
                     return true;
                 }
+                for (index, token) in kept.iter().enumerate() {
+                    residual.copy_within(token * groups..(token + 1) * groups, index * groups);
+                }
+                residual.truncate(kept.len() * groups);
+                inputs.round(ops.0, &hidden.select(kept.into_iter()));
+            } else {
+                inputs.round(ops.0, hidden);
             }
-            ops.normalize(residual, &layer.feed_forward_norm, inputs);
+            ops.multiply(&layer.attention_output.slices, inputs, products);
+            ops.update_and_normalize(residual, &layer.feed_forward_norm, inputs, |token, row| {
+                ops.add_projection(&layer.attention_output, products, token, row);
+            });
             match &layer.feed_forward {
                 FeedForward::Dense { gate, up, down } => {
                     ops.gate([gate, up], inputs, hidden);
-                    ops.project(down, hidden, products, residual);
+                    ops.multiply(&down.slices, inputs, products);
+                    ops.update_and_normalize(residual, norm(index + 1), inputs, |token, row| {
+                        ops.add_projection(down, products, token, row);
+                    });
                 }
                 FeedForward::Mixture(mixture) => {
-                    let shares = experts::route(ops, mixture, &layer.feed_forward_norm, residual);
-                    experts::run(ops, mixture, &shares, inputs, residual);
+                    let choices = experts::route(ops, mixture, &layer.feed_forward_norm, residual);
+                    let outputs = experts::run(ops, mixture, choices, inputs);
+                    ops.update_and_normalize(residual, norm(index + 1), inputs, |token, row| {
+                        outputs.add(ops, token, row);
+                    });
                 }
             }
         }
-        ops.normalize(residual, &weights.output_norm, inputs);
         ops.multiply(std::slice::from_ref(&weights.output), inputs, logits);
         true
     }

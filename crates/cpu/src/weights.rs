@@ -6,7 +6,7 @@ use crate::Error;
 use crate::architecture::{Architecture, Experts};
 use crate::gguf::Gguf;
 use crate::kernels::{Floats, GROUP, InstructionSet, checksum};
-use crate::matrix::{Arena, Matrix};
+use crate::matrix::{Arena, Encoding, Matrix};
 use crate::threads::Threads;
 
 /// A product with longer rows than this many groups is cut into slices whose outputs are added up.
@@ -99,10 +99,24 @@ impl Weights {
             output,
             floats_checksum: 0,
         };
+        // The matrices of one step share their inputs, which are rotated or not.
+        if weights.matrices().any(|it| (it.encoding == Encoding::Rotated) != weights.is_rotated()) {
+            return Err(Error::Unsupported("a mix of the type I8 with others".into()));
+        }
         Ok(Self {
             floats_checksum: weights.checksum_floats(InstructionSet::best(), threads),
             ..weights
         })
+    }
+
+    /// Whether its matrices are rotated. Either all are, or none is.
+    pub(crate) fn is_rotated(&self) -> bool {
+        self.output.encoding == Encoding::Rotated
+    }
+
+    /// Every matrix that a pass multiplies.
+    pub(crate) fn matrices(&self) -> impl Iterator<Item = &Matrix> {
+        self.layers.iter().flat_map(Layer::matrices).chain([&self.output])
     }
 
     /// Whether the norms, biases, routers, RoPE frequencies and sizes are as they were loaded.
@@ -122,23 +136,33 @@ impl Weights {
 }
 
 impl Layer {
+    fn matrices(&self) -> Vec<&Matrix> {
+        let mut matrices = Vec::from_iter(self.qkv.iter().chain(&self.attention_output.slices));
+        match &self.feed_forward {
+            FeedForward::Dense { gate, up, down } => {
+                matrices.extend([gate, up].into_iter().chain(&down.slices));
+            }
+            FeedForward::Mixture(Mixture { experts, .. }) => {
+                matrices.extend(experts.iter().flat_map(|it| [&it.gate, &it.up, &it.down]));
+            }
+        }
+        matrices
+    }
+
     fn checksum_floats(&self, set: InstructionSet) -> u64 {
         let mut tensors = vec![&self.attention_norm, &self.feed_forward_norm];
         tensors.extend(&self.attention_output.norm);
-        let mut matrices = Vec::from_iter(self.qkv.iter().chain(&self.attention_output.slices));
         let active = match &self.feed_forward {
-            FeedForward::Dense { gate, up, down } => {
+            FeedForward::Dense { down, .. } => {
                 tensors.extend(&down.norm);
-                matrices.extend([gate, up].into_iter().chain(&down.slices));
                 None
             }
-            FeedForward::Mixture(Mixture { router, experts, active }) => {
+            FeedForward::Mixture(Mixture { router, active, .. }) => {
                 tensors.extend(router);
-                matrices.extend(experts.iter().flat_map(|it| [&it.gate, &it.up, &it.down]));
                 Some(active)
             }
         };
-        let shapes = Vec::from_iter(matrices.into_iter().map(Matrix::shape));
+        let shapes = Vec::from_iter(self.matrices().into_iter().map(Matrix::shape));
         let sums = Vec::from_iter(tensors.iter().map(|it| checksum(set, bytemuck::cast_slice(it))));
         integrity::checksum(&(sums, shapes, active, &self.qkv_biases, &self.qkv_norms))
     }
@@ -207,7 +231,7 @@ impl Loader<'_> {
 
         let mut matrices = |part: &str, rows: usize, columns: usize| {
             let rows = self.file.matrix(&name(part), &[columns, rows, count])?;
-            Ok::<_, Error>(self.arena.add(self.threads, &rows, 0..columns / GROUP).split(count))
+            Ok::<_, Error>(self.arena.add(self.threads, &rows, 0..columns / GROUP)?.split(count))
         };
         let gates = matrices("ffn_gate_exps.weight", hidden, width)?;
         let ups = matrices("ffn_up_exps.weight", hidden, width)?;
@@ -218,16 +242,17 @@ impl Loader<'_> {
 
     fn matrix(&mut self, name: &str, rows: usize, columns: usize) -> Result<Matrix, Error> {
         let rows = self.file.matrix(&format!("{name}.weight"), &[columns, rows])?;
-        Ok(self.arena.add(self.threads, &rows, 0..columns / GROUP))
+        self.arena.add(self.threads, &rows, 0..columns / GROUP)
     }
 
     fn projection(&mut self, name: &str, columns: usize, norm: &str) -> Result<Projection, Error> {
         let norm = self.optional(&format!("{norm}.weight"), self.width)?.as_deref().map(in_groups);
         let rows = self.file.matrix(&format!("{name}.weight"), &[columns, self.width])?;
-        let (groups, each) = (columns / GROUP, rows.format.superblock_groups());
-        let slices = crate::kernels::even_ranges(groups / each, SLICE_GROUPS / each)
-            .map(|slice| self.arena.add(self.threads, &rows, slice.start * each..slice.end * each));
-        Ok(Projection { slices: slices.collect(), norm })
+        let (groups, each) = (columns / GROUP, rows.encoding.block_groups());
+        let slices = crate::kernels::even_ranges(groups.div_ceil(each), SLICE_GROUPS / each)
+            .map(|blocks| blocks.start * each..groups.min(blocks.end * each))
+            .map(|slice| self.arena.add(self.threads, &rows, slice));
+        Ok(Projection { slices: slices.collect::<Result<_, _>>()?, norm })
     }
 
     fn norm(&mut self, name: &str) -> Result<Vec<Floats>, Error> {

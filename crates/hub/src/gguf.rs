@@ -1,4 +1,4 @@
-//! Writes a checkpoint as a GGUF file with its matrices in Q8_0.
+//! Writes a checkpoint as a GGUF file whose matrices are rotated and rounded to 8 bits.
 //!
 //! The bytes depend on the checkpoint's contents alone, since anchors serve together only if their
 //! files have one digest. So the file holds no name, path or date, its keys are sorted, and every
@@ -21,20 +21,20 @@ use crate::progress::Progress;
 
 /// Raise this whenever the same checkpoint would get other bytes, so that it is converted again.
 /// That changes its fingerprint.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const ALIGNMENT: usize = 32;
 /// A thread converts the rows of one attention head at a time, and this many are held in memory.
 const RUNS_AT_ONCE: usize = 64;
 
 /// Where a model's conversion is kept in its `folder`. Clients ask for a model by its file's name.
 pub(crate) fn path(folder: &Path, model: &str) -> PathBuf {
-    folder.join(format!("v{VERSION}")).join(format!("{model}.Q8_0.gguf"))
+    folder.join(format!("v{VERSION}")).join(format!("{model}.gguf"))
 }
 
 pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let weights = layout::weights(&checkpoint.config, checkpoint.tensors()?)?;
     let total = weights.iter().map(|weight| bytes(weight) as u64).sum();
-    let mut progress = Progress::start("converting the model to Q8_0".into(), total);
+    let mut progress = Progress::start("converting the model to 8 bits".into(), total);
     let mut file = BufWriter::new(File::create(path).map_err(Error::at(path))?);
     let mut put = |bytes: &[u8]| file.write_all(bytes).map_err(Error::at(path));
     put(&header(checkpoint, &weights)?)?;
@@ -81,15 +81,21 @@ fn apply(change: Change, values: Vec<f32>, columns: usize) -> Vec<f32> {
 
 fn encode(weight: &Weight, values: &[f32]) -> Vec<u8> {
     match weight.is_rounded {
-        true => cpu::round_to_q8_0(values),
+        true => cpu::round_to_rotated(values, weight.shape[0]),
         false => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
     }
 }
 
 fn bytes(weight: &Weight) -> usize {
-    let values: usize = weight.shape.iter().product();
-    // A block of Q8_0 has 32 bytes of values, and a scale of two.
-    if weight.is_rounded { values / 32 * 34 } else { values * 4 }
+    stored_shape(weight).iter().product::<usize>() * if weight.is_rounded { 1 } else { 4 }
+}
+
+fn stored_shape(weight: &Weight) -> Vec<usize> {
+    let mut shape = weight.shape.clone();
+    if weight.is_rounded {
+        shape[0] = cpu::rotated_row_bytes(shape[0]);
+    }
+    shape
 }
 
 fn header(checkpoint: &Checkpoint, weights: &[Weight]) -> Result<Vec<u8>, Error> {
@@ -101,10 +107,10 @@ fn header(checkpoint: &Checkpoint, weights: &[Weight]) -> Result<Vec<u8>, Error>
     metadata.write_to(&mut header).map_err(too_large)?;
     let mut offset = 0;
     for weight in weights {
-        let kind = if weight.is_rounded { GGUFTensorType::Q8_0 } else { GGUFTensorType::F32 };
+        let kind = if weight.is_rounded { GGUFTensorType::I8 } else { GGUFTensorType::F32 };
         header.extend(long(weight.name.len()).into_iter().chain(weight.name.bytes()));
         header.extend((weight.shape.len() as u32).to_le_bytes());
-        header.extend(weight.shape.iter().copied().flat_map(long));
+        header.extend(stored_shape(weight).into_iter().flat_map(long));
         header.extend((kind as u32).to_le_bytes().into_iter().chain(long(offset)));
         offset += bytes(weight).next_multiple_of(ALIGNMENT);
     }

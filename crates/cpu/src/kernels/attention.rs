@@ -6,8 +6,8 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, mask32x16};
 
-use super::elementwise::{EXP_LIMIT, exp, round};
-use super::{Floats, GROUP, InstructionSet, Instructions, Line, Quants};
+use super::elementwise::{EXP_LIMIT, exp};
+use super::{Floats, GROUP, InstructionSet, Instructions, Line};
 
 /// The most queries in any instruction set's tile.
 pub(crate) const MAX_QUERIES: usize = 6;
@@ -35,7 +35,7 @@ pub(crate) fn attend(
     set: InstructionSet,
     queries: &[Vec<f32>],
     pages: &[MaskedPage],
-    outputs: &mut [Quants],
+    outputs: &mut [Floats],
 ) {
     dispatch!(set, simd => attend_with(simd, queries, pages, outputs));
 }
@@ -44,7 +44,7 @@ fn attend_with<S: Instructions>(
     simd: S,
     queries: &[Vec<f32>],
     pages: &[MaskedPage],
-    outputs: &mut [Quants],
+    outputs: &mut [Floats],
 ) {
     macro_rules! by_size {
         ($($size:literal)*) => {
@@ -139,7 +139,7 @@ fn mix<S: Instructions, const QUERIES: usize>(
     weights: &[[Floats; QUERIES]],
     totals: [f32; QUERIES],
     pages: &[MaskedPage],
-    outputs: &mut [Quants],
+    outputs: &mut [Floats],
 ) {
     let groups = outputs.len() / QUERIES;
     for group in 0..groups {
@@ -154,7 +154,7 @@ fn mix<S: Instructions, const QUERIES: usize>(
         }
         for query in 0..QUERIES {
             let ([low, high], total) = (sums[query], totals[query]);
-            outputs[query * groups + group] = round([low / total, high / total]);
+            outputs[query * groups + group].store([low / total, high / total]);
         }
     }
 }

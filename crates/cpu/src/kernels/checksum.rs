@@ -1,28 +1,66 @@
 //! A checksum that is fast enough to verify weights and KV pages each time that a pass reads them.
 
+use fearless_simd::prelude::*;
+use fearless_simd::{i32x16, u64x8};
+
 use super::{InstructionSet, Line};
 
 /// Fletcher's checksum, with a pair of sums for each of a line's eight words. A change to any one
 /// word always changes it. It is zero for lines of zeros, and the same with any instruction set.
 pub(crate) fn checksum(set: InstructionSet, lines: &[Line]) -> u64 {
-    let (sums, sums_of_sums) = dispatch!(set, simd => vectorize!(simd, add_up(lines)));
-    // One word moves its lane's two sums by `d` and `n * d`. With these factors the result moves by
-    // an odd multiple of `d`, which is never zero.
-    let lane = |(sum, sum_of_sums): (u64, u64)| sum.wrapping_add(sum_of_sums.wrapping_mul(EVEN));
-    let lanes = sums.into_iter().zip(sums_of_sums).map(lane);
-    lanes.fold(0, |so_far: u64, lane| so_far.rotate_left(7).wrapping_add(lane))
+    let mut checksum: Fletcher = Fletcher::default();
+    dispatch!(set, simd => vectorize!(simd, checksum.add_lines(simd, lines)));
+    checksum.finish()
 }
 
 const EVEN: u64 = 0x9e37_79b9_7f4a_7c16;
 
-#[inline(always)]
-fn add_up(lines: &[Line]) -> ([u64; 8], [u64; 8]) {
-    let (mut sums, mut sums_of_sums) = ([0_u64; 8], [0_u64; 8]);
-    for words in bytemuck::cast_slice::<Line, [u64; 8]>(lines) {
-        sums = std::array::from_fn(|lane| sums[lane].wrapping_add(words[lane]));
-        sums_of_sums = std::array::from_fn(|lane| sums_of_sums[lane].wrapping_add(sums[lane]));
+/// The sums of the lines so far, in arrays or in registers.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Fletcher<Lanes = [u64; 8]> {
+    sums: Lanes,
+    sums_of_sums: Lanes,
+}
+
+impl Fletcher {
+    #[inline(always)]
+    pub(super) fn load<S: Simd>(self, simd: S) -> Fletcher<u64x8<S>> {
+        Fletcher {
+            sums: self.sums.simd_into(simd),
+            sums_of_sums: self.sums_of_sums.simd_into(simd),
+        }
     }
-    (sums, sums_of_sums)
+
+    #[inline(always)]
+    pub(super) fn store<S: Simd>(&mut self, running: Fletcher<u64x8<S>>) {
+        (self.sums, self.sums_of_sums) = (running.sums.to_array(), running.sums_of_sums.to_array());
+    }
+
+    #[inline(always)]
+    pub(super) fn add_lines<S: Simd>(&mut self, simd: S, lines: &[Line]) {
+        let mut running = self.load(simd);
+        for line in lines {
+            running.add(line.words(simd));
+        }
+        self.store(running);
+    }
+
+    pub(super) fn finish(self) -> u64 {
+        // One word moves its lane's two sums by `d` and `n * d`. With these factors the result moves
+        // by an odd multiple of `d`, which is never zero.
+        let lane =
+            |(sum, sum_of_sums): (u64, u64)| sum.wrapping_add(sum_of_sums.wrapping_mul(EVEN));
+        let lanes = self.sums.into_iter().zip(self.sums_of_sums).map(lane);
+        lanes.fold(0, |so_far: u64, lane| so_far.rotate_left(7).wrapping_add(lane))
+    }
+}
+
+impl<S: Simd> Fletcher<u64x8<S>> {
+    #[inline(always)]
+    pub(super) fn add(&mut self, line: i32x16<S>) {
+        self.sums += line.bitcast::<u64x8<S>>();
+        self.sums_of_sums += self.sums;
+    }
 }
 
 #[cfg(test)]

@@ -18,11 +18,10 @@ pub(crate) enum Activation {
     Gelu,
 }
 
-/// The sum of the squares of every `stride`th group.
-pub(crate) fn sum_of_squares(set: InstructionSet, groups: &[Floats], stride: usize) -> f32 {
+pub(crate) fn sum_of_squares(set: InstructionSet, groups: &[Floats]) -> f32 {
     dispatch!(set, simd => vectorize!(simd, {
         let mut sums = [f32x16::splat(simd, 0.0); 2];
-        for group in groups.iter().step_by(stride) {
+        for group in groups {
             let [low, high] = group.load(simd);
             sums = [low.mul_add_precise(low, sums[0]), high.mul_add_precise(high, sums[1])];
         }
@@ -31,27 +30,30 @@ pub(crate) fn sum_of_squares(set: InstructionSet, groups: &[Floats], stride: usi
 }
 
 /// Adds `terms` to `sums`.
-pub(crate) fn add(set: InstructionSet, terms: &[Floats], sums: &mut [Floats]) {
+pub(crate) fn add<'a>(
+    set: InstructionSet,
+    terms: impl IntoIterator<Item = &'a Floats>,
+    sums: &mut [Floats],
+) {
     dispatch!(set, simd => vectorize!(simd, {
-        for (term, sum) in terms.iter().zip(sums) {
+        for (term, sum) in terms.into_iter().zip(sums) {
             let (term, so_far) = (term.load(simd), sum.load(simd));
             sum.store([so_far[0] + term[0], so_far[1] + term[1]]);
         }
     }));
 }
 
-/// Adds each of `terms`, times a weight, to one of `sums`. Its entry in `shares` has the index of that
-/// sum, and the weight.
-pub(crate) fn add_weighted(
+/// Adds `terms`, times `weight`, to `sums`.
+pub(crate) fn add_weighted<'a>(
     set: InstructionSet,
-    terms: &[Floats],
-    shares: &[(usize, f32)],
+    terms: impl Iterator<Item = &'a Floats>,
+    weight: f32,
     sums: &mut [Floats],
 ) {
     dispatch!(set, simd => vectorize!(simd, {
-        for (term, &(token, weight)) in terms.iter().zip(shares) {
-            let ([low, high], so_far) = (term.load(simd), sums[token].load(simd));
-            sums[token].store([
+        for (term, sum) in terms.zip(sums) {
+            let ([low, high], so_far) = (term.load(simd), sum.load(simd));
+            sum.store([
                 low.mul_add_precise(weight, so_far[0]),
                 high.mul_add_precise(weight, so_far[1]),
             ]);
@@ -73,40 +75,41 @@ pub(crate) fn multiply_floats(set: InstructionSet, columns: &[Floats], input: &[
     }))
 }
 
-/// Quantizes each token's values, times its own `factors` entry, times `weights`.
-pub(crate) fn scale_and_quantize(
-    set: InstructionSet,
-    values: &[Floats],
-    factors: &[f32],
-    weights: &Floats,
-    quants: &mut [Quants],
-) {
+/// Multiplies `values` by `factor`, and then by `weights`.
+pub(crate) fn scale(set: InstructionSet, values: &mut [Floats], factor: f32, weights: &[Floats]) {
     dispatch!(set, simd => vectorize!(simd, {
-        let weights = weights.load(simd);
-        for ((values, &factor), quants) in values.iter().zip(factors).zip(quants) {
-            let [low, high] = values.load(simd);
-            *quants = round([low * factor * weights[0], high * factor * weights[1]]);
+        for (values, weights) in values.iter_mut().zip(weights) {
+            let ([low, high], weights) = (values.load(simd), weights.load(simd));
+            values.store([low * factor * weights[0], high * factor * weights[1]]);
         }
     }));
 }
 
-/// Quantizes `activation(gate) * up`, and overwrites `gates`.
-pub(crate) fn gate_and_quantize(
+/// Rounds each of `values` into one of `quants`.
+pub(crate) fn quantize<'a>(
     set: InstructionSet,
-    activation: Activation,
-    gates: &mut [Floats],
-    ups: &[Floats],
-    quants: &mut [Quants],
+    values: &[Floats],
+    quants: impl IntoIterator<Item = &'a mut Quants>,
 ) {
     dispatch!(set, simd => vectorize!(simd, {
-        // Two loops are faster than one: each is a long chain of dependent operations, and the
-        // processor overlaps short chains better.
-        for (cell, up) in gates.iter_mut().zip(ups) {
-            let (gate, up) = (cell.load(simd), up.load(simd));
-            cell.store([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
+        for (values, quants) in values.iter().zip(quants) {
+            *quants = round(values.load(simd));
         }
-        for (cell, quants) in gates.iter().zip(quants) {
-            *quants = round(cell.load(simd));
+    }));
+}
+
+/// Computes `activation(gate) * up`.
+pub(crate) fn gate(
+    set: InstructionSet,
+    activation: Activation,
+    gates: &[Floats],
+    ups: &[Floats],
+    results: &mut [Floats],
+) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for ((gate, up), result) in gates.iter().zip(ups).zip(results) {
+            let (gate, up) = (gate.load(simd), up.load(simd));
+            result.store([activation.apply(gate[0]) * up[0], activation.apply(gate[1]) * up[1]]);
         }
     }));
 }

@@ -9,6 +9,8 @@ use super::Line;
 pub(super) trait Instructions: Simd {
     /// Whether there are registers for both halves of a strip of weights at once.
     const IS_WIDE: bool;
+    /// The most tokens whose products with a strip of rotated weights are kept in registers.
+    const TILE_TOKENS: usize;
     /// The most queries whose sums attention keeps in registers.
     const TILE_QUERIES: usize;
 
@@ -23,6 +25,10 @@ pub(super) trait Instructions: Simd {
         inputs: &[i32],
         offset: i32,
     ) -> i32x16<Self>;
+
+    /// In each lane, adds the dot product of four unsigned `inputs` with four signed `weights`. These
+    /// must keep to the [limit on pairs](crate::matrix::rotated).
+    fn add_quad(self, sums: i32x16<Self>, inputs: i32, weights: i32x16<Self>) -> i32x16<Self>;
 
     fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self>;
 
@@ -51,6 +57,7 @@ pub(super) fn portable() -> Portable {
 
 impl Instructions for Portable {
     const IS_WIDE: bool = false;
+    const TILE_TOKENS: usize = 1;
     const TILE_QUERIES: usize = 1;
 
     fn name(self) -> &'static str {
@@ -61,14 +68,14 @@ impl Instructions for Portable {
     fn dot(self, _: usize, weights: &[i32x16<Self>], inputs: &[i32], offset: i32) -> i32x16<Self> {
         let mut sums = i32x16::splat(self, offset);
         for (&weights, &inputs) in weights.iter().zip(inputs) {
-            // Bytes 0 and 2 of each word, and then bytes 1 and 3, as pairs of 16-bit numbers.
-            let inputs: i16x32<Self> = i32x16::splat(self, inputs).bitcast();
-            let even: i16x32<Self> = (weights & 0x00ff_00ff).bitcast();
-            let odd: i16x32<Self> = ((weights >> 8) & 0x00ff_00ff).bitcast();
-            sums += even.pairwise_dot_product((inputs << 8) >> 8);
-            sums += odd.pairwise_dot_product(inputs >> 8);
+            sums += portable_dot(weights, i32x16::splat(self, inputs));
         }
         sums
+    }
+
+    #[inline(always)]
+    fn add_quad(self, sums: i32x16<Self>, inputs: i32, weights: i32x16<Self>) -> i32x16<Self> {
+        sums + portable_dot(i32x16::splat(self, inputs), weights)
     }
 
     #[inline(always)]
@@ -77,6 +84,16 @@ impl Instructions for Portable {
         bytemuck::cast_slice::<u16, half::f16>(halves).convert_to_f32_slice(&mut floats);
         floats.simd_into(self)
     }
+}
+
+/// In each lane, the dot product of four unsigned bytes with four signed ones.
+#[inline(always)]
+fn portable_dot(unsigned: i32x16<Portable>, signed: i32x16<Portable>) -> i32x16<Portable> {
+    // Bytes 0 and 2 of each word, and then bytes 1 and 3, as pairs of 16-bit numbers.
+    let signed: i16x32<Portable> = signed.bitcast();
+    let even: i16x32<Portable> = (unsigned & 0x00ff_00ff).bitcast();
+    let odd: i16x32<Portable> = ((unsigned >> 8) & 0x00ff_00ff).bitcast();
+    even.pairwise_dot_product((signed << 8) >> 8) + odd.pairwise_dot_product(signed >> 8)
 }
 
 /// AVX-512 as Ice Lake and Zen 4 have it, if this machine does.
@@ -108,6 +125,7 @@ mod x86 {
 
     impl Instructions for Avx512 {
         const IS_WIDE: bool = true;
+        const TILE_TOKENS: usize = 8;
         const TILE_QUERIES: usize = 6;
 
         fn name(self) -> &'static str {
@@ -124,9 +142,15 @@ mod x86 {
         ) -> i32x16<Self> {
             let mut sums = i32x16::splat(self, offset).into();
             for (&weights, &inputs) in weights.iter().zip(inputs) {
-                sums = dot_512(self, sums, weights.into(), inputs);
+                sums = dot_512(self, sums, weights.into(), i32x16::splat(self, inputs).into());
             }
             sums.simd_into(self)
+        }
+
+        #[inline(always)]
+        fn add_quad(self, sums: i32x16<Self>, inputs: i32, weights: i32x16<Self>) -> i32x16<Self> {
+            let inputs = i32x16::splat(self, inputs).into();
+            dot_512(self, sums.into(), inputs, weights.into()).simd_into(self)
         }
 
         #[inline(always)]
@@ -142,6 +166,7 @@ mod x86 {
 
     impl Instructions for Avx2 {
         const IS_WIDE: bool = false;
+        const TILE_TOKENS: usize = 2;
         const TILE_QUERIES: usize = 3;
 
         fn name(self) -> &'static str {
@@ -174,6 +199,14 @@ mod x86 {
         }
 
         #[inline(always)]
+        fn add_quad(self, sums: i32x16<Self>, inputs: i32, weights: i32x16<Self>) -> i32x16<Self> {
+            let (low, high) = weights.split();
+            let low = i16x16::simd_from(self, limited_pairs_256(self, inputs, low.into()));
+            let pairs = low.combine(limited_pairs_256(self, inputs, high.into()));
+            sums + pairs.pairwise_dot_product(i16x32::splat(self, 1))
+        }
+
+        #[inline(always)]
         fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self> {
             let [low, high] = bytemuck::cast(*halves);
             f32x8::simd_from(self, widen_256(self, low)).combine(widen_256(self, high))
@@ -187,8 +220,8 @@ mod x86 {
 
     kernel!(
         #[inline(always)]
-        fn dot_512(simd: Avx512, sums: __m512i, weights: __m512i, inputs: i32) -> __m512i {
-            _mm512_dpbusd_epi32(sums, weights, _mm512_set1_epi32(inputs))
+        fn dot_512(simd: Avx512, sums: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
+            _mm512_dpbusd_epi32(sums, unsigned, signed)
         }
     );
 
@@ -203,6 +236,13 @@ mod x86 {
             // of 2 * 128 * 127 fits in 16 bits, and 2 * 255 * 127 does not.
             let signed = _mm256_xor_si256(weights, _mm256_set1_epi8(i8::MIN));
             _mm256_maddubs_epi16(_mm256_abs_epi8(signed), _mm256_sign_epi8(inputs, signed))
+        }
+    );
+
+    kernel!(
+        #[inline(always)]
+        fn limited_pairs_256(simd: Avx2, inputs: i32, weights: __m256i) -> __m256i {
+            _mm256_maddubs_epi16(_mm256_set1_epi32(inputs), weights)
         }
     );
 

@@ -1,4 +1,4 @@
-//! The matrix multiplication kernel: one strip (32 rows) of quantized weights times any number of
+//! The matrix multiplication kernel for GGUF's formats: one strip (32 rows) times any number of
 //! tokens.
 //!
 //! Each output is an exact integer dot product for each group of 32 columns, and then a fused
@@ -212,20 +212,15 @@ impl<'a> Weights<'a> {
     /// One signed byte from each word of a K-quant's line of scales.
     #[inline(always)]
     fn factors<S: Simd>(self, simd: S, byte: usize) -> f32x16<S> {
-        ((words(simd, &self.scales[0]) << (24 - 8 * byte as u32)) >> 24).to_float()
+        ((self.scales[0].words(simd) << (24 - 8 * byte as u32)) >> 24).to_float()
     }
-}
-
-#[inline(always)]
-fn words<S: Simd>(simd: S, line: &Line) -> i32x16<S> {
-    i32x16::load_array_ref(simd, bytemuck::cast_ref(line))
 }
 
 /// In every byte, the `width` bits that begin at bit `from` of `lines`, moved to begin at bit `to`.
 /// The first line holds bits 0 to 7, the second 8 to 15, and so on.
 #[inline(always)]
 fn bit_field<S: Simd>(simd: S, lines: &[Line], from: usize, width: usize, to: usize) -> i32x16<S> {
-    let (words, from, to) = (words(simd, &lines[from / 8]), from as u32 % 8, to as u32);
+    let (words, from, to) = (lines[from / 8].words(simd), from as u32 % 8, to as u32);
     let moved = if from < to { words << (to - from) } else { words >> (from - to) };
     moved & i32::from_ne_bytes([u8::MAX >> (8 - width) << to; 4])
 }

@@ -153,7 +153,7 @@ pub(crate) fn floats(kind: GGUFTensorType, bytes: &[u8]) -> Option<Vec<f32>> {
 
 /// Quantizes floats to Q8_0 blocks, as a file would store them. A block that contains a NaN gets
 /// NaN as its scale.
-pub fn round_to_q8_0(values: &[f32]) -> Vec<u8> {
+pub(super) fn round_to_q8_0(values: &[f32]) -> Vec<u8> {
     let block = |group: &[f32; GROUP]| {
         let largest = group.iter().map(|value| value.abs()).max_by(f32::total_cmp);
         let scale = largest.unwrap_or(0.0) / 127.0;

@@ -7,7 +7,7 @@ use super::grid::Grid;
 use super::ops::{MANY_CELLS, Ops};
 use crate::architecture::Architecture;
 use crate::kernels::attention::{MAX_QUERIES, MaskedPage, attend, tile_queries};
-use crate::kernels::{Floats, GROUP, Quants, even_ranges};
+use crate::kernels::{Floats, GROUP, even_ranges};
 use crate::kv_cache::{self, BLOCK_TOKENS, Block, KvCache};
 use crate::rope::Rotation;
 
@@ -87,11 +87,11 @@ impl<'a> Plan<'a> {
         layer: usize,
         qkv: &Grid<Floats>,
         cache: &KvCache,
-        output: &mut Grid<Quants>,
+        output: &mut Grid<Floats>,
     ) {
         let (tokens, sharing) = (self.batch.len(), self.sizes.heads_per_kv_head());
         let groups = self.sizes.head_width / GROUP;
-        let mut results = vec![Quants::default(); tokens * self.sizes.heads * groups];
+        let mut results = vec![Floats::default(); tokens * self.sizes.heads * groups];
         let mut jobs = Vec::new();
         for (kv_head, mut rest) in results.chunks_mut(tokens * sharing * groups).enumerate() {
             for tile in &self.tiles {

@@ -5,46 +5,47 @@
 //! So the other tokens of a pass cannot change a bit of its result.
 
 use super::grid::Grid;
-use super::ops::{MANY_CELLS, Ops};
-use crate::kernels::{Floats, GROUP, Quants, elementwise};
+use super::inputs::Inputs;
+use super::ops::Ops;
+use crate::kernels::{Floats, elementwise};
 use crate::weights::Mixture;
 
-/// For each expert, the tokens that chose it, and the weight that each gives to its output.
-pub(super) type Shares = Vec<Vec<(usize, f32)>>;
+/// A token's experts, with the weight that it gives to the output of each.
+type Choice = Vec<(usize, f32)>;
+
+/// What a layer's experts have computed.
+pub(super) struct Outputs {
+    /// One for each token, with its experts in the order of their numbers.
+    choices: Vec<Choice>,
+    /// For each expert, the tokens that chose it, in ascending order, and its products for them.
+    experts: Vec<(Vec<usize>, Grid<Floats>)>,
+}
 
 /// Chooses each token's experts, from the residual stream normalized by `norm`.
 pub(super) fn route(
     ops: Ops,
     mixture: &Mixture,
     norm: &[Floats],
-    residual: &Grid<Floats>,
-) -> Shares {
-    let factors = ops.inverse_rms(residual, norm.len());
-    let mut choices = vec![Vec::new(); residual.tokens()];
+    residual: &[Floats],
+) -> Vec<Choice> {
+    let mut choices = vec![Vec::new(); residual.len() / norm.len()];
     ops.0.threads.for_each_chunk(&mut choices, 1, |token, choice| {
-        let normalize = |(values, weights): (&Floats, &Floats)| {
-            std::array::from_fn(|lane| values.0[lane] * factors[token] * weights.0[lane])
-        };
-        let input: Vec<[f32; GROUP]> = residual.token(token).zip(norm).map(normalize).collect();
+        let input = ops.normalize(&residual[token * norm.len()..][..norm.len()], norm);
         let mut scores = vec![Floats::default(); mixture.router.len()];
         ops.0.threads.for_each_chunk(&mut scores, 1, |strip, scores| {
             let (set, columns) = (ops.0.instructions, &mixture.router[strip]);
-            scores[0] = elementwise::multiply_floats(set, columns, input.as_flattened());
+            scores[0] = elementwise::multiply_floats(set, columns, bytemuck::cast_slice(&input));
         });
         let scores = scores.iter().flat_map(|scores| scores.0).take(mixture.experts.len());
         choice[0] = choose(scores, mixture.active);
+        choice[0].sort_unstable_by_key(|&(expert, _)| expert);
     });
-
-    let mut shares = vec![Vec::new(); mixture.experts.len()];
-    for (token, choice) in choices.into_iter().enumerate() {
-        choice.into_iter().for_each(|(expert, weight)| shares[expert].push((token, weight)));
-    }
-    shares
+    choices
 }
 
 /// The `active` experts with the best scores, and the softmax of those scores. A tie goes to the
 /// expert with the lower number.
-fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Vec<(usize, f32)> {
+fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Choice {
     // A positive NaN sorts above every number, so it is chosen, and reaches the logits.
     let scores = scores.map(|score| if score.is_nan() { score.abs() } else { score });
     let best_first = |left: &(usize, f32), right: &(usize, f32)| {
@@ -62,31 +63,30 @@ fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Vec<(usize, f32)>
     chosen
 }
 
-/// Runs the experts on their shares of `inputs`, and adds their outputs to the residual stream.
-pub(super) fn run(
-    ops: Ops,
-    mixture: &Mixture,
-    shares: &Shares,
-    inputs: &Grid<Quants>,
-    residual: &mut Grid<Floats>,
-) {
-    let used = mixture.experts.iter().zip(shares).filter(|(_, share)| !share.is_empty());
-    let mut jobs: Vec<_> = used.map(|(expert, share)| (expert, share, Grid::default())).collect();
+/// Runs each expert on the `inputs` of the tokens that chose it.
+pub(super) fn run(ops: Ops, mixture: &Mixture, choices: Vec<Choice>, inputs: &Inputs) -> Outputs {
+    let mut experts = Vec::from_iter(mixture.experts.iter().map(|_| (Vec::new(), Grid::default())));
+    for (token, choice) in choices.iter().enumerate() {
+        choice.iter().for_each(|&(expert, _)| experts[expert].0.push(token));
+    }
+    let used = mixture.experts.iter().zip(&mut experts).filter(|(_, it)| !it.0.is_empty());
     // A thread usually runs a whole expert. When few are left, idle threads take parts of them.
-    ops.0.threads.for_each_chunk(&mut jobs, 1, |_, job| {
-        let (expert, share, output) = &mut job[0];
-        let mut hidden = Grid::default();
-        let inputs = inputs.select(share.iter().map(|&(token, _)| token));
-        ops.gate([&expert.gate, &expert.up], &inputs, &mut hidden);
-        ops.multiply(std::slice::from_ref(&expert.down), &hidden, output);
+    ops.0.threads.for_each_chunk(&mut Vec::from_iter(used), 1, |_, job| {
+        let (expert, (tokens, products)) = &mut job[0];
+        let mut inputs = inputs.select(tokens.iter().copied());
+        ops.gate([&expert.gate, &expert.up], &mut inputs, &mut Grid::default());
+        ops.multiply(std::slice::from_ref(&expert.down), &inputs, products);
     });
+    Outputs { choices, experts }
+}
 
-    let tokens = residual.tokens();
-    let cells = residual.cells_mut();
-    let is_large = cells.len() * mixture.active >= MANY_CELLS;
-    ops.0.threads.for_each_chunk_if(is_large, cells, tokens, |group, sums| {
-        for (_, share, output) in &jobs {
-            elementwise::add_weighted(ops.0.instructions, output.group(group), share, sums);
+impl Outputs {
+    /// Adds the outputs of a token's experts to its `row` of the residual stream.
+    pub(super) fn add(&self, ops: Ops, token: usize, row: &mut [Floats]) {
+        for &(expert, weight) in &self.choices[token] {
+            let (tokens, products) = &self.experts[expert];
+            let terms = products.token(tokens.partition_point(|&other| other < token));
+            elementwise::add_weighted(ops.0.instructions, terms, weight, row);
         }
-    });
+    }
 }

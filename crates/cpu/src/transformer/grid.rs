@@ -56,13 +56,14 @@ impl<T: Copy + Default> Grid<T> {
         Self { cells, groups: self.groups, tokens: tokens.len() }
     }
 
-    pub(super) fn retain_tokens(&mut self, keep: impl Fn(usize) -> bool) {
-        let kept: Vec<usize> = (0..self.tokens).filter(|&token| keep(token)).collect();
-        for group in 0..self.groups {
-            for (index, token) in kept.iter().enumerate() {
-                self.cells[group * kept.len() + index] = self.cells[group * self.tokens + token];
-            }
+    /// Lends out all the cells, by runs of `each` tokens and then by group.
+    pub(super) fn token_runs(&mut self, each: usize) -> Vec<Vec<&mut [T]>> {
+        let (groups, tokens) = (self.groups, self.tokens);
+        let mut runs =
+            Vec::from_iter((0..tokens).step_by(each).map(|_| Vec::with_capacity(groups)));
+        for group in self.cells_mut().chunks_mut(tokens) {
+            runs.iter_mut().zip(group.chunks_mut(each)).for_each(|(run, cells)| run.push(cells));
         }
-        self.tokens = kept.len();
+        runs
     }
 }

@@ -1,57 +1,67 @@
 //! The steps of a layer other than attention, each shared among the threads.
 
+use super::Runtime;
 use super::grid::Grid;
-use super::{Input, Runtime};
-use crate::kernels::{Floats, GROUP, Quants, elementwise, matmul};
-use crate::matrix::Matrix;
+use super::inputs::Inputs;
+use crate::kernels::rotation::BLOCK_GROUPS;
+use crate::kernels::{Floats, GROUP, elementwise, matmul, rotated_matmul};
+use crate::matrix::{Encoding, Matrix, Strip};
 use crate::weights::Projection;
 
 /// A step with fewer cells than this runs on one thread, since sharing it would take longer.
 pub(super) const MANY_CELLS: usize = 512;
+/// The tokens of a step are cut into about this many runs for each thread.
+const RUNS_PER_THREAD: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Ops<'a>(pub(super) &'a Runtime);
 
 impl Ops<'_> {
-    pub(super) fn embed(self, batch: &[Input], residual: &mut Grid<Floats>) {
-        let weights = &*self.0.weights;
-        let cells = residual.reshape(weights.embedding.groups.len(), batch.len());
-        self.0.threads.for_each_chunk(cells, batch.len(), |group, cells| {
-            for (cell, input) in cells.iter_mut().zip(batch) {
-                let row = input.token.0 as usize;
-                let strip = weights.arena.strip(&weights.embedding, row / GROUP);
-                let values = matmul::dequantize(strip, row % GROUP, group);
-                *cell = Floats(values.0.map(|value| value * weights.architecture.embedding_scale));
+    /// Calls `update` with each token's index and its row of the residual stream. Then `output` gets
+    /// that row's RMSNorm, rounded for a product. All this is one step, so a row stays on one core.
+    pub(super) fn update_and_normalize(
+        self,
+        residual: &mut [Floats],
+        weights: &[Floats],
+        output: &mut Inputs,
+        update: impl Fn(usize, &mut [Floats]) + Sync,
+    ) {
+        let (groups, is_large) = (weights.len(), residual.len() >= MANY_CELLS);
+        let tokens = residual.len() / groups;
+        let each = tokens.div_ceil(RUNS_PER_THREAD * self.0.threads.count());
+        let runs = output.token_runs(self.0, groups, tokens, each);
+        let mut jobs = Vec::from_iter(residual.chunks_mut(each * groups).zip(runs));
+        self.0.threads.for_each_chunk_if(is_large, &mut jobs, 1, |job, jobs| {
+            let (rows, run) = &mut jobs[0];
+            for (index, row) in rows.chunks_mut(groups).enumerate() {
+                update(job * each + index, row);
+                run.round(self.0.instructions, index, &self.normalize(row, weights));
             }
-        });
-        self.0.threads.for_each_chunk(&mut vec![(); batch.len()], 1, |index, _| {
-            self.verify_strip(&weights.embedding, batch[index].token.0 as usize / GROUP);
         });
     }
 
-    /// RMSNorm, quantized for a product.
-    pub(super) fn normalize(
-        self,
-        values: &Grid<Floats>,
-        weights: &[Floats],
-        output: &mut Grid<Quants>,
-    ) {
-        let factors = self.inverse_rms(values, weights.len());
-        let cells = output.reshape(weights.len(), values.tokens());
-        let is_large = cells.len() >= MANY_CELLS;
-        self.0.threads.for_each_chunk_if(is_large, cells, values.tokens(), |group, cells| {
-            let (set, values) = (self.0.instructions, values.group(group));
-            elementwise::scale_and_quantize(set, values, &factors, &weights[group], cells);
-        });
+    /// The RMSNorm of one token's values.
+    pub(super) fn normalize(self, row: &[Floats], weights: &[Floats]) -> Vec<Floats> {
+        let squares = elementwise::sum_of_squares(self.0.instructions, row);
+        let (factor, mut row) = (self.rms_factor(squares, row.len() * GROUP), row.to_vec());
+        elementwise::scale(self.0.instructions, &mut row, factor, weights);
+        row
+    }
+
+    pub(super) fn rms_factor(self, sum_of_squares: f32, count: usize) -> f32 {
+        1.0 / (sum_of_squares / count as f32 + self.0.weights.architecture.norm_epsilon).sqrt()
+    }
+
+    pub(super) fn embed(self, token: model::Token, row: &mut [Floats]) {
+        let (weights, index) = (&*self.0.weights, token.0 as usize);
+        weights.arena.unpack_row(self.0.instructions, &weights.embedding, index, row);
+        let values = bytemuck::cast_slice_mut::<_, f32>(row);
+        values.iter_mut().for_each(|value| *value *= weights.architecture.embedding_scale);
+        self.verify_strip(&weights.embedding, index / GROUP);
     }
 
     /// The products of `matrices` with `inputs`, one after another.
-    pub(super) fn multiply(
-        self,
-        matrices: &[Matrix],
-        inputs: &Grid<Quants>,
-        output: &mut Grid<Floats>,
-    ) {
+    pub(super) fn multiply(self, matrices: &[Matrix], inputs: &Inputs, output: &mut Grid<Floats>) {
         let cells = output.reshape(matrices.iter().map(|it| it.strips).sum(), inputs.tokens());
         self.0.threads.for_each_chunk(cells, inputs.tokens(), |mut strip, cells| {
             for matrix in matrices {
@@ -63,99 +73,64 @@ impl Ops<'_> {
         });
     }
 
-    /// The first half of a gated feed-forward layer.
+    /// The first half of a gated feed-forward layer. Its result replaces `inputs`, and `hidden` is
+    /// scratch space.
     pub(super) fn gate(
         self,
         [gate, up]: [&Matrix; 2],
-        inputs: &Grid<Quants>,
-        hidden: &mut Grid<Quants>,
+        inputs: &mut Inputs,
+        hidden: &mut Grid<Floats>,
     ) {
         let (tokens, activation) = (inputs.tokens(), self.0.weights.architecture.activation);
-        let cells = hidden.reshape(gate.strips, tokens);
-        self.0.threads.for_each_chunk(cells, tokens, |strip, cells| {
-            let mut products = vec![Floats::default(); 2 * tokens];
-            let (gates, ups) = products.split_at_mut(tokens);
-            self.multiply_strip(gate, strip, inputs, gates);
-            self.multiply_strip(up, strip, inputs, ups);
-            elementwise::gate_and_quantize(self.0.instructions, activation, gates, ups, cells);
-        });
+        self.0.threads.for_each_chunk(
+            hidden.reshape(gate.strips, tokens),
+            tokens,
+            |strip, cells| {
+                let mut products = vec![Floats::default(); 2 * tokens];
+                let (gates, ups) = products.split_at_mut(tokens);
+                self.multiply_strip(gate, strip, inputs, gates);
+                self.multiply_strip(up, strip, inputs, ups);
+                elementwise::gate(self.0.instructions, activation, gates, ups, cells);
+            },
+        );
+        inputs.round(self.0, hidden);
     }
 
-    /// Adds a projection of `inputs` to the residual stream. `products` is scratch space.
-    pub(super) fn project(
+    /// Adds one token's part of a projection's `products` to its `row` of the residual stream.
+    pub(super) fn add_projection(
         self,
         projection: &Projection,
-        inputs: &Grid<Quants>,
-        products: &mut Grid<Floats>,
-        residual: &mut Grid<Floats>,
+        products: &Grid<Floats>,
+        token: usize,
+        row: &mut [Floats],
     ) {
-        self.multiply(&projection.slices, inputs, products);
-        let (groups, tokens) = (residual.groups(), residual.tokens());
+        let (set, groups) = (self.0.instructions, row.len());
+        let slice = |index: usize| products.token(token).skip(index * groups).take(groups);
+        let slices = (0..projection.slices.len()).map(slice);
         let Some(weights) = &projection.norm else {
-            return self.add_slices(
-                products.cells(0..products.groups()),
-                residual.cells_mut(),
-                tokens,
-            );
+            return slices.for_each(|terms| elementwise::add(set, terms, row));
         };
-        let (sums, others) = products.cells_mut().split_at_mut(groups * tokens);
-        self.add_slices(others, sums, tokens);
-        let (factors, sums) = (self.inverse_rms(products, groups), &*products);
-        let is_large = groups * tokens >= MANY_CELLS;
-        self.0.threads.for_each_chunk_if(is_large, residual.cells_mut(), tokens, |group, cells| {
-            for ((cell, sum), factor) in cells.iter_mut().zip(sums.group(group)).zip(&factors) {
-                for ((value, term), weight) in cell.0.iter_mut().zip(sum.0).zip(weights[group].0) {
-                    *value += term * factor * weight;
-                }
+        let mut sums = Vec::from_iter(slice(0).copied());
+        slices.skip(1).for_each(|terms| elementwise::add(set, terms, &mut sums));
+        elementwise::add(set, &self.normalize(&sums, weights), row);
+    }
+
+    fn multiply_strip(self, matrix: &Matrix, index: usize, inputs: &Inputs, cells: &mut [Floats]) {
+        let (set, lines) = (self.0.instructions, self.0.weights.arena.strip(matrix, index));
+        match matrix.encoding {
+            Encoding::Gguf(format) => {
+                let inputs = inputs.groups.cells(matrix.groups.clone());
+                matmul::multiply(set, Strip { format, lines }, inputs, cells);
+                self.verify_strip(matrix, index);
             }
-        });
-    }
-
-    fn add_slices(self, slices: &[Floats], sums: &mut [Floats], tokens: usize) {
-        let size = sums.len();
-        self.0.threads.for_each_chunk_if(
-            slices.len() >= MANY_CELLS,
-            sums,
-            tokens,
-            |group, sums| {
-                for slice in slices.chunks(size) {
-                    elementwise::add(self.0.instructions, &slice[group * tokens..], sums);
-                }
-            },
-        );
-    }
-
-    /// For each token, one over the root mean square of its first `groups`.
-    pub(super) fn inverse_rms(self, values: &Grid<Floats>, groups: usize) -> Vec<f32> {
-        let (cells, tokens) = (values.cells(0..groups), values.tokens());
-        let mut factors = vec![0.0; tokens];
-        self.0.threads.for_each_chunk_if(
-            cells.len() >= MANY_CELLS,
-            &mut factors,
-            1,
-            |token, factor| {
-                let squares =
-                    elementwise::sum_of_squares(self.0.instructions, &cells[token..], tokens);
-                factor[0] = self.rms_factor(squares, groups * GROUP);
-            },
-        );
-        factors
-    }
-
-    pub(super) fn rms_factor(self, sum_of_squares: f32, count: usize) -> f32 {
-        1.0 / (sum_of_squares / count as f32 + self.0.weights.architecture.norm_epsilon).sqrt()
-    }
-
-    fn multiply_strip(
-        self,
-        matrix: &Matrix,
-        index: usize,
-        inputs: &Grid<Quants>,
-        cells: &mut [Floats],
-    ) {
-        let strip = self.0.weights.arena.strip(matrix, index);
-        matmul::multiply(self.0.instructions, strip, inputs.cells(matrix.groups.clone()), cells);
-        self.verify_strip(matrix, index);
+            Encoding::Rotated => {
+                let groups = &matrix.groups;
+                let blocks = groups.start / BLOCK_GROUPS..groups.end.div_ceil(BLOCK_GROUPS);
+                let inputs = inputs.blocks.cells(blocks);
+                let found = rotated_matmul::multiply(set, lines, inputs, cells, self.0.verifies);
+                self.0.verify(|_| found == Some(matrix.checksums[index]));
+            }
+        }
     }
 
     /// Call this just after the strip was used. It is then in the processor's cache, and damage that

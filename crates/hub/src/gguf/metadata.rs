@@ -10,6 +10,8 @@ use crate::checkpoint::tokenizer::{Kind, Scheme, SpacePrefix, Token, Tokenizer};
 
 pub(super) fn describe(checkpoint: &Checkpoint) -> Result<Metadata> {
     let mut metadata = Metadata::new();
+    let (key, int8) = cpu::INT8_ARITHMETIC;
+    metadata.insert(key.into(), text(int8));
     add_sizes(&mut metadata, &checkpoint.config);
     add_tokenizer(&mut metadata, &checkpoint.tokenizer)?;
     Ok(metadata)

@@ -33,7 +33,7 @@ fn a_conversion_has_the_same_bytes_on_every_machine() {
         "original_max_position_embeddings": 8192,
     });
     let bytes = convert(&with(llama(), "config.json", "rope_scaling", scaling)).unwrap();
-    assert_eq!(&blake3::hash(&bytes).to_hex()[..32], "b7edb32a873ef4f164aa0ddfed1964fe");
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..32], "5f9f9920c06a5fa7fccc9d7eb5a3a355");
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn a_folder_is_converted_again_only_when_it_changes() {
     save(&llama(), &folder);
     let resolve = || draftmesh_hub::resolve(&folder, &settings).unwrap();
     let first = resolve();
-    assert!(first.ends_with("tiny.Q8_0.gguf"));
+    assert!(first.ends_with("tiny.gguf"));
     fs::write(&first, "a mark").unwrap();
     fs::write(folder.join("notes.txt"), "no part of the model").unwrap();
     assert_eq!(fs::read(resolve()).unwrap(), b"a mark");

@@ -1,0 +1,123 @@
+//! The randomized Hadamard rotation, and the rounding of rotated activations to 8 bits.
+//!
+//! A few of a model's activations are hundreds of times larger than the rest, so 256 of them cannot
+//! share a scale. The rotation spreads each value evenly over its block. It changes no dot product,
+//! as long as the weights are rotated too.
+
+use bytemuck::Zeroable;
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i32x16};
+
+use super::{Floats, GROUP, InstructionSet};
+
+/// The groups that are rotated together and share a scale. A row's last block may have fewer.
+pub(crate) const BLOCK_GROUPS: usize = 8;
+pub(crate) const BLOCK: usize = BLOCK_GROUPS * GROUP;
+
+/// One block of one token's activations, rotated and rounded for a matrix product.
+#[derive(Clone, Copy, Zeroable)]
+#[repr(C, align(64))]
+pub(crate) struct Rounded {
+    /// The values, from -127 to 127, plus 128. They are packed four to a word.
+    pub(super) quads: [[i32; GROUP / 4]; BLOCK_GROUPS],
+    pub(super) scale: f32,
+}
+
+impl Default for Rounded {
+    fn default() -> Self {
+        Self::zeroed()
+    }
+}
+
+/// Each column's sign, by a bit of the fraction of pi. Without them, a block of nearly equal values
+/// would become one large value.
+const SIGNS: [Floats; BLOCK_GROUPS] = {
+    let bits: [u128; 2] =
+        [0x243f_6a88_85a3_08d3_1319_8a2e_0370_7344, 0xa409_3822_299f_31d0_082e_fa98_ec4e_6c89];
+    let (mut signs, mut column) = ([Floats([1.0; GROUP]); BLOCK_GROUPS], 0);
+    while column < BLOCK {
+        if bits[column / 128] >> (column % 128) & 1 == 1 {
+            signs[column / GROUP].0[column % GROUP] = -1.0;
+        }
+        column += 1;
+    }
+    signs
+};
+
+/// Rotates and rounds one block for each token. `values` has every token's first group, then every
+/// token's second, and so on.
+pub(crate) fn round(set: InstructionSet, values: &[Floats], blocks: &mut [Rounded], tokens: usize) {
+    dispatch!(set, simd => vectorize!(simd, {
+        let mut rotated = [Floats::default(); BLOCK_GROUPS];
+        let rotated = &mut rotated[..values.len().div_ceil(tokens)];
+        for (token, block) in blocks.iter_mut().enumerate() {
+            for (group, (rotated, signs)) in rotated.iter_mut().zip(&SIGNS).enumerate() {
+                let (values, signs) = (values[group * tokens + token].load(simd), signs.load(simd));
+                rotated.store([values[0] * signs[0], values[1] * signs[1]]);
+            }
+            hadamard(simd, rotated);
+            round_block(simd, rotated, block);
+        }
+    }));
+}
+
+/// Rotates a block of weights, so that their product with rotated activations is unchanged.
+pub(crate) fn rotate_weights(set: InstructionSet, block: &mut [Floats]) {
+    // The transform multiplies a dot product by its number of points. The weights make up for that.
+    apply_signs(block, 1.0 / (GROUP << block.len().trailing_zeros()) as f32);
+    dispatch!(set, simd => vectorize!(simd, hadamard(simd, block)));
+}
+
+/// The inverse of [`rotate_weights`].
+pub(crate) fn restore_weights(set: InstructionSet, block: &mut [Floats]) {
+    dispatch!(set, simd => vectorize!(simd, hadamard(simd, block)));
+    apply_signs(block, 1.0);
+}
+
+fn apply_signs(block: &mut [Floats], factor: f32) {
+    for (group, signs) in block.iter_mut().zip(&SIGNS) {
+        group.0.iter_mut().zip(signs.0).for_each(|(value, sign)| *value *= sign * factor);
+    }
+}
+
+/// The fast Walsh-Hadamard transform, of as many points as the largest power of two that divides the
+/// block's length. So a block of 192 values gets three transforms of 64 points.
+#[inline(always)]
+fn hadamard<S: Simd>(simd: S, block: &mut [Floats]) {
+    for group in &mut *block {
+        let [mut low, mut high] = group.load(simd);
+        for _ in 0..GROUP.ilog2() {
+            let (even, odd) = low.deinterleave(high);
+            (low, high) = (even + odd, even - odd);
+        }
+        group.store([low, high]);
+    }
+    for distance in (0..block.len().trailing_zeros()).map(|stage| 1 << stage) {
+        for first in (0..block.len()).filter(|group| group & distance == 0) {
+            let (left, right) = (block[first].load(simd), block[first + distance].load(simd));
+            block[first].store([left[0] + right[0], left[1] + right[1]]);
+            block[first + distance].store([left[0] - right[0], left[1] - right[1]]);
+        }
+    }
+}
+
+#[inline(always)]
+fn round_block<S: Simd>(simd: S, values: &[Floats], block: &mut Rounded) {
+    // Magnitudes are compared by their bits, so that a NaN becomes the scale and reaches the logits.
+    let mut bits = i32x16::splat(simd, 0);
+    for group in values {
+        for half in group.load(simd) {
+            bits = bits.max(half.abs().bitcast::<i32x16<S>>());
+        }
+    }
+    let largest = f32::from_bits(bits.reduce_max().cast_unsigned());
+    let inverse = f32x16::splat(simd, if largest > 1e-30 { 127.0 / largest } else { 0.0 });
+    block.scale = largest * (1.0 / 127.0);
+    for (group, quads) in values.iter().zip(&mut block.quads) {
+        let [low, high] = group.load(simd);
+        let low: i32x16<S> = (low * inverse).round_ties_even().to_int();
+        let (low, high) =
+            low.saturating_narrow((high * inverse).round_ties_even().to_int()).split();
+        *quads = bytemuck::cast((low.saturating_narrow(high) ^ i8::MIN).to_array());
+    }
+}

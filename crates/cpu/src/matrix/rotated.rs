@@ -1,0 +1,107 @@
+//! Rotated 8-bit weights, which are draftmesh's own format, in a file and in a strip.
+//!
+//! A row is cut into blocks of 256 columns, and each block is [rotated](crate::kernels::rotation).
+//! In a file, a block is a scale in bfloat16 and then a signed byte for each column. GGUF has no such
+//! type, so the tensor is one of plain bytes (I8), whose rows are longer by the scales.
+//!
+//! The two quants of a pair of neighbouring columns add up to at most 128 in magnitude. AVX2 adds a
+//! pair's products with unsigned bytes in 16 bits, and this limit keeps that sum exact.
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use half::bf16;
+
+use crate::kernels::rotation::{BLOCK, BLOCK_GROUPS, restore_weights, rotate_weights};
+use crate::kernels::{Floats, GROUP, InstructionSet, Line};
+
+const SCALE_BYTES: usize = size_of::<bf16>();
+const HEADER_LINES: usize = 2;
+pub(crate) const GROUP_LINES: usize = 16;
+pub(crate) const BLOCK_LINES: usize = strip_lines(BLOCK_GROUPS);
+
+/// One block of a strip. In each pair of lines, the first has a word for each of rows 0 to 15, and the
+/// second for rows 16 to 31.
+#[derive(Clone, Copy)]
+pub(crate) struct Block<'a> {
+    /// A word's upper half is the row's scale, and its lower half is minus the sum of the row's quants.
+    pub(crate) header: &'a [Line; HEADER_LINES],
+    /// A word has the quants of four neighbouring columns.
+    pub(crate) groups: &'a [[[Line; 2]; GROUP / 4]],
+}
+
+impl<'a> Block<'a> {
+    #[inline(always)]
+    pub(crate) fn new(lines: &'a [Line]) -> Self {
+        let (header, quants) = lines.split_first_chunk().expect("a block has a header");
+        Self { header, groups: quants.as_chunks().0.as_chunks().0 }
+    }
+}
+
+pub(super) const fn strip_lines(groups: usize) -> usize {
+    groups.div_ceil(BLOCK_GROUPS) * HEADER_LINES + groups * GROUP_LINES
+}
+
+/// The size in a file of a rotated row with this many columns.
+pub const fn rotated_row_bytes(columns: usize) -> usize {
+    columns.div_ceil(BLOCK) * SCALE_BYTES + columns
+}
+
+/// Rotates and quantizes rows of finite weights, as a file would store them. The number of `columns`
+/// must be a multiple of 32. The bytes are the same on any machine.
+pub fn round_to_rotated(values: &[f32], columns: usize) -> Vec<u8> {
+    let (set, mut bytes) = (InstructionSet::best(), Vec::new());
+    for values in values.chunks(columns).flat_map(|row| row.chunks(BLOCK)) {
+        let block = &mut [Floats::default(); BLOCK_GROUPS][..values.len() / GROUP];
+        cast_slice_mut(block).copy_from_slice(values);
+        rotate_weights(set, block);
+        let pairs = cast_slice::<_, [f32; 2]>(block).iter();
+        let sizes =
+            pairs.map(|[left, right]| left.abs().max(right.abs()).max((left + right).abs()));
+        // The scale is rounded up. Rounding a pair's two quants then adds at most 1 to their 127.
+        let scale = (sizes.fold(0.0, f32::max) / 127.0).max(f32::MIN_POSITIVE);
+        let scale = bf16::from_bits(scale.to_bits().div_ceil(1 << 16) as u16);
+        bytes.extend(scale.to_le_bytes());
+        let quant = |value: &f32| ((value / scale.to_f32()).round() as i8).cast_unsigned();
+        bytes.extend(cast_slice(block).iter().map(quant));
+    }
+    bytes
+}
+
+/// Each block of a row in a file, as its scale and its quants.
+fn file_blocks(bytes: &[u8]) -> impl Iterator<Item = (bf16, &[i8])> {
+    bytes
+        .chunks(rotated_row_bytes(BLOCK))
+        .map(|block| (bf16::from_le_bytes([block[0], block[1]]), cast_slice(&block[SCALE_BYTES..])))
+}
+
+/// Whether every pair of quants in a file's row keeps to its limit.
+pub(super) fn is_valid(bytes: &[u8]) -> bool {
+    let size = |&[left, right]: &[i8; 2]| (i16::from(left) + i16::from(right)).abs();
+    file_blocks(bytes)
+        .all(|(_, quants)| quants.as_chunks().0.iter().map(size).fold(0, i16::max) <= 128)
+}
+
+/// Writes one of a strip's 32 rows, from that row's bytes in the file.
+pub(super) fn pack_row(bytes: &[u8], row: usize, strip: &mut [Line]) {
+    for ((scale, quants), lines) in file_blocks(bytes).zip(strip.chunks_mut(BLOCK_LINES)) {
+        let sum: i32 = quants.iter().copied().map(i32::from).sum();
+        let header = u32::from(scale.to_bits()) << 16 | u32::from(-sum as u16);
+        let words = cast_slice_mut::<_, [[i8; 4]; GROUP]>(lines);
+        words[0][row] = bytemuck::cast(header);
+        words[1..]
+            .iter_mut()
+            .zip(quants.as_chunks().0)
+            .for_each(|(words, &quad)| words[row] = quad);
+    }
+}
+
+/// The weights of one of a strip's rows, as they were before the rotation.
+pub(super) fn unpack_row(set: InstructionSet, strip: &[Line], row: usize, weights: &mut [Floats]) {
+    for (lines, block) in strip.chunks(BLOCK_LINES).zip(weights.chunks_mut(BLOCK_GROUPS)) {
+        let words = cast_slice::<_, [[i8; 4]; GROUP]>(lines);
+        let scale = f32::from_bits(bytemuck::cast::<_, u32>(words[0][row]) & !0xffff);
+        for (quad, words) in cast_slice_mut::<_, [f32; 4]>(block).iter_mut().zip(&words[1..]) {
+            *quad = words[row].map(|quant| f32::from(quant) * scale);
+        }
+        restore_weights(set, block);
+    }
+}
