@@ -1,63 +1,105 @@
 //! The threads that share a pass. Each output is computed whole by one of them, so their number
 //! changes no result.
+//!
+//! A pass has hundreds of steps, and many take only microseconds. The calling thread deals each step's
+//! jobs out in one range for each thread, so neighbouring jobs run on the same core. A thread that has
+//! finished its own range takes jobs from the ends of the others. There is no barrier: a step ends
+//! when its jobs do, even if some thread has lost its core.
 
+#![expect(unsafe_code, reason = "threads that outlive a step borrow its work; see `share`")]
+
+use std::any::Any;
 use std::num::NonZero;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Mutex;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::{self, JoinHandle};
 
-use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
-
-/// A step is cut into about this many jobs for each thread, so that the others can help a slow one.
+/// A step is cut into at most this many jobs for each thread, so that the others can help a slow one.
 const JOBS_PER_THREAD: usize = 64;
+/// A waiting thread polls this many times before it begins to offer its core to other programs.
+const EAGER_POLLS: usize = 256;
+/// It polls this many times before it sleeps between passes, since sampling follows a pass at once.
+const POLLS_BEFORE_SLEEP: usize = 512;
 
 pub(crate) struct Threads {
-    count: usize,
-    /// Held for a whole pass. A lone thread needs no pool.
-    pool: Option<Mutex<ThreadPool>>,
+    shared: Arc<Shared>,
+    /// The calling thread works too, as number 0.
+    helpers: Vec<JoinHandle<()>>,
+    /// Held for a whole pass.
+    pass: Mutex<()>,
+}
+
+struct Shared {
+    /// For each thread, the start and the end of its jobs that have not been taken.
+    ranges: Vec<Padded<AtomicU64>>,
+    /// For each thread, how many jobs it has ever finished.
+    finished: Vec<Padded<AtomicUsize>>,
+    /// The [`Step`] that is running, or null.
+    step: Padded<AtomicPtr<()>>,
+    is_awake: AtomicBool,
+    is_closed: AtomicBool,
+}
+
+/// Keeps a value in cache lines of its own.
+#[derive(Default)]
+#[repr(align(128))]
+struct Padded<T>(T);
+
+struct Step<'a> {
+    work: &'a (dyn Fn(usize) + Sync),
+    /// The first panic of any job. The mutex is only there to let the threads share it.
+    panic: OnceLock<Mutex<Box<dyn Any + Send>>>,
+}
+
+impl Step<'_> {
+    /// Runs a job, unless another has panicked.
+    fn run(&self, job: usize) {
+        if self.panic.get().is_none()
+            && let Err(panic) = catch_unwind(AssertUnwindSafe(|| (self.work)(job)))
+        {
+            self.panic.get_or_init(|| panic.into());
+        }
+    }
 }
 
 impl Threads {
     pub(crate) fn new(count: NonZero<u16>) -> Self {
-        let count = count.get().into();
-        let builder = ThreadPoolBuilder::new()
-            .num_threads(count)
-            .thread_name(|index| format!("model-{index}"));
-        let pool = (count > 1).then(|| builder.build().expect("the model's threads can start"));
-        Self { count, pool: pool.map(Mutex::new) }
+        let count = usize::from(count.get());
+        let shared = Arc::new(Shared {
+            ranges: (0..count).map(|_| Padded::default()).collect(),
+            finished: (0..count).map(|_| Padded::default()).collect(),
+            step: Padded::default(),
+            is_awake: false.into(),
+            is_closed: false.into(),
+        });
+        let start = |index| {
+            let (shared, builder) = (shared.clone(), thread::Builder::new());
+            let helper = builder.name(format!("model-{index}")).spawn(move || shared.serve(index));
+            helper.expect("the model's threads can start")
+        };
+        Self { helpers: (1..count).map(start).collect(), shared, pass: Mutex::new(()) }
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.count
+        self.shared.ranges.len()
     }
 
-    /// Runs `work` with the threads awake. [`Self::for_each_chunk`] may be called only inside it.
-    ///
-    /// A pass has hundreds of short steps, so the other threads poll for jobs instead of sleeping.
-    /// There is no barrier: a step ends when its jobs do, even if some thread has lost its core.
-    pub(crate) fn run<R: Send>(&self, work: impl FnOnce() -> R + Send) -> R {
-        let Some(pool) = &self.pool else { return work() };
-        let (work, polling, is_done) =
-            (Mutex::new(Some(work)), AtomicUsize::new(0), AtomicBool::new(false));
-        let results = pool.lock().expect("no pass has failed").broadcast(|_| {
-            // The last thread to arrive runs `work`, and the others poll. If it started sooner, a
-            // thread could begin to poll in the middle of one of its jobs, and never finish that
-            // job.
-            if polling.fetch_add(1, Relaxed) + 1 < self.count {
-                poll_while(|| !is_done.load(Relaxed));
-                return None;
-            }
-            let work = work.lock().expect("one thread leads").take().expect("one thread leads");
-            let result = catch_unwind(AssertUnwindSafe(work));
-            is_done.store(true, Relaxed);
-            Some(result)
-        });
-        let result = results.into_iter().flatten().next().expect("one thread leads");
+    /// Runs `work` with the threads awake. They poll for jobs meanwhile, because waking a thread takes
+    /// longer than most jobs do.
+    pub(crate) fn run<R>(&self, work: impl FnOnce() -> R) -> R {
+        let pass = self.pass.lock().expect("panics are caught");
+        self.shared.is_awake.store(true, Relaxed);
+        self.helpers.iter().for_each(|helper| helper.thread().unpark());
+        let result = catch_unwind(AssertUnwindSafe(work));
+        self.shared.is_awake.store(false, Relaxed);
+        drop(pass);
         result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    /// Calls `work` with the index and the items of each chunk.
+    /// Calls `work` with the index and the items of each chunk. The other threads help only inside
+    /// [`Self::run`], and not inside another call of this.
     pub(crate) fn for_each_chunk<T: Send>(
         &self,
         items: &mut [T],
@@ -76,54 +118,149 @@ impl Threads {
         size: usize,
         work: impl Fn(usize, &mut [T]) + Sync,
     ) {
-        let chunks = items.len().div_ceil(size);
-        let jobs = if is_large && self.count > 1 { self.count * JOBS_PER_THREAD } else { 1 };
-        share(items, size, 0, chunks.div_ceil(jobs), &work);
+        let run = move |first: usize, items: &mut [T]| {
+            (first..).zip(items.chunks_mut(size)).for_each(|(index, chunk)| work(index, chunk));
+        };
+        let (length, chunks) = (items.len(), items.len().div_ceil(size));
+        if !is_large || chunks <= 1 || self.helpers.is_empty() {
+            return run(0, items);
+        }
+        let each = chunks.div_ceil(self.count() * JOBS_PER_THREAD);
+        let items = AtomicPtr::new(items.as_mut_ptr());
+        self.shared.share(chunks.div_ceil(each), &move |job| {
+            let (items, start) = (items.load(Relaxed), job * each * size);
+            let length = (each * size).min(length - start);
+            // SAFETY: each job runs once, and the jobs have separate parts of the items, which this
+            // call has borrowed mutably.
+            run(job * each, unsafe { std::slice::from_raw_parts_mut(items.add(start), length) });
+        });
     }
 }
 
-/// Halves `items` until a job has at most `most` chunks. The first chunk has the index `first`.
-fn share<T: Send>(
-    items: &mut [T],
-    size: usize,
-    first: usize,
-    most: usize,
-    work: &(impl Fn(usize, &mut [T]) + Sync),
-) {
-    let chunks = items.len().div_ceil(size);
-    if chunks <= most {
-        return (first..).zip(items.chunks_mut(size)).for_each(|(index, chunk)| work(index, chunk));
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.shared.is_closed.store(true, Relaxed);
+        self.helpers.iter().for_each(|helper| helper.thread().unpark());
     }
-    let (left, right) = items.split_at_mut(chunks / 2 * size);
-    join(
-        || share(left, size, first, most, work),
-        || share(right, size, first + chunks / 2, most, work),
-    );
 }
 
-/// Like [`rayon::join`], but this thread stays awake while it waits for another to finish `right`.
-/// Waking a thread takes longer than most jobs do, above all in a virtual machine.
-fn join(left: impl FnOnce() + Send, right: impl FnOnce() + Send) {
-    let is_running = AtomicBool::new(false);
-    rayon::join(
-        || {
-            left();
-            poll_while(|| is_running.load(Relaxed));
-        },
-        || {
-            is_running.store(true, Relaxed);
-            let result = catch_unwind(AssertUnwindSafe(right));
-            is_running.store(false, Relaxed);
-            result.unwrap_or_else(|panic| resume_unwind(panic));
-        },
-    );
+impl Shared {
+    /// Calls `work` once with each number below `jobs`, and returns only when all the calls have.
+    fn share(&self, jobs: usize, work: &(dyn Fn(usize) + Sync)) {
+        let step = Step { work, panic: OnceLock::new() };
+        let (none, address) = (std::ptr::null_mut(), (&raw const step).cast_mut().cast());
+        if self.step.0.compare_exchange(none, address, Acquire, Relaxed).is_err() {
+            return (0..jobs).for_each(work);
+        }
+        let goal = self.all_finished().wrapping_add(jobs);
+        let start =
+            |thread: usize| (jobs as u64 * thread as u64).div_ceil(self.ranges.len() as u64);
+        for (thread, range) in self.ranges.iter().enumerate() {
+            range.0.store(start(thread) << 32 | start(thread + 1), Release);
+        }
+        self.take_jobs(0);
+        (0..).take_while(|_| self.all_finished() != goal).for_each(wait);
+        self.step.0.store(none, Release);
+        if let Some(panic) = step.panic.into_inner() {
+            resume_unwind(panic.into_inner().expect("it is never locked"));
+        }
+    }
+
+    fn all_finished(&self) -> usize {
+        self.finished.iter().map(|count| count.0.load(Acquire)).fold(0, usize::wrapping_add)
+    }
+
+    fn serve(&self, thread: usize) {
+        let mut polls = 0;
+        while !self.is_closed.load(Relaxed) {
+            if has_jobs(self.ranges[thread].0.load(Relaxed)) {
+                self.take_jobs(thread);
+                polls = 0;
+            } else if polls < POLLS_BEFORE_SLEEP || self.is_awake.load(Relaxed) {
+                wait(polls);
+                polls += 1;
+            } else {
+                thread::park();
+            }
+        }
+    }
+
+    /// Runs a thread's own jobs from the first, and then each other thread's from the last.
+    fn take_jobs(&self, thread: usize) {
+        let (earlier, later) = self.ranges.split_at(thread);
+        for (distance, range) in later.iter().chain(earlier).enumerate() {
+            let shorten = |range| if distance == 0 { range + (1 << 32) } else { range - 1 };
+            while let Ok(before) =
+                range.0.fetch_update(Acquire, Relaxed, |it| has_jobs(it).then(|| shorten(it)))
+            {
+                let job = if distance == 0 { (before >> 32) as u32 } else { before as u32 - 1 };
+                // SAFETY: `share` published its step before the range that this job came from. It
+                // neither returns nor lets another step begin until the job is counted below.
+                unsafe { &*self.step.0.load(Relaxed).cast::<Step>() }.run(job as usize);
+                let finished = &self.finished[thread].0;
+                finished.store(finished.load(Relaxed).wrapping_add(1), Release);
+            }
+        }
+    }
 }
 
-/// Runs any jobs that are waiting, for as long as `condition` holds.
-fn poll_while(condition: impl Fn() -> bool) {
-    while condition() {
-        if rayon::yield_now() == Some(Yield::Idle) {
-            std::thread::yield_now();
+fn has_jobs(range: u64) -> bool {
+    ((range >> 32) as u32) < range as u32
+}
+
+/// Pauses between two polls, after so many earlier ones.
+fn wait(polls: usize) {
+    if polls < EAGER_POLLS { std::hint::spin_loop() } else { thread::yield_now() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    fn threads(count: u16) -> Threads {
+        Threads::new(NonZero::new(count).unwrap())
+    }
+
+    /// Runs steps of many shapes, with further steps inside them.
+    fn assert_each_item_is_visited_once(threads: &Threads) {
+        for length in (0..2000).map(|step| step * 37 % 900) {
+            let (mut items, size) = (vec![0; length], 1 + length % 5);
+            threads.for_each_chunk(&mut items, size, |outer, chunk| {
+                threads.for_each_chunk(chunk, 1, |inner, item| item[0] += 1 + outer * size + inner);
+            });
+            assert!(items.into_iter().eq(1..=length));
+        }
+    }
+
+    #[test]
+    fn each_chunk_is_run_once_however_many_threads_are_awake_or_calling() {
+        let threads = threads(4);
+        assert_each_item_is_visited_once(&threads);
+        thread::scope(|scope| {
+            scope.spawn(|| assert_each_item_is_visited_once(&threads));
+            threads.run(|| assert_each_item_is_visited_once(&threads));
+        });
+    }
+
+    #[test]
+    fn a_panic_on_any_thread_reaches_the_caller_after_the_other_jobs_have_ended() {
+        // The barrier holds each thread to one job.
+        let (threads, barrier) = (threads(3), Barrier::new(3));
+        for failing in 0..3_usize {
+            let mut has_ended = [false; 3];
+            let work = |job, has_ended: &mut [bool]| {
+                barrier.wait();
+                if job == failing {
+                    resume_unwind(Box::new(job));
+                }
+                has_ended[0] = true;
+            };
+            let pass = || threads.run(|| threads.for_each_chunk(&mut has_ended, 1, work));
+            let panic = catch_unwind(AssertUnwindSafe(pass)).unwrap_err();
+            assert_eq!(panic.downcast_ref(), Some(&failing));
+            assert_eq!(has_ended, [0, 1, 2].map(|job| job != failing));
         }
     }
 }

@@ -210,6 +210,7 @@ impl Activations {
             match &layer.feed_forward {
                 FeedForward::Dense { gate, up, down } => {
                     ops.gate([gate, up], inputs, hidden);
+                    inputs.round(ops.0, hidden);
                     ops.multiply(&down.slices, inputs, products);
                     ops.update_and_normalize(residual, norm(index + 1), inputs, |token, row| {
                         ops.add_projection(down, products, token, row);

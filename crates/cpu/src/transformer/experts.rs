@@ -8,7 +8,7 @@ use super::grid::Grid;
 use super::inputs::Inputs;
 use super::ops::Ops;
 use crate::kernels::{Floats, elementwise};
-use crate::weights::Mixture;
+use crate::weights::{Expert, Mixture};
 
 /// A token's experts, with the weight that it gives to the output of each.
 type Choice = Vec<(usize, f32)>;
@@ -17,8 +17,18 @@ type Choice = Vec<(usize, f32)>;
 pub(super) struct Outputs {
     /// One for each token, with its experts in the order of their numbers.
     choices: Vec<Choice>,
-    /// For each expert, the tokens that chose it, in ascending order, and its products for them.
-    experts: Vec<(Vec<usize>, Grid<Floats>)>,
+    /// One for each expert that some token chose, in the order of their numbers.
+    shares: Vec<Share>,
+}
+
+/// One expert's share of a micro-batch.
+#[derive(Default)]
+struct Share {
+    expert: usize,
+    /// The tokens that chose it, in ascending order.
+    tokens: Vec<usize>,
+    inputs: Inputs,
+    products: Grid<Floats>,
 }
 
 /// Chooses each token's experts, from the residual stream normalized by `norm`.
@@ -28,15 +38,17 @@ pub(super) fn route(
     norm: &[Floats],
     residual: &[Floats],
 ) -> Vec<Choice> {
-    let mut choices = vec![Vec::new(); residual.len() / norm.len()];
+    let (tokens, strips) = (residual.len() / norm.len(), mixture.router.len());
+    let mut scores = vec![Floats::default(); tokens * strips];
+    ops.0.threads.for_each_chunk(&mut scores, 1, |index, scores| {
+        let input = ops.normalize(&residual[index / strips * norm.len()..][..norm.len()], norm);
+        let (set, columns) = (ops.0.instructions, &mixture.router[index % strips]);
+        scores[0] = elementwise::multiply_floats(set, columns, bytemuck::cast_slice(&input));
+    });
+    let mut choices = vec![Vec::new(); tokens];
     ops.0.threads.for_each_chunk(&mut choices, 1, |token, choice| {
-        let input = ops.normalize(&residual[token * norm.len()..][..norm.len()], norm);
-        let mut scores = vec![Floats::default(); mixture.router.len()];
-        ops.0.threads.for_each_chunk(&mut scores, 1, |strip, scores| {
-            let (set, columns) = (ops.0.instructions, &mixture.router[strip]);
-            scores[0] = elementwise::multiply_floats(set, columns, bytemuck::cast_slice(&input));
-        });
-        let scores = scores.iter().flat_map(|scores| scores.0).take(mixture.experts.len());
+        let scores =
+            scores[token * strips..].iter().flat_map(|it| it.0).take(mixture.experts.len());
         choice[0] = choose(scores, mixture.active);
         choice[0].sort_unstable_by_key(|&(expert, _)| expert);
     });
@@ -65,27 +77,56 @@ fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Choice {
 
 /// Runs each expert on the `inputs` of the tokens that chose it.
 pub(super) fn run(ops: Ops, mixture: &Mixture, choices: Vec<Choice>, inputs: &Inputs) -> Outputs {
-    let mut experts = Vec::from_iter(mixture.experts.iter().map(|_| (Vec::new(), Grid::default())));
+    let share = |expert| Share { expert, ..Share::default() };
+    let mut shares = Vec::from_iter((0..mixture.experts.len()).map(share));
     for (token, choice) in choices.iter().enumerate() {
-        choice.iter().for_each(|&(expert, _)| experts[expert].0.push(token));
+        choice.iter().for_each(|&(expert, _)| shares[expert].tokens.push(token));
     }
-    let used = mixture.experts.iter().zip(&mut experts).filter(|(_, it)| !it.0.is_empty());
-    // A thread usually runs a whole expert. When few are left, idle threads take parts of them.
-    ops.0.threads.for_each_chunk(&mut Vec::from_iter(used), 1, |_, job| {
-        let (expert, (tokens, products)) = &mut job[0];
-        let mut inputs = inputs.select(tokens.iter().copied());
-        ops.gate([&expert.gate, &expert.up], &mut inputs, &mut Grid::default());
-        ops.multiply(std::slice::from_ref(&expert.down), &inputs, products);
+    shares.retain(|share| !share.tokens.is_empty());
+
+    let Expert { gate, down, .. } = &mixture.experts[0];
+    ops.0.threads.for_each_chunk(&mut shares, 1, |_, job| {
+        job[0].inputs = inputs.select(job[0].tokens.iter().copied());
+        job[0].products.reshape(gate.strips, job[0].tokens.len());
     });
-    Outputs { choices, experts }
+    for_each_strip(ops, mixture, &mut shares, |expert, strip, inputs, cells| {
+        ops.gate_strip([&expert.gate, &expert.up], strip, inputs, cells);
+    });
+    ops.0.threads.for_each_chunk(&mut shares, 1, |_, job| {
+        job[0].inputs.round(ops.0, &job[0].products);
+        job[0].products.reshape(down.strips, job[0].tokens.len());
+    });
+    for_each_strip(ops, mixture, &mut shares, |expert, strip, inputs, cells| {
+        ops.multiply_strip(&expert.down, strip, inputs, cells);
+    });
+    Outputs { choices, shares }
+}
+
+/// Fills the products of all the `shares` in one step, with a job for each strip.
+fn for_each_strip(
+    ops: Ops,
+    mixture: &Mixture,
+    shares: &mut [Share],
+    work: impl Fn(&Expert, usize, &Inputs, &mut [Floats]) + Sync,
+) {
+    let mut jobs = Vec::new();
+    for Share { expert, tokens, inputs, products } in shares {
+        let strips = products.cells_mut().chunks_mut(tokens.len()).enumerate();
+        let (expert, inputs) = (&mixture.experts[*expert], &*inputs);
+        jobs.extend(strips.map(|(strip, cells)| (expert, strip, inputs, cells)));
+    }
+    ops.0.threads.for_each_chunk(&mut jobs, 1, |_, job| {
+        let (expert, strip, inputs, cells) = &mut job[0];
+        work(expert, *strip, inputs, cells);
+    });
 }
 
 impl Outputs {
     /// Adds the outputs of a token's experts to its `row` of the residual stream.
     pub(super) fn add(&self, ops: Ops, token: usize, row: &mut [Floats]) {
         for &(expert, weight) in &self.choices[token] {
-            let (tokens, products) = &self.experts[expert];
-            let terms = products.token(tokens.partition_point(|&other| other < token));
+            let share = &self.shares[self.shares.partition_point(|it| it.expert < expert)];
+            let terms = share.products.token(share.tokens.partition_point(|&it| it < token));
             elementwise::add_weighted(ops.0.instructions, terms, weight, row);
         }
     }

@@ -73,27 +73,27 @@ impl Ops<'_> {
         });
     }
 
-    /// The first half of a gated feed-forward layer. Its result replaces `inputs`, and `hidden` is
-    /// scratch space.
-    pub(super) fn gate(
+    /// The first half of a gated feed-forward layer.
+    pub(super) fn gate(self, matrices: [&Matrix; 2], inputs: &Inputs, hidden: &mut Grid<Floats>) {
+        let cells = hidden.reshape(matrices[0].strips, inputs.tokens());
+        self.0.threads.for_each_chunk(cells, inputs.tokens(), |strip, cells| {
+            self.gate_strip(matrices, strip, inputs, cells);
+        });
+    }
+
+    pub(super) fn gate_strip(
         self,
         [gate, up]: [&Matrix; 2],
-        inputs: &mut Inputs,
-        hidden: &mut Grid<Floats>,
+        index: usize,
+        inputs: &Inputs,
+        cells: &mut [Floats],
     ) {
-        let (tokens, activation) = (inputs.tokens(), self.0.weights.architecture.activation);
-        self.0.threads.for_each_chunk(
-            hidden.reshape(gate.strips, tokens),
-            tokens,
-            |strip, cells| {
-                let mut products = vec![Floats::default(); 2 * tokens];
-                let (gates, ups) = products.split_at_mut(tokens);
-                self.multiply_strip(gate, strip, inputs, gates);
-                self.multiply_strip(up, strip, inputs, ups);
-                elementwise::gate(self.0.instructions, activation, gates, ups, cells);
-            },
-        );
-        inputs.round(self.0, hidden);
+        let mut products = vec![Floats::default(); 2 * cells.len()];
+        let (gates, ups) = products.split_at_mut(cells.len());
+        self.multiply_strip(gate, index, inputs, gates);
+        self.multiply_strip(up, index, inputs, ups);
+        let activation = self.0.weights.architecture.activation;
+        elementwise::gate(self.0.instructions, activation, gates, ups, cells);
     }
 
     /// Adds one token's part of a projection's `products` to its `row` of the residual stream.
@@ -115,7 +115,13 @@ impl Ops<'_> {
         elementwise::add(set, &self.normalize(&sums, weights), row);
     }
 
-    fn multiply_strip(self, matrix: &Matrix, index: usize, inputs: &Inputs, cells: &mut [Floats]) {
+    pub(super) fn multiply_strip(
+        self,
+        matrix: &Matrix,
+        index: usize,
+        inputs: &Inputs,
+        cells: &mut [Floats],
+    ) {
         let (set, lines) = (self.0.instructions, self.0.weights.arena.strip(matrix, index));
         match matrix.encoding {
             Encoding::Gguf(format) => {
