@@ -86,11 +86,23 @@ fn a_token_that_is_added_to_a_block_does_not_hide_its_damage() {
 fn keeping_a_draft_token_hides_no_damage_to_it_or_to_its_block() {
     for block in [Block::Pool(BlockId(1)), Block::Scratch(0)] {
         let mut model = model_with_a_text();
-        let drafts = vec![DraftNode { token: Token(500), parent: None }];
+        // The second of these is the one that waits in the scratch space.
+        let drafts = [500, 600].map(|it| DraftNode { token: Token(it), parent: None }).into();
         model.forward(&[Segment { drafts, ..next_token(1) }]);
         model.transformer.cache.damage(block);
-        assert!(stops(|| model.keep(0, &[0])));
+        assert!(stops(|| model.keep(0, &[1])));
     }
+}
+
+#[test]
+fn no_logits_come_from_a_draft_token_that_went_bad_in_its_block_before_it_was_kept() {
+    let mut model = model_with_a_text();
+    let drafts = vec![DraftNode { token: Token(500), parent: None }];
+    model.forward(&[Segment { drafts, ..next_token(1) }]);
+    model.transformer.cache.damage(Block::Pool(BlockId(1)));
+    model.keep(0, &[0]);
+    assert!(stops(|| model.export(BlockId(1))));
+    assert!(stops(|| model.forward(&[Segment { cached: CACHED + 2, ..next_token(1) }])));
 }
 
 #[test]

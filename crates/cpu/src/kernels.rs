@@ -132,6 +132,16 @@ impl Line {
     }
 }
 
+/// Asks the processor to fetch all of `value` into its cache.
+pub(crate) fn prefetch<T: ?Sized>(set: InstructionSet, value: &T) {
+    let first = std::ptr::from_ref(value).cast::<Line>();
+    dispatch!(set, simd => vectorize!(simd, {
+        for line in 0..size_of_val(value).div_ceil(size_of::<Line>()) {
+            simd.prefetch(first.wrapping_add(line));
+        }
+    }));
+}
+
 /// Cuts `0..count` into the fewest ranges of at most `most`, as evenly as can be.
 pub(crate) fn even_ranges(
     count: usize,

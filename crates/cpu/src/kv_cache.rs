@@ -1,29 +1,50 @@
-//! Keys and values in half precision, in blocks of 32 tokens.
+//! Keys and values, in blocks of 32 tokens.
 //!
-//! A block has a page for each layer and KV head. A page has its keys and then its values, laid out
-//! as [`MaskedPage`](crate::kernels::attention::MaskedPage) describes.
+//! A block has a page for each layer and KV head, in the layer's [`Precision`].
 //!
 //! In a target model each page has a checksum, which is verified after the page is read and before it
 //! is changed. So damage reaches no token, and no copy that is exported.
 
-use bytemuck::{Zeroable, cast_mut, cast_ref, cast_slice, cast_slice_mut};
-use half::f16;
-use half::slice::HalfFloatSliceExt;
+mod layout;
+mod slabs;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytemuck::{cast_slice, cast_slice_mut};
 use model::{BlockId, NotABlock};
 use protocol::integrity::verify;
 
-use crate::architecture::Architecture;
-use crate::kernels::{GROUP, InstructionSet, Line, checksum};
+use self::layout::Layout;
+use self::slabs::Slabs;
+use crate::kernels::attention::Precision;
+use crate::kernels::{GROUP, InstructionSet, Line, checksum, prefetch};
+use crate::threads::Threads;
+use crate::weights::Weights;
 
 pub(crate) const BLOCK_TOKENS: usize = GROUP;
 
 /// Where a block is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Block {
     /// In the scheduler's pool.
     Pool(BlockId),
     /// In the scratch space, where draft tokens wait to be kept or forgotten.
     Scratch(usize),
+}
+
+impl Block {
+    /// Its index in the pool, or in the scratch space.
+    fn index(self) -> usize {
+        match self {
+            Self::Pool(id) => id.0 as usize,
+            Self::Scratch(index) => index,
+        }
+    }
+
+    fn is_in_pool(self) -> bool {
+        matches!(self, Self::Pool(_))
+    }
 }
 
 /// Where one token's keys and values are.
@@ -45,119 +66,136 @@ impl Slot {
 
 /// The model's keys and values. A block takes no memory until it is written.
 pub(crate) struct KvCache {
-    pool: Vec<Pages>,
-    scratch: Vec<Pages>,
+    pool: Slabs,
+    scratch: Slabs,
+    layout: Layout,
     /// The instructions for checksums, or `None` if it keeps none.
     checks: Option<InstructionSet>,
-    page_lines: usize,
-    kv_heads: usize,
-    block_lines: usize,
+    threads: Arc<Threads>,
 }
 
-/// What one block holds.
-#[derive(Default)]
-struct Pages {
-    lines: Vec<Line>,
-    checksums: Vec<u64>,
+/// A page that is lent out to be read.
+#[derive(Clone, Copy)]
+pub(crate) struct Page<'a> {
+    pub(crate) lines: &'a [Line],
+    checksum: &'a Option<u64>,
+    checks: Option<InstructionSet>,
+}
+
+impl Page<'_> {
+    /// Stops this node if the page has gone bad.
+    pub(crate) fn verify(self) {
+        let expected = self.checksum.unwrap_or(0);
+        verify(self.checks.is_none_or(|set| checksum(set, self.lines) == expected));
+    }
+
+    /// Fetches the checksum, which is stored apart from the page, for a later [`Self::verify`].
+    pub(crate) fn prefetch_checksum(self) {
+        self.checks.inspect(|&set| prefetch(set, self.checksum));
+    }
 }
 
 /// A page that is lent out to be changed.
 pub(crate) struct PageMut<'a> {
     lines: &'a mut [Line],
-    checksum: &'a mut u64,
+    checksum: &'a mut Option<u64>,
     checks: Option<InstructionSet>,
 }
 
 impl PageMut<'_> {
+    /// Fetches the page for a later [`Self::edit`].
+    pub(crate) fn prefetch(&self, set: InstructionSet) {
+        prefetch(set, self.lines);
+        prefetch(set, self.checksum);
+    }
+
     /// Verifies the page first, so that damage never gets a checksum of its own.
     pub(crate) fn edit(&mut self, edit: impl FnOnce(&mut [Line])) {
-        let Some(set) = self.checks else { return edit(self.lines) };
-        verify(checksum(set, self.lines) == *self.checksum);
+        match *self.checksum {
+            Some(_) => {
+                Page { lines: self.lines, checksum: self.checksum, checks: self.checks }.verify()
+            }
+            // Reading new memory before writing it would cost a second page fault.
+            None => bytemuck::fill_zeroes(self.lines),
+        }
         edit(self.lines);
-        *self.checksum = checksum(set, self.lines);
+        *self.checksum = Some(self.checks.map_or(0, |set| checksum(set, self.lines)));
     }
 }
 
 impl KvCache {
-    pub(crate) fn new(sizes: &Architecture, checks: Option<InstructionSet>) -> Self {
-        let (page_lines, kv_heads) = (2 * sizes.head_width, sizes.kv_heads);
-        let block_lines = sizes.layers * kv_heads * page_lines;
-        Self { pool: Vec::new(), scratch: Vec::new(), checks, page_lines, kv_heads, block_lines }
+    pub(crate) fn new(
+        weights: &Weights,
+        threads: Arc<Threads>,
+        checks: Option<InstructionSet>,
+    ) -> Self {
+        let layout = Layout::new(weights);
+        let [pool, scratch] = [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages()));
+        Self { pool, scratch, layout, checks, threads }
     }
 
     pub(crate) fn block_bytes(&self) -> usize {
-        self.block_lines * size_of::<Line>()
+        self.layout.block_lines * size_of::<Line>()
     }
 
-    /// One head's keys and values.
-    pub(crate) fn page(&self, block: Block, layer: usize, head: usize) -> (&[Line], &[Line]) {
-        let (lines, _) = self.page_at(block, layer * self.kv_heads + head);
-        lines.split_at(self.page_lines / 2)
+    pub(crate) fn precision(&self, layer: usize) -> Precision {
+        self.layout.layers[layer].precision
     }
 
-    /// Stops this node if a page has gone bad.
-    pub(crate) fn verify_page(&self, block: Block, layer: usize, head: usize) {
-        self.verify_page_at(block, layer * self.kv_heads + head);
+    /// One head's keys and values. Verify the page after reading it.
+    pub(crate) fn page(&self, block: Block, layer: usize, head: usize) -> Page<'_> {
+        let slabs = if block.is_in_pool() { &self.pool } else { &self.scratch };
+        page_of(slabs.get(block.index()), &self.layout, layer, head, self.checks)
     }
 
-    fn verify_page_at(&self, block: Block, index: usize) {
-        let (lines, expected) = self.page_at(block, index);
-        verify(self.checks.is_none_or(|set| checksum(set, lines) == expected));
-    }
-
-    fn page_at(&self, block: Block, index: usize) -> (&[Line], u64) {
-        let Pages { lines, checksums } = match block {
-            Block::Pool(id) => &self.pool[id.0 as usize],
-            Block::Scratch(index) => &self.scratch[index],
-        };
-        (&lines[index * self.page_lines..][..self.page_lines], checksums[index])
-    }
-
-    fn lend<'a>(&self, pages: &'a mut Pages) -> impl Iterator<Item = PageMut<'a>> + use<'a> {
-        let checks = self.checks;
-        let pages = pages.lines.chunks_mut(self.page_lines).zip(&mut pages.checksums);
-        pages.map(move |(lines, checksum)| PageMut { lines, checksum, checks })
-    }
-
-    /// Lends out one layer's pages of `blocks`, which are distinct: each block's heads in turn.
-    pub(crate) fn write_pages(
-        &mut self,
-        blocks: &[Block],
-        layer: usize,
-        write: impl FnOnce(&mut [PageMut]),
-    ) {
-        let mut taken: Vec<Pages> = blocks.iter().map(|&block| self.take(block)).collect();
-        let pages = taken
-            .iter_mut()
-            .flat_map(|pages| self.lend(pages).skip(layer * self.kv_heads).take(self.kv_heads));
-        write(&mut pages.collect::<Vec<_>>());
-        blocks.iter().zip(taken).for_each(|(&block, pages)| *self.entry(block) = pages);
+    /// Lends out one layer's pages of `blocks`, which ascend: each block's heads in turn.
+    pub(crate) fn pages_mut(&mut self, blocks: &[Block], layer: usize) -> Vec<PageMut<'_>> {
+        let indices = Vec::from_iter(blocks.iter().map(|block| block.index()));
+        let (in_pool, in_scratch) = indices.split_at(blocks.partition_point(|it| it.is_in_pool()));
+        let mut memory = self.pool.lend(in_pool);
+        memory.extend(self.scratch.lend(in_scratch));
+        pages_of(memory, &self.layout, layer, self.checks)
     }
 
     /// Copies a draft token from the scratch space to its place in a block table.
     pub(crate) fn keep(&mut self, from: Slot, to: Slot) {
-        let (source, mut target) = (self.take(from.block), self.take(to.block));
-        for (source, mut target) in source.lines.chunks(self.page_lines).zip(self.lend(&mut target))
-        {
-            target.edit(|target| {
-                let (keys, values) = source.split_at(self.page_lines / 2);
-                let (target_keys, target_values) = target.split_at_mut(self.page_lines / 2);
-                for (source, target) in keys.iter().zip(target_keys) {
-                    halves_mut(target)[to.offset] = cast_ref::<_, Halves>(source)[from.offset];
-                }
-                let groups =
-                    values.chunks(BLOCK_TOKENS).zip(target_values.chunks_mut(BLOCK_TOKENS));
-                groups.for_each(|(source, target)| target[to.offset] = source[from.offset]);
+        self.copy_tokens(&[(from, to)], false);
+    }
+
+    /// The same for many tokens, on all threads.
+    pub(crate) fn keep_all(&mut self, mut moves: Vec<(Slot, Slot)>) {
+        if !moves.is_empty() {
+            moves.sort_by_key(|(_, to)| to.block);
+            self.threads.clone().run(|| self.copy_tokens(&moves, true));
+        }
+    }
+
+    /// `moves` are in the order of the blocks that they go to.
+    fn copy_tokens(&mut self, moves: &[(Slot, Slot)], is_shared: bool) {
+        let Self { pool, scratch, layout, checks, threads } = self;
+        let by_target = Vec::from_iter(moves.chunk_by(|left, right| left.1.block == right.1.block));
+        let targets = Vec::from_iter(by_target.iter().map(|moves| moves[0].1.block.index()));
+        let sources = BTreeSet::from_iter(moves.iter().map(|(from, _)| from.block.index()));
+        let heads = layout.kv_heads;
+        for layer in 0..layout.layers.len() {
+            let source = |block, head| page_of(scratch.get(block), layout, layer, head, *checks);
+            let mut pages = pages_of(pool.lend(&targets), layout, layer, *checks);
+            threads.for_each_chunk_if(is_shared, &mut pages, 1, |index, page| {
+                page[0].edit(|target| {
+                    for (from, to) in by_target[index / heads] {
+                        let lines = source(from.block.index(), index % heads).lines;
+                        layout.layers[layer].precision.copy(lines, from.offset, target, to.offset);
+                    }
+                });
+            });
+            threads.for_each_chunk_if(is_shared, &mut vec![(); heads], 1, |head, _| {
+                sources.iter().for_each(|&block| source(block, head).verify());
             });
         }
-        let pages = source.checksums.len();
-        *self.entry(from.block) = source;
-        *self.entry(to.block) = target;
-        (0..pages).for_each(|index| self.verify_page_at(from.block, index));
     }
 
     pub(crate) fn free(&mut self, block: BlockId) {
-        *self.entry(Block::Pool(block)) = Pages::default();
+        self.pool.free(block.0 as usize);
     }
 
     pub(crate) fn clear_scratch(&mut self) {
@@ -165,81 +203,63 @@ impl KvCache {
     }
 
     pub(crate) fn export(&self, block: BlockId) -> Vec<u8> {
-        let lines = &self.pool[block.0 as usize].lines;
         let mut bytes = Vec::with_capacity(self.block_bytes());
-        for (index, page) in lines.chunks(self.page_lines).enumerate() {
-            bytes.extend_from_slice(cast_slice(page));
-            self.verify_page_at(Block::Pool(block), index);
+        for layer in 0..self.layout.layers.len() {
+            for head in 0..self.layout.kv_heads {
+                let page = self.page(Block::Pool(block), layer, head);
+                bytes.extend_from_slice(cast_slice(page.lines));
+                page.verify();
+            }
         }
         bytes
     }
 
-    pub(crate) fn import(&mut self, block: BlockId, bytes: &[u8]) -> Result<(), NotABlock> {
+    pub(crate) fn import(&mut self, block: BlockId, mut bytes: &[u8]) -> Result<(), NotABlock> {
         if bytes.len() != self.block_bytes() {
             return Err(NotABlock);
         }
-        let mut pages = self.take(Block::Pool(block));
-        let page_bytes = self.page_lines * size_of::<Line>();
-        for (mut page, bytes) in self.lend(&mut pages).zip(bytes.chunks(page_bytes)) {
-            page.edit(|lines| cast_slice_mut(lines).copy_from_slice(bytes));
+        for layer in 0..self.layout.layers.len() {
+            for mut page in self.pages_mut(&[Block::Pool(block)], layer) {
+                let copy = bytes.split_off(..size_of_val(page.lines)).expect("the sizes are equal");
+                page.edit(|lines| cast_slice_mut(lines).copy_from_slice(copy));
+            }
         }
-        *self.entry(Block::Pool(block)) = pages;
         Ok(())
     }
 
     /// Flips a bit in a block's last page, as faulty memory would.
     #[cfg(test)]
     pub(crate) fn damage(&mut self, block: Block) {
-        let line = self.block_lines - self.page_lines;
-        self.entry(block).lines[line].0[0] ^= 1;
-    }
-
-    /// Takes a block's memory out of the cache, allocating it first if the block has none.
-    fn take(&mut self, block: Block) -> Pages {
-        let mut pages = std::mem::take(self.entry(block));
-        pages.lines.resize(self.block_lines, Line::zeroed());
-        pages.checksums.resize(self.block_lines / self.page_lines, 0);
-        pages
-    }
-
-    fn entry(&mut self, block: Block) -> &mut Pages {
-        let (blocks, index) = match block {
-            Block::Pool(id) => (&mut self.pool, id.0 as usize),
-            Block::Scratch(index) => (&mut self.scratch, index),
-        };
-        blocks.resize_with(blocks.len().max(index + 1), Pages::default);
-        &mut blocks[index]
+        let page = self.pages_mut(&[block], self.layout.layers.len() - 1).pop();
+        page.expect("a layer has pages").lines[0].0[0] ^= 1;
     }
 }
 
-type Halves = [f16; GROUP];
-
-fn halves_mut(line: &mut Line) -> &mut Halves {
-    cast_mut(line)
+fn page_of<'a>(
+    (lines, checksums): slabs::BlockRef<'a>,
+    layout: &Layout,
+    layer: usize,
+    head: usize,
+    checks: Option<InstructionSet>,
+) -> Page<'a> {
+    let layout::Layer { first_line, page_lines, .. } = layout.layers[layer];
+    let lines = &lines[first_line + head * page_lines..][..page_lines];
+    Page { lines, checksum: &checksums[layer * layout.kv_heads + head], checks }
 }
 
-/// Stores one head of one token in its page.
-pub(crate) fn store(page: &mut [Line], offset: usize, key: &[f32], value: &[f32]) {
-    let (keys, values) = page.split_at_mut(key.len());
-    for (line, half) in keys.iter_mut().zip(key.as_chunks().0.iter().flat_map(to_halves)) {
-        halves_mut(line)[offset] = half;
+/// One layer's pages of each block in turn.
+fn pages_of<'a>(
+    blocks: Vec<slabs::BlockMut<'a>>,
+    layout: &Layout,
+    layer: usize,
+    checks: Option<InstructionSet>,
+) -> Vec<PageMut<'a>> {
+    let layout::Layer { first_line, page_lines, .. } = layout.layers[layer];
+    let mut pages = Vec::with_capacity(blocks.len() * layout.kv_heads);
+    for (lines, checksums) in blocks {
+        let checksums = &mut checksums[layer * layout.kv_heads..][..layout.kv_heads];
+        let heads = lines[first_line..].chunks_mut(page_lines).zip(checksums);
+        pages.extend(heads.map(|(lines, checksum)| PageMut { lines, checksum, checks }));
     }
-    for (lines, group) in values.chunks_mut(BLOCK_TOKENS).zip(value.as_chunks().0) {
-        *halves_mut(&mut lines[offset]) = to_halves(group);
-    }
-    // A NaN must reach the logits of the tokens that attend to this one, and of no others. So it is
-    // stored in the key and never in the value, because a masked key's score is discarded.
-    if key.iter().chain(value).fold(false, |so_far, number| so_far | number.is_nan()) {
-        halves_mut(&mut keys[0])[offset] = f16::NAN;
-    }
-}
-
-/// Converts to half precision. The results are always finite, because attention multiplies masked
-/// values by zero, and zero times infinity would be NaN.
-#[expect(clippy::manual_clamp, reason = "`clamp` lets NaN through")]
-fn to_halves(group: &[f32; GROUP]) -> Halves {
-    const LARGEST: f32 = f16::MAX.to_f32_const();
-    let mut halves = [f16::ZERO; GROUP];
-    halves.convert_from_f32_slice(&group.map(|value| value.max(-LARGEST).min(LARGEST)));
-    halves
+    pages
 }

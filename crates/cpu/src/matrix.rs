@@ -71,14 +71,19 @@ pub(crate) struct Arena {
     used_lines: usize,
 }
 
+/// Maps room for `lines` cache lines, in huge pages where the system has them.
+pub(crate) fn map_lines(lines: usize) -> std::io::Result<MmapMut> {
+    let memory = MmapMut::map_anon(lines.max(1) * size_of::<Line>())?;
+    // An error is ignored: this is only a hint, which a kernel without huge pages refuses.
+    #[cfg(target_os = "linux")]
+    let _ = memory.advise(memmap2::Advice::HugePage);
+    Ok(memory)
+}
+
 impl Arena {
     /// Maps room for `lines` cache lines. The system commits the memory only as it is written.
     pub(crate) fn new(lines: usize) -> std::io::Result<Self> {
-        let memory = MmapMut::map_anon(lines.max(1) * size_of::<Line>())?;
-        // An error is ignored: this is only a hint, which a kernel without huge pages refuses.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
-        Ok(Self { memory, used_lines: 0 })
+        Ok(Self { memory: map_lines(lines)?, used_lines: 0 })
     }
 
     /// Copies in the columns of `groups`, which must not cut a K-quant's superblock.

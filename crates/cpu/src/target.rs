@@ -1,18 +1,23 @@
 //! The model that anchors run.
 
+mod placement;
+
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Mutex};
 
 use chat_template::NoCallFormat;
-use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+use model::{
+    BlockId, Fingerprint, Logits, Model, NotABlock, Segment, SegmentLogits, Tokenizer, Verifier,
+};
 
+use self::placement::Output;
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
-use crate::kv_cache::{BLOCK_TOKENS, Slot};
+use crate::kv_cache::BLOCK_TOKENS;
 use crate::tokenizer::{ChatTokenizer, read_template};
-use crate::transformer::{Input, Runtime, Transformer};
+use crate::transformer::{Runtime, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
 
@@ -41,17 +46,24 @@ pub struct CpuTarget {
     /// One for each segment of the last pass.
     outputs: Vec<Output>,
     logits: Logits,
+    /// Memory for each verifying thread's list of logits, which is too large to allocate each time.
+    spare_lists: Mutex<Vec<Logits>>,
 }
 
-struct Output {
-    table: Vec<BlockId>,
-    /// The tokens cached, up to the end of the segment's own.
-    known: usize,
-    /// The scratch slot of its first draft node.
-    first_slot: usize,
-    /// The index, among the pass's logits, of those that follow its first draft node. The logits
-    /// that follow its own tokens come just before.
-    first_logits: usize,
+/// Lists one segment's logits for the thread that verifies it.
+struct Reader<'a> {
+    model: &'a CpuTarget,
+    segment: usize,
+    list: Logits,
+}
+
+impl SegmentLogits for Reader<'_> {
+    fn after(&mut self, node: Option<usize>) -> &Logits {
+        let CpuTarget { transformer, vocabulary, outputs, .. } = self.model;
+        let index = outputs[self.segment].logits_index(node);
+        vocabulary.list(transformer.logits(index), &mut self.list);
+        &self.list
+    }
 }
 
 impl CpuTarget {
@@ -91,6 +103,7 @@ impl CpuTarget {
             fingerprint: digest.finalize().into(),
             outputs: Vec::new(),
             logits: Logits::new(),
+            spare_lists: Mutex::default(),
         })
     }
 
@@ -100,6 +113,15 @@ impl CpuTarget {
         let (vocabulary, replacement) =
             (Vocabulary::read(&file)?, settings.chat_template.as_deref());
         Ok(read_template(&file, &vocabulary, replacement)?.no_call_format())
+    }
+
+    /// Calls `job` with each number below `jobs`, on all threads if there is more than one job.
+    fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {
+        let threads = &self.transformer.runtime.threads;
+        match jobs {
+            0 | 1 => (0..jobs).for_each(job),
+            _ => threads.run(|| threads.for_each_chunk(&mut vec![(); jobs], 1, |it, _| job(it))),
+        }
     }
 
     /// The memory that a cached token takes.
@@ -139,45 +161,31 @@ impl Model for CpuTarget {
     }
 
     fn forward_unless(&mut self, batch: &[Segment], cancelled: &AtomicBool) -> bool {
-        self.outputs.clear();
-        let (mut inputs, mut first_slot, mut first_logits) = (Vec::new(), 0, 0);
-        for Segment { blocks: table, cached, tokens, drafts, samples } in batch {
-            inputs.extend(Input::text(table, *cached, tokens, *samples));
-            let (known, first_node) = (cached + tokens.len(), inputs.len());
-            for (slot, node) in (first_slot..).zip(drafts) {
-                let mut path =
-                    node.parent.map_or_else(Vec::new, |it| inputs[first_node + it].path.clone());
-                path.push(slot);
-                inputs.push(Input {
-                    token: node.token,
-                    table,
-                    prefix: known,
-                    path,
-                    wants_logits: true,
-                });
-            }
-            first_logits += usize::from(*samples);
-            self.outputs.push(Output { table: table.clone(), known, first_slot, first_logits });
-            first_slot += drafts.len();
-            first_logits += drafts.len();
-        }
+        let (inputs, outputs) = placement::place(batch);
+        self.outputs = outputs;
         self.transformer.forward_unless(&inputs, cancelled)
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
-        let first = self.outputs[segment].first_logits;
-        let index = after.map_or_else(|| first - 1, |node| first + node);
+        let index = self.outputs[segment].logits_index(after);
         self.vocabulary.list(self.transformer.logits(index), &mut self.logits);
         &self.logits
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
-        let Output { table, known, first_slot, .. } = &self.outputs[segment];
-        for (position, node) in (*known..).zip(path) {
-            self.transformer
-                .cache
-                .keep(Slot::in_scratch(first_slot + node), Slot::in_table(table, position));
-        }
+        self.transformer.cache.keep_all(self.outputs[segment].moves(path).collect());
+    }
+
+    fn verify_each(&mut self, batch: &[Segment], verify: &Verifier) {
+        let (lists, moves) = (&self.spare_lists, Mutex::new(Vec::new()));
+        self.share(batch.len(), &|segment| {
+            let list = lists.lock().expect("no holder panics").pop().unwrap_or_default();
+            let mut reader = Reader { model: self, segment, list };
+            let path = verify(segment, &mut reader);
+            lists.lock().expect("no holder panics").push(reader.list);
+            moves.lock().expect("no holder panics").extend(self.outputs[segment].moves(&path));
+        });
+        self.transformer.cache.keep_all(moves.into_inner().expect("no holder panics"));
     }
 
     fn free(&mut self, block: BlockId) {

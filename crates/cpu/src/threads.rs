@@ -28,6 +28,10 @@ impl Threads {
         Self { count, pool: pool.map(Mutex::new) }
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.count
+    }
+
     /// Runs `work` with the threads awake. [`Self::for_each_chunk`] may be called only inside it.
     ///
     /// A pass has hundreds of short steps, so the other threads poll for jobs instead of sleeping.

@@ -101,13 +101,15 @@ struct Activations {
     residual: Grid<Floats>,
     inputs: Grid<Quants>,
     products: Grid<Floats>,
+    attended: Grid<Floats>,
     hidden: Grid<Quants>,
 }
 
 impl Transformer {
     pub(crate) fn new(runtime: Runtime) -> Self {
         let cache = KvCache::new(
-            &runtime.weights.architecture,
+            &runtime.weights,
+            runtime.threads.clone(),
             runtime.verifies.then_some(runtime.instructions),
         );
         Self { runtime, cache, activations: Activations::default(), logits: Vec::new() }
@@ -164,9 +166,9 @@ impl Activations {
         logits: &mut Grid<Floats>,
         cancelled: &AtomicBool,
     ) -> bool {
-        let Self { residual, inputs, products, hidden } = self;
+        let Self { residual, inputs, products, attended, hidden } = self;
         let weights = &*ops.0.weights;
-        let attention = attention::Plan::new(ops, batch);
+        let attention = attention::Plan::new(ops, batch, cache);
         ops.embed(batch, residual);
         for (index, layer) in weights.layers.iter().enumerate() {
             if index > 0 && cancelled.load(Relaxed) {
@@ -175,7 +177,8 @@ impl Activations {
             ops.normalize(residual, &layer.attention_norm, inputs);
             ops.multiply(&layer.qkv, inputs, products);
             attention.store(index, products, cache);
-            attention.attend(index, products, cache, hidden);
+            attention.attend(index, products, cache, attended);
+            ops.round(attended, hidden);
             ops.project(&layer.attention_output, hidden, products, residual);
 
             // After the last layer's keys and values are stored, only the tokens whose logits are

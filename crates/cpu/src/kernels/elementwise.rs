@@ -73,6 +73,15 @@ pub(crate) fn multiply_floats(set: InstructionSet, columns: &[Floats], input: &[
     }))
 }
 
+/// Rounds each group to 8 bits.
+pub(crate) fn quantize(set: InstructionSet, values: &[Floats], quants: &mut [Quants]) {
+    dispatch!(set, simd => vectorize!(simd, {
+        for (values, quants) in values.iter().zip(quants) {
+            *quants = round(values.load(simd));
+        }
+    }));
+}
+
 /// Quantizes each token's values, times its own `factors` entry, times `weights`.
 pub(crate) fn scale_and_quantize(
     set: InstructionSet,

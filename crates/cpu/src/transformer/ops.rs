@@ -45,6 +45,15 @@ impl Ops<'_> {
         });
     }
 
+    /// Quantizes `values` for a product.
+    pub(super) fn round(self, values: &Grid<Floats>, output: &mut Grid<Quants>) {
+        let cells = output.reshape(values.groups(), values.tokens());
+        let is_large = cells.len() >= MANY_CELLS;
+        self.0.threads.for_each_chunk_if(is_large, cells, values.tokens(), |group, cells| {
+            elementwise::quantize(self.0.instructions, values.group(group), cells);
+        });
+    }
+
     /// The products of `matrices` with `inputs`, one after another.
     pub(super) fn multiply(
         self,

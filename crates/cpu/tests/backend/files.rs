@@ -98,6 +98,13 @@ impl Recipe {
         self
     }
 
+    /// Asks for a KV cache of 8 bits, as a converted model does.
+    pub(crate) fn with_int8_cache(mut self) -> Self {
+        let (key, value) = draftmesh_cpu::INT8_ARITHMETIC;
+        self.metadata.insert(key.into(), MetadataValue::String(value.into()));
+        self
+    }
+
     pub(crate) fn write(&self) -> NamedTempFile {
         let file = NamedTempFile::new().unwrap();
         self.write_part(file.path(), 0, 1);

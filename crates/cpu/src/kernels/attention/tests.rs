@@ -1,0 +1,101 @@
+//! The kernels against attention in double precision.
+
+use bytemuck::{Zeroable, cast_slice};
+use model::noise;
+
+use super::*;
+
+const PRECISIONS: [Precision; 2] = [Precision::Half, Precision::Int8];
+
+type Head = Vec<Floats>;
+
+fn random_head(seed: usize, groups: usize, deviation: f32) -> Head {
+    let number = |at: usize| deviation * noise::bell(noise::hash(seed as u64, at as u64));
+    (0..groups).map(|group| Floats(std::array::from_fn(|it| number(group * GROUP + it)))).collect()
+}
+
+/// A key and a value for each token.
+fn random_text(tokens: usize, groups: usize) -> Vec<[Head; 2]> {
+    (1..=tokens).map(|it| [2 * it, 2 * it + 1].map(|seed| random_head(seed, groups, 1.0))).collect()
+}
+
+/// Stores all of `text`, and returns the attention of `query` to its first `seen` tokens.
+fn attend(precision: Precision, query: &Head, text: &[[Head; 2]], seen: usize) -> Vec<f32> {
+    let attend_with = |set| {
+        let page = vec![Line::zeroed(); precision.page_lines(query.len() * GROUP)];
+        let mut pages = vec![(page, [0]); text.len().div_ceil(GROUP)];
+        for (position, [mut key, mut value]) in text.iter().cloned().enumerate() {
+            let (page, [mask]) = &mut pages[position / GROUP];
+            precision.store(set, [&mut key, &mut value], page, position % GROUP);
+            *mask |= u32::from(position < seen) << (position % GROUP);
+        }
+        let masked = pages.iter().enumerate().map(|(index, (lines, masks))| {
+            let span = index * GROUP / precision.span_tokens();
+            MaskedPage { lines, masks, span, upcoming: lines }
+        });
+        let (mut head, workspace) = (query.clone(), &mut Workspace::default());
+        precision.attend(set, &mut head, &Vec::from_iter(masked), workspace, &|_| ());
+        cast_slice::<_, f32>(&head).to_vec()
+    };
+    let mut results = InstructionSet::available().into_iter().map(attend_with);
+    let best = results.next().unwrap();
+    // Printed numbers are equal if their bits are, or if both are NaN.
+    results.for_each(|other| assert_eq!(format!("{other:?}"), format!("{best:?}")));
+    best
+}
+
+/// The length of the kernel's error, as a share of the length of the exact result.
+fn error(precision: Precision, query: &Head, text: &[[Head; 2]]) -> f64 {
+    let doubles = |head: &Head| Vec::from_iter(head.iter().flat_map(|it| it.0.map(f64::from)));
+    let (mut sums, mut total) = (vec![0.0; query.len() * GROUP], 0.0);
+    for [key, value] in text {
+        let weight = doubles(key).iter().zip(doubles(query)).map(|(x, y)| x * y).sum::<f64>().exp();
+        sums.iter_mut().zip(doubles(value)).for_each(|(sum, value)| *sum += weight * value);
+        total += weight;
+    }
+    let found = attend(precision, query, text, text.len());
+    let errors = sums.iter().zip(found).map(|(sum, found)| sum - total * f64::from(found));
+    errors.fold(0.0, f64::hypot) / sums.iter().copied().fold(0.0, f64::hypot)
+}
+
+#[test]
+fn attention_is_nearly_exact_for_any_width_of_head_and_length_of_text() {
+    for groups in [1, 2, 3, 4, 8] {
+        for tokens in [1, 33, 700] {
+            let query = random_head(0, groups, 2.0 / ((groups * GROUP) as f32).sqrt());
+            let [half, int8] = PRECISIONS.map(|it| error(it, &query, &random_text(tokens, groups)));
+            assert!(half < 0.001 && int8 < 0.02, "{groups}, {tokens}: {half}, {int8}");
+        }
+    }
+}
+
+#[test]
+fn a_long_texts_small_weights_are_not_lost_beside_one_large_weight() {
+    let even = |number| vec![Floats([number; GROUP])];
+    // The first token weighs 160,000 times as much as another, and the others are 5% of the total.
+    let mut text = vec![[even(0.0), even(-1.0)]; 8192];
+    text[0] = [even(12.0 / GROUP as f32), even(1.0)];
+    assert!(error(Precision::Int8, &even(1.0), &text) < 0.005);
+}
+
+#[test]
+fn a_token_that_is_masked_changes_no_bit_whatever_it_holds() {
+    let (query, mut text) = (random_head(0, 2, 0.25), random_text(300, 2));
+    for precision in PRECISIONS {
+        let expected = attend(precision, &query, &text[..250], 250);
+        for number in [1e-30, 1e30, f32::MAX, f32::NEG_INFINITY, f32::NAN] {
+            text[250..].iter_mut().flatten().for_each(|head| head[1].0.fill(number));
+            assert_eq!(attend(precision, &query, &text, 250), expected, "{precision:?}, {number}");
+        }
+    }
+}
+
+#[test]
+fn a_nan_in_a_query_or_in_a_key_or_value_that_it_sees_reaches_its_result() {
+    for (precision, place) in PRECISIONS.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let (mut query, mut text) = (random_head(0, 2, 0.25), random_text(600, 2));
+        text[270].get_mut(place).unwrap_or(&mut query)[1].0[7] = f32::NAN;
+        let result = attend(precision, &query, &text, 600);
+        assert!(result.iter().all(|number| number.is_nan()), "{precision:?}, {place}");
+    }
+}

@@ -1,0 +1,100 @@
+//! The memory of KV blocks.
+//!
+//! Attention reads a few kilobytes from each of thousands of blocks, which with small pages would
+//! miss the TLB every time. So neighbouring blocks share a mapping, a slab, that gets huge pages.
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use memmap2::MmapMut;
+
+use crate::kernels::Line;
+
+/// A slab is at least this large, so that little of it is left outside whole huge pages.
+const SLAB_BYTES: usize = 32 << 20;
+
+/// A block's lines, and the checksum of each of its pages that has been written.
+pub(super) type BlockRef<'a> = (&'a [Line], &'a [Option<u64>]);
+pub(super) type BlockMut<'a> = (&'a mut [Line], &'a mut [Option<u64>]);
+
+/// Blocks by their indices. The system commits memory only as it is written, and gets a slab back
+/// when all its blocks are free.
+pub(super) struct Slabs {
+    slabs: Vec<Option<Slab>>,
+    block_lines: usize,
+    block_pages: usize,
+    /// A slab has two to the power of this many blocks.
+    shift: u32,
+}
+
+struct Slab {
+    memory: MmapMut,
+    /// For each block. Those of a free block are empty.
+    checksums: Vec<Vec<Option<u64>>>,
+}
+
+impl Slabs {
+    pub(super) fn new(block_lines: usize, block_pages: usize) -> Self {
+        let blocks = SLAB_BYTES.div_ceil(block_lines * size_of::<Line>());
+        let shift = blocks.next_power_of_two().ilog2();
+        Self { slabs: Vec::new(), block_lines, block_pages, shift }
+    }
+
+    /// A block that has been lent out since it was last freed.
+    pub(super) fn get(&self, block: usize) -> BlockRef<'_> {
+        let (slab, index) = self.locate(block);
+        let slab = self.slabs[slab].as_ref().expect("the block has been written");
+        let lines = &cast_slice(&slab.memory)[index * self.block_lines..][..self.block_lines];
+        (lines, &slab.checksums[index])
+    }
+
+    /// Lends out `blocks`, which ascend, and gives memory to any that has none.
+    pub(super) fn lend(&mut self, blocks: &[usize]) -> Vec<BlockMut<'_>> {
+        let places = Vec::from_iter(blocks.iter().map(|&block| self.allocate(block)));
+        let (mut slabs, mut lent) = (self.slabs.iter_mut().enumerate(), Vec::new());
+        for places in places.chunk_by(|left, right| left.0 == right.0) {
+            let slab = slabs.find(|&(slab, _)| slab == places[0].0).and_then(|it| it.1.as_mut());
+            let Slab { memory, checksums } = slab.expect("the blocks ascend");
+            let blocks = cast_slice_mut(memory).chunks_mut(self.block_lines).zip(checksums);
+            let mut blocks = blocks.enumerate();
+            for &(_, wanted) in places {
+                let block = blocks.find(|&(index, _)| index == wanted);
+                let (_, (lines, checksums)) = block.expect("the blocks ascend");
+                lent.push((lines, &mut checksums[..]));
+            }
+        }
+        lent
+    }
+
+    /// Erases a block, which may be free already.
+    pub(super) fn free(&mut self, block: usize) {
+        let (slab, index) = self.locate(block);
+        let Some(Some(Slab { memory, checksums })) = self.slabs.get_mut(slab) else { return };
+        let was_used = !std::mem::take(&mut checksums[index]).is_empty();
+        if checksums.iter().all(Vec::is_empty) {
+            self.slabs[slab] = None;
+        } else if was_used {
+            let bytes = self.block_lines * size_of::<Line>();
+            memory[index * bytes..][..bytes].fill(0);
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.slabs.clear();
+    }
+
+    /// A block's slab, and its index there.
+    fn locate(&self, block: usize) -> (usize, usize) {
+        (block >> self.shift, block % (1 << self.shift))
+    }
+
+    fn allocate(&mut self, block: usize) -> (usize, usize) {
+        let (slab, index) = self.locate(block);
+        self.slabs.resize_with(self.slabs.len().max(slab + 1), || None);
+        let new = || {
+            let memory = crate::matrix::map_lines(self.block_lines << self.shift);
+            let memory = memory.expect("there is memory for the KV cache");
+            Slab { memory, checksums: vec![Vec::new(); 1 << self.shift] }
+        };
+        self.slabs[slab].get_or_insert_with(new).checksums[index].resize(self.block_pages, None);
+        (slab, index)
+    }
+}
