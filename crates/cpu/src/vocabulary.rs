@@ -120,19 +120,21 @@ impl Vocabulary {
     /// Turns a pass's `scores` into logits. The tokens that end a reply are merged into one, which
     /// gets the highest of their scores.
     pub(crate) fn list<'a>(&self, scores: impl Iterator<Item = &'a Floats>, logits: &mut Logits) {
-        logits.resize(self.size(), (Token(0), 0.0));
-        for ((listed, scores), first) in
-            logits.chunks_mut(GROUP).zip(scores).zip((0..).step_by(GROUP))
-        {
-            for (offset, (entry, &score)) in listed.iter_mut().zip(&scores.0).enumerate() {
-                *entry = (Token(first + offset as u32), score);
-            }
-        }
         let (end, others) = (self.end_of_reply().0 as usize, self.other_endings.verified());
-        logits[end].1 = others.iter().map(|&id| logits[id].1).fold(logits[end].1, f32::max);
-        for &id in others {
-            logits.remove(id);
+        let (mut unseen, mut merged) = (&others[..], Vec::new());
+        logits.clear();
+        for (scores, first) in scores.zip((0..self.size()).step_by(GROUP)) {
+            let start = logits.len();
+            let entry = |(offset, &score)| (Token((first + offset) as u32), score);
+            logits.extend(scores.0.iter().enumerate().map(entry));
+            // Take the other endings out now, while few entries follow them.
+            let (later, here) = unseen.split_at(unseen.partition_point(|&id| id >= first + GROUP));
+            merged.extend(here.iter().map(|id| logits.remove(start + id - first).1));
+            unseen = later;
         }
+        logits.truncate(self.size() - others.len());
+        let end = &mut logits[end - others.iter().filter(|&&id| id < end).count()].1;
+        *end = merged.into_iter().fold(*end, f32::max);
     }
 }
 

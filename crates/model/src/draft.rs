@@ -28,7 +28,7 @@ impl DraftToken {
         path: &[Token],
         index: usize,
     ) -> Vec<Self> {
-        if !crate::pass::are_finite(logits) {
+        if !crate::scans::are_finite(logits) {
             return Vec::new();
         }
         let (sampling, logits) = sampler.process(path, logits, index);

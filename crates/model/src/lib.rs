@@ -20,6 +20,7 @@ mod pass;
 mod reply_format;
 mod reply_reader;
 mod sampler;
+mod scans;
 mod tokenizer;
 mod tool_parameters;
 mod tools;

@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::grammar::Grammar;
-use crate::pass::are_finite;
+use crate::scans::{are_finite, highest};
 use crate::{Finish, Logits, Sampling, Token, Vocabulary, noise};
 
 /// The logit, before its bias, of a token that a model with sparse logits does not list.
@@ -155,7 +155,7 @@ impl Sampler {
         state.mask(path, &mut logits, self.sampling, index);
         state.penalise(path, &mut logits);
         if state.settings.min_p > 0.0 {
-            let most = logits.iter().map(|&(_, logit)| logit).fold(f32::NEG_INFINITY, f32::max);
+            let most = highest(&logits);
             let least = most + self.sampling.temperature * libm::logf(state.settings.min_p);
             logits.retain(|&(_, logit)| logit >= least);
         }

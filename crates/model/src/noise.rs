@@ -4,11 +4,13 @@
 //! last bit of a platform's own logarithm differs from one system to the next.
 
 /// Sixty-four bits that look random, and are fixed by `key` and `counter`.
+#[inline]
 pub fn hash(key: u64, counter: u64) -> u64 {
     scramble(key ^ scramble(counter.wrapping_add(0x9e37_79b9_7f4a_7c15)))
 }
 
 /// The output function of SplitMix64.
+#[inline]
 fn scramble(mut bits: u64) -> u64 {
     bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -24,6 +26,7 @@ pub fn gumbel(bits: u64) -> f32 {
 }
 
 /// An upper bound on [`gumbel`]`(bits)` that is cheap to compute, since it needs no logarithm.
+#[inline]
 pub(crate) fn gumbel_bound(bits: u64) -> f32 {
     // The variate is at most -ln(1 - uniform), and each leading one halves 1 - uniform. The factor
     // is ln 2, with a margin for rounding.

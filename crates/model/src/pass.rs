@@ -47,12 +47,6 @@ pub struct DraftNode {
 /// The scores of the tokens that may come next. A token that is not listed is impossible.
 pub type Logits = Vec<(Token, f32)>;
 
-/// Whether no logit is NaN or infinite, as those of a damaged model can be.
-pub(crate) fn are_finite(logits: &Logits) -> bool {
-    // `fold` and not `all`: with no early exit, the compiler can use SIMD instructions.
-    logits.iter().fold(true, |so_far, (_, logit)| so_far & logit.is_finite())
-}
-
 /// The logits that the last pass computed for one segment.
 pub trait SegmentLogits {
     /// The logits after one of the segment's draft nodes, or after its `tokens`.

@@ -11,6 +11,7 @@ use std::f32::consts::{LN_2, LOG2_E};
 
 use serde::{Deserialize, Serialize};
 
+use crate::scans::{highest, vectorized};
 use crate::{Logits, Token, noise};
 
 /// Everything that turns logits into a token. A peer is given this, and so draws the same noise.
@@ -43,9 +44,10 @@ impl Sampling {
     /// These are exactly the best of [`Self::scores`], found without most of that work.
     pub fn leaders(&self, logits: &Logits, index: usize, count: usize) -> Logits {
         let allowed = |&(token, _): &(Token, f32)| Some(token) != self.banned;
-        let mut leaders = pruned::draw(self, logits.iter().copied(), index, count + 1);
+        let mut leaders = pruned::draw(self, logits, index, count + 1);
         if leaders.first().is_some_and(|first| !allowed(first)) {
-            leaders = pruned::draw(self, logits.iter().copied().filter(allowed), index, count + 1);
+            let others: Logits = logits.iter().copied().filter(allowed).collect();
+            leaders = pruned::draw(self, &others, index, count + 1);
         }
         leaders.retain(allowed);
         leaders.truncate(count);
@@ -91,9 +93,17 @@ impl Sampling {
     /// Keeps the fewest of the likeliest tokens whose weights reach `top_p` of the total. This is a
     /// weighted quickselect: each round finds which half of the undecided tokens has the cut-off.
     fn keep_nucleus(&self, logits: &mut Logits) {
-        let most = logits.iter().map(|&(_, logit)| logit).fold(f32::NEG_INFINITY, f32::max);
+        let most = vectorized(
+            #[inline(always)]
+            || highest(logits),
+        );
         let relative = |&(_, logit): &(Token, f32)| (logit - most) / self.temperature;
-        let sum = |tokens: &[(Token, f32)]| tokens.iter().map(relative).map(weight).sum::<u64>();
+        let sum = |tokens: &[(Token, f32)]| {
+            vectorized(
+                #[inline(always)]
+                || total_weight(tokens, relative),
+            )
+        };
         let mut needed = (sum(logits) as f64 * f64::from(self.top_p)) as u64;
         // Tokens below this cannot add up to what `top_p` leaves out. That is usually most of them.
         let negligible = libm::logf((1.0 - self.top_p) / (2 * logits.len()) as f32);
@@ -113,10 +123,20 @@ impl Sampling {
     }
 }
 
+#[inline(always)]
+fn total_weight(tokens: &[(Token, f32)], relative: impl Fn(&(Token, f32)) -> f32) -> u64 {
+    let mut total = 0_u64;
+    for entry in tokens {
+        total = total.wrapping_add(weight(relative(entry)));
+    }
+    total
+}
+
 /// `exp(relative_logit)` for a logit of at most zero, in units of 2^-40. Weights are integers, so
 /// the order in which they are summed cannot change a bit.
 ///
 /// This takes the place of `libm::expf` because it has no branch, so the compiler vectorises it.
+#[inline(always)]
 fn weight(relative_logit: f32) -> u64 {
     // Adding one of these rounds a number to an integer, and leaves that in the lowest bits.
     const ROUND_F32: f32 = (3 << 22) as f32;
