@@ -110,7 +110,8 @@ struct Activations {
 impl Transformer {
     pub(crate) fn new(runtime: Runtime) -> Self {
         let cache = KvCache::new(
-            &runtime.weights.architecture,
+            &runtime.weights,
+            runtime.threads.clone(),
             runtime.verifies.then_some(runtime.instructions),
         );
         Self { runtime, cache, activations: Activations::default(), logits: Vec::new() }
@@ -169,7 +170,7 @@ impl Activations {
     ) -> bool {
         let Self { residual, inputs, products, hidden } = self;
         let weights = &*ops.0.weights;
-        let attention = attention::Plan::new(ops, batch);
+        let attention = attention::Plan::new(ops, batch, cache);
         let groups = weights.output_norm.len();
         // The norm that a layer applies to its input. The output's comes after the last layer.
         let norm = |index| {
