@@ -54,6 +54,12 @@ pub trait BatchDraftModel: Send {
     /// `sampler` must already have been given that segment's text.
     fn candidates(&mut self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>>;
 
+    /// The same for every segment, each with its own sampler. A model with several threads takes the
+    /// segments side by side.
+    fn all_candidates(&mut self, samplers: Vec<&mut Sampler>) -> Vec<Vec<Vec<DraftToken>>> {
+        (0..).zip(samplers).map(|(segment, sampler)| self.candidates(segment, sampler)).collect()
+    }
+
     /// Waits until all the work that it was given has finished. Call it before reading the clock.
     fn synchronize(&mut self) {}
 

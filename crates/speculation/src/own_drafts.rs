@@ -51,10 +51,8 @@ impl DraftPlan {
             sampler.prefetch_paths(&segment.paths);
         }
         let work = model.forward(&self.batch);
-        let candidates = self.streams.iter().enumerate().map(|(segment, (_, sampler))| {
-            sampler.lend(|sampler| model.candidates(segment, sampler))
-        });
-        let candidates = candidates.collect();
+        let samplers = self.streams.iter().map(|(_, sampler)| sampler);
+        let candidates = StreamSampler::lend_all(samplers, |it| model.all_candidates(it));
         model.synchronize();
         DraftOutput { plan: self, candidates, work, time: clock.now() - began }
     }

@@ -128,9 +128,19 @@ impl StreamSampler {
         self.state().sampler.forced(&[])
     }
 
-    /// Lends the sampler to the anchor's draft model, which must leave its text as it is.
-    pub(crate) fn lend<T>(&self, draft: impl FnOnce(&mut Sampler) -> T) -> T {
-        draft(&mut self.state().sampler)
+    /// Lends the samplers of distinct streams to the anchor's draft model, which must leave their
+    /// texts as they are.
+    pub(crate) fn lend_all<'a, T>(
+        samplers: impl Iterator<Item = &'a Self>,
+        draft: impl FnOnce(Vec<&mut Sampler>) -> T,
+    ) -> T {
+        let mut states = Vec::from_iter(samplers.map(Self::state));
+        draft(states.iter_mut().map(|state| &mut state.sampler).collect())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn lend<T>(&self, work: impl FnOnce(&mut Sampler) -> T) -> T {
+        work(&mut self.state().sampler)
     }
 
     /// See [`Sampler::finish`].
