@@ -9,13 +9,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use model::{
-    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint, Logits,
+    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint,
     Sampler, SequenceId, Token,
 };
 
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
 use crate::kv_cache::{BLOCK_TOKENS, Slot};
+use crate::spare_lists::SpareLists;
 use crate::transformer::{Input, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
@@ -44,7 +45,7 @@ pub struct CpuDraft {
     slots: usize,
     /// For each segment of the last pass, its paths and where their logits are, if it could be run.
     last_pass: Vec<(SequenceId, Vec<DraftedPath>)>,
-    logits: Logits,
+    logits: SpareLists,
 }
 
 type DraftedPath = (Vec<Token>, Option<usize>);
@@ -145,6 +146,13 @@ impl CpuDraft {
 
     /// Adds `tokens` to a sequence, and caches at once those that it had run as draft tokens.
     fn extend(&mut self, id: SequenceId, tokens: &[Token]) {
+        let moves = self.append(id, tokens);
+        self.transformer.cache.keep(moves);
+    }
+
+    /// The same, but it returns the copies that the cache must make, so that they can be batched.
+    fn append(&mut self, id: SequenceId, tokens: &[Token]) -> Vec<(Slot, Slot)> {
+        let mut moves = Vec::new();
         let sequence = self.sequences.entry(id).or_default();
         sequence.text.extend(tokens);
         while sequence.table.len() * BLOCK_TOKENS < sequence.text.len().min(MAX_CONTEXT_TOKENS) {
@@ -158,9 +166,24 @@ impl CpuDraft {
             && let Some(&slot) = sequence.nodes.get(&(sequence.root, next))
         {
             let place = Slot::in_table(&sequence.table, sequence.cached);
-            self.transformer.cache.keep(Slot::in_scratch(slot), place);
+            moves.push((Slot::in_scratch(slot), place));
             (sequence.cached, sequence.root) = (sequence.cached + 1, Some(slot));
         }
+        moves
+    }
+
+    /// The candidates for each path of one segment of the last pass.
+    fn rank(&self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
+        let (id, paths) = &self.last_pass[segment];
+        let length = self.sequences[id].skipped + self.sequences[id].text.len();
+        let candidates = paths.iter().map(|(path, place)| {
+            let Some(place) = place else { return Vec::new() };
+            self.logits.lend(|logits| {
+                self.vocabulary.list(self.transformer.logits(*place), logits);
+                DraftToken::candidates(logits, sampler, path, length + path.len())
+            })
+        });
+        candidates.collect()
     }
 
     /// Runs what is not cached of these sequences and of their paths, in one pass.
@@ -208,23 +231,27 @@ impl CpuDraft {
 
 impl BatchDraftModel for CpuDraft {
     fn forward(&mut self, batch: &[DraftSegment]) -> DraftWork {
+        let mut moves = Vec::new();
         for DraftSegment { sequence, tokens, gap, .. } in batch {
             let skipped = gap.as_ref().map_or(0..0, |gap| gap.skipped.clone());
-            self.extend(*sequence, &[&tokens[..skipped.start], &tokens[skipped.end..]].concat());
+            let read = [&tokens[..skipped.start], &tokens[skipped.end..]].concat();
+            moves.extend(self.append(*sequence, &read));
             self.sequences.entry(*sequence).or_default().skipped += skipped.len();
         }
+        self.transformer.cache.keep(moves);
         self.run(&batch.iter().map(|it| (it.sequence, &it.paths[..])).collect::<Vec<_>>())
     }
 
     fn candidates(&mut self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
-        let (id, paths) = &self.last_pass[segment];
-        let length = self.sequences[id].skipped + self.sequences[id].text.len();
-        let candidates = paths.iter().map(|(path, place)| {
-            let Some(place) = place else { return Vec::new() };
-            self.vocabulary.list(self.transformer.logits(*place), &mut self.logits);
-            DraftToken::candidates(&self.logits, sampler, path, length + path.len())
+        self.rank(segment, sampler)
+    }
+
+    fn all_candidates(&mut self, samplers: Vec<&mut Sampler>) -> Vec<Vec<Vec<DraftToken>>> {
+        let mut jobs = Vec::from_iter(samplers.into_iter().map(|sampler| (sampler, Vec::new())));
+        self.transformer.runtime.threads.run_each(&mut jobs, |segment, (sampler, candidates)| {
+            *candidates = self.rank(segment, sampler);
         });
-        candidates.collect()
+        jobs.into_iter().map(|(_, candidates)| candidates).collect()
     }
 
     fn free(&mut self, sequence: SequenceId) {

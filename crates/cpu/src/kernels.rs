@@ -40,7 +40,7 @@ use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
-pub(crate) use self::checksum::checksum;
+pub(crate) use self::checksum::{Fletcher, checksum};
 use self::instructions::{Instructions, Portable, portable};
 
 /// The values that share a scale. Every dimension of a model is a multiple of this.

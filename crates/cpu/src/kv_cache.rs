@@ -9,6 +9,7 @@ mod layout;
 mod slabs;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytemuck::{cast_slice, cast_slice_mut};
@@ -84,12 +85,21 @@ pub(crate) struct Page<'a> {
 
 impl Page<'_> {
     /// Stops this node if the page has gone bad.
-    pub(crate) fn verify(self) {
-        let expected = self.checksum.unwrap_or(0);
-        verify(self.checks.is_none_or(|set| checksum(set, self.lines) == expected));
+    fn verify(self) {
+        self.verify_reading(self.checks.map(|set| checksum(set, self.lines)));
     }
 
-    /// Fetches the checksum, which is stored apart from the page, for a later [`Self::verify`].
+    /// Whether a reader must take the checksum of what it reads.
+    pub(crate) fn is_checked(self) -> bool {
+        self.checks.is_some()
+    }
+
+    /// Stops this node unless that checksum is the page's own.
+    pub(crate) fn verify_reading(self, found: Option<u64>) {
+        verify(found == self.checks.map(|_| self.checksum.unwrap_or(0)));
+    }
+
+    /// Fetches the page's own checksum, which is stored apart from it.
     pub(crate) fn prefetch_checksum(self) {
         self.checks.inspect(|&set| prefetch(set, self.checksum));
     }
@@ -154,24 +164,19 @@ impl KvCache {
         let (in_pool, in_scratch) = indices.split_at(blocks.partition_point(|it| it.is_in_pool()));
         let mut memory = self.pool.lend(in_pool);
         memory.extend(self.scratch.lend(in_scratch));
-        pages_of(memory, &self.layout, layer, self.checks)
+        pages_of(memory, &self.layout, layer..layer + 1, self.checks)
     }
 
-    /// Copies a draft token from the scratch space to its place in a block table.
-    pub(crate) fn keep(&mut self, from: Slot, to: Slot) {
-        self.copy_tokens(&[(from, to)], false);
-    }
-
-    /// The same for many tokens, on all threads.
-    pub(crate) fn keep_all(&mut self, mut moves: Vec<(Slot, Slot)>) {
+    /// Copies draft tokens from the scratch space to their places in block tables.
+    pub(crate) fn keep(&mut self, mut moves: Vec<(Slot, Slot)>) {
         if !moves.is_empty() {
             moves.sort_by_key(|(_, to)| to.block);
-            self.threads.clone().run(|| self.copy_tokens(&moves, true));
+            self.threads.clone().run(|| self.copy_tokens(&moves));
         }
     }
 
     /// `moves` are in the order of the blocks that they go to.
-    fn copy_tokens(&mut self, moves: &[(Slot, Slot)], is_shared: bool) {
+    fn copy_tokens(&mut self, moves: &[(Slot, Slot)]) {
         let Self { pool, scratch, layout, checks, threads } = self;
         let by_target = Vec::from_iter(moves.chunk_by(|left, right| left.1.block == right.1.block));
         let targets = Vec::from_iter(by_target.iter().map(|moves| moves[0].1.block.index()));
@@ -179,8 +184,8 @@ impl KvCache {
         let heads = layout.kv_heads;
         for layer in 0..layout.layers.len() {
             let source = |block, head| page_of(scratch.get(block), layout, layer, head, *checks);
-            let mut pages = pages_of(pool.lend(&targets), layout, layer, *checks);
-            threads.for_each_chunk_if(is_shared, &mut pages, 1, |index, page| {
+            let mut pages = pages_of(pool.lend(&targets), layout, layer..layer + 1, *checks);
+            threads.for_each_chunk(&mut pages, 1, |index, page| {
                 page[0].edit(|target| {
                     for (from, to) in by_target[index / heads] {
                         let lines = source(from.block.index(), index % heads).lines;
@@ -188,7 +193,7 @@ impl KvCache {
                     }
                 });
             });
-            threads.for_each_chunk_if(is_shared, &mut vec![(); heads], 1, |head, _| {
+            threads.for_each_chunk(&mut vec![(); heads], 1, |head, _| {
                 sources.iter().for_each(|&block| source(block, head).verify());
             });
         }
@@ -203,14 +208,19 @@ impl KvCache {
     }
 
     pub(crate) fn export(&self, block: BlockId) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.block_bytes());
+        let mut bytes = vec![0; self.block_bytes()];
+        let (mut rest, mut copies) = (&mut bytes[..], Vec::new());
         for layer in 0..self.layout.layers.len() {
             for head in 0..self.layout.kv_heads {
                 let page = self.page(Block::Pool(block), layer, head);
-                bytes.extend_from_slice(cast_slice(page.lines));
-                page.verify();
+                copies
+                    .push((page, rest.split_off_mut(..size_of_val(page.lines)).expect("it fits")));
             }
         }
+        self.threads.run_each(&mut copies, |_, (page, copy)| {
+            copy.copy_from_slice(cast_slice(page.lines));
+            page.verify();
+        });
         bytes
     }
 
@@ -218,12 +228,14 @@ impl KvCache {
         if bytes.len() != self.block_bytes() {
             return Err(NotABlock);
         }
-        for layer in 0..self.layout.layers.len() {
-            for mut page in self.pages_mut(&[Block::Pool(block)], layer) {
-                let copy = bytes.split_off(..size_of_val(page.lines)).expect("the sizes are equal");
-                page.edit(|lines| cast_slice_mut(lines).copy_from_slice(copy));
-            }
+        let (memory, layers) = (self.pool.lend(&[block.0 as usize]), 0..self.layout.layers.len());
+        let mut copies = Vec::new();
+        for page in pages_of(memory, &self.layout, layers, self.checks) {
+            copies.push((bytes.split_off(..size_of_val(page.lines)).expect("it fits"), page));
         }
+        self.threads.run_each(&mut copies, |_, (copy, page)| {
+            page.edit(|lines| cast_slice_mut(lines).copy_from_slice(copy));
+        });
         Ok(())
     }
 
@@ -247,19 +259,23 @@ fn page_of<'a>(
     Page { lines, checksum: &checksums[layer * layout.kv_heads + head], checks }
 }
 
-/// One layer's pages of each block in turn.
+/// Each block's pages of some layers, block by block.
 fn pages_of<'a>(
     blocks: Vec<slabs::BlockMut<'a>>,
     layout: &Layout,
-    layer: usize,
+    layers: Range<usize>,
     checks: Option<InstructionSet>,
 ) -> Vec<PageMut<'a>> {
-    let layout::Layer { first_line, page_lines, .. } = layout.layers[layer];
-    let mut pages = Vec::with_capacity(blocks.len() * layout.kv_heads);
+    let mut pages = Vec::with_capacity(blocks.len() * layers.len() * layout.kv_heads);
     for (lines, checksums) in blocks {
-        let checksums = &mut checksums[layer * layout.kv_heads..][..layout.kv_heads];
-        let heads = lines[first_line..].chunks_mut(page_lines).zip(checksums);
-        pages.extend(heads.map(|(lines, checksum)| PageMut { lines, checksum, checks }));
+        let mut rest = &mut lines[layout.layers[layers.start].first_line..];
+        let checksums = checksums.chunks_mut(layout.kv_heads).skip(layers.start);
+        for (layer, checksums) in layout.layers[layers.clone()].iter().zip(checksums) {
+            for checksum in checksums {
+                let lines = rest.split_off_mut(..layer.page_lines).expect("a block has every page");
+                pages.push(PageMut { lines, checksum, checks });
+            }
+        }
     }
     pages
 }

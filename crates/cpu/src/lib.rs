@@ -19,6 +19,7 @@ mod kernels;
 mod kv_cache;
 mod matrix;
 mod rope;
+mod spare_lists;
 mod target;
 mod threads;
 mod tokenizer;

@@ -4,8 +4,8 @@ mod placement;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex};
 
 use chat_template::NoCallFormat;
 use model::{
@@ -16,6 +16,7 @@ use self::placement::Output;
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
 use crate::kv_cache::BLOCK_TOKENS;
+use crate::spare_lists::SpareLists;
 use crate::tokenizer::{ChatTokenizer, read_template};
 use crate::transformer::{Runtime, Transformer};
 use crate::vocabulary::Vocabulary;
@@ -46,23 +47,22 @@ pub struct CpuTarget {
     /// One for each segment of the last pass.
     outputs: Vec<Output>,
     logits: Logits,
-    /// Memory for each verifying thread's list of logits, which is too large to allocate each time.
-    spare_lists: Mutex<Vec<Logits>>,
+    spare_lists: SpareLists,
 }
 
 /// Lists one segment's logits for the thread that verifies it.
 struct Reader<'a> {
     model: &'a CpuTarget,
     segment: usize,
-    list: Logits,
+    list: &'a mut Logits,
 }
 
 impl SegmentLogits for Reader<'_> {
     fn after(&mut self, node: Option<usize>) -> &Logits {
         let CpuTarget { transformer, vocabulary, outputs, .. } = self.model;
         let index = outputs[self.segment].logits_index(node);
-        vocabulary.list(transformer.logits(index), &mut self.list);
-        &self.list
+        vocabulary.list(transformer.logits(index), self.list);
+        self.list
     }
 }
 
@@ -103,7 +103,7 @@ impl CpuTarget {
             fingerprint: digest.finalize().into(),
             outputs: Vec::new(),
             logits: Logits::new(),
-            spare_lists: Mutex::default(),
+            spare_lists: SpareLists::default(),
         })
     }
 
@@ -113,15 +113,6 @@ impl CpuTarget {
         let (vocabulary, replacement) =
             (Vocabulary::read(&file)?, settings.chat_template.as_deref());
         Ok(read_template(&file, &vocabulary, replacement)?.no_call_format())
-    }
-
-    /// Calls `job` with each number below `jobs`, on all threads if there is more than one job.
-    fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {
-        let threads = &self.transformer.runtime.threads;
-        match jobs {
-            0 | 1 => (0..jobs).for_each(job),
-            _ => threads.run(|| threads.for_each_chunk(&mut vec![(); jobs], 1, |it, _| job(it))),
-        }
     }
 
     /// The memory that a cached token takes.
@@ -173,19 +164,21 @@ impl Model for CpuTarget {
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
-        self.transformer.cache.keep_all(self.outputs[segment].moves(path).collect());
+        self.transformer.cache.keep(self.outputs[segment].moves(path).collect());
     }
 
     fn verify_each(&mut self, batch: &[Segment], verify: &Verifier) {
-        let (lists, moves) = (&self.spare_lists, Mutex::new(Vec::new()));
-        self.share(batch.len(), &|segment| {
-            let list = lists.lock().expect("no holder panics").pop().unwrap_or_default();
-            let mut reader = Reader { model: self, segment, list };
-            let path = verify(segment, &mut reader);
-            lists.lock().expect("no holder panics").push(reader.list);
-            moves.lock().expect("no holder panics").extend(self.outputs[segment].moves(&path));
+        let mut moves = vec![Vec::new(); batch.len()];
+        self.transformer.runtime.threads.run_each(&mut moves, |segment, moves| {
+            let verify =
+                |list: &mut Logits| verify(segment, &mut Reader { model: self, segment, list });
+            moves.extend(self.outputs[segment].moves(&self.spare_lists.lend(verify)));
         });
-        self.transformer.cache.keep_all(moves.into_inner().expect("no holder panics"));
+        self.transformer.cache.keep(moves.concat());
+    }
+
+    fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {
+        self.transformer.runtime.threads.run_each(&mut vec![(); jobs], |index, ()| job(index));
     }
 
     fn free(&mut self, block: BlockId) {

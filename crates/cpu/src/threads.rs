@@ -98,6 +98,15 @@ impl Threads {
         result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
+    /// Runs one step outside a pass: calls `work` with each item and its index.
+    pub(crate) fn run_each<T: Send>(&self, items: &mut [T], work: impl Fn(usize, &mut T) + Sync) {
+        match items {
+            [] => {}
+            [only] => work(0, only),
+            _ => self.run(|| self.for_each_chunk(items, 1, |index, it| work(index, &mut it[0]))),
+        }
+    }
+
     /// Calls `work` with the index and the items of each chunk. The other threads help only inside
     /// [`Self::run`], and not inside another call of this.
     pub(crate) fn for_each_chunk<T: Send>(

@@ -120,6 +120,12 @@ pub trait Model: Send {
         }
     }
 
+    /// Calls `job` once with each number below `jobs`. A model with several threads lends them to
+    /// this work, since they would otherwise wait for it.
+    fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {
+        (0..jobs).for_each(job);
+    }
+
     /// Waits until all the work that it was given has finished, as one does for a GPU. Call it before
     /// reading the clock to time that work, as [`Clock::time`](crate::Clock::time) does.
     fn synchronize(&mut self) {}

@@ -14,7 +14,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, mask32x16};
 
 pub(crate) use self::int8::Workspace;
-use super::{Floats, GROUP, InstructionSet, Line};
+use super::{Fletcher, Floats, GROUP, InstructionSet, Instructions, Line};
 
 /// How a layer's keys and values are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,30 @@ pub(crate) struct MaskedPage<'a> {
     /// A page that will be read soon. Pages lie far apart, so the processor cannot foresee which,
     /// and the kernel prefetches that one while it works on this one.
     pub(crate) upcoming: &'a [Line],
+    /// If this is given, the kernel adds the whole page to it.
+    pub(crate) checksum: Option<Fletcher>,
+}
+
+impl MaskedPage<'_> {
+    /// A kernel calls this when a tile of queries has finished with some of the page's lines, and
+    /// takes the lines in order.
+    ///
+    /// The first tile is the one that waits for memory, so it prefetches. The last one adds the lines
+    /// to the checksum, which so finds damage that came before any use of them. Doing both in small
+    /// pieces keeps memory busy all the time.
+    #[inline(always)]
+    fn was_read<S: Instructions>(&mut self, simd: S, tile: Range<usize>, lines: Range<usize>) {
+        if tile.start == 0 {
+            for line in &self.upcoming[lines.clone()] {
+                simd.prefetch(line);
+            }
+        }
+        if tile.end == self.masks.len()
+            && let Some(checksum) = &mut self.checksum
+        {
+            checksum.add_lines(simd, &self.lines[lines]);
+        }
+    }
 }
 
 impl Precision {
@@ -83,24 +107,17 @@ impl Precision {
 
     /// Replaces each query in `heads`, which is already scaled, by its attention over `pages`. Those
     /// are in the order of the text.
-    ///
-    /// `were_read` gets the indices of each span's pages just after their last use, while they are
-    /// still in the processor's cache.
     pub(crate) fn attend(
         self,
         set: InstructionSet,
         heads: &mut [Floats],
-        pages: &[MaskedPage],
+        pages: &mut [MaskedPage],
         workspace: &mut Workspace,
-        were_read: &dyn Fn(Range<usize>),
     ) {
         match self {
-            Self::Half => {
-                dispatch!(set, simd => half::attend(simd, heads, pages));
-                were_read(0..pages.len());
-            }
+            Self::Half => dispatch!(set, simd => half::attend(simd, heads, pages)),
             Self::Int8 => {
-                dispatch!(set, simd => int8::attend(simd, heads, pages, workspace, were_read))
+                dispatch!(set, simd => int8::attend(simd, heads, pages, workspace))
             }
         }
     }

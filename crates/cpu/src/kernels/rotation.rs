@@ -64,7 +64,7 @@ pub(crate) fn round(set: InstructionSet, values: &[Floats], blocks: &mut [Rounde
 /// Rotates a block of weights, so that their product with rotated activations is unchanged.
 pub(crate) fn rotate_weights(set: InstructionSet, block: &mut [Floats]) {
     // The transform multiplies a dot product by its number of points. The weights make up for that.
-    apply_signs(block, 1.0 / (GROUP << block.len().trailing_zeros()) as f32);
+    apply_signs(block, 1.0 / hadamard_points(block.len()) as f32);
     dispatch!(set, simd => vectorize!(simd, hadamard(simd, block)));
 }
 
@@ -80,10 +80,17 @@ fn apply_signs(block: &mut [Floats], factor: f32) {
     }
 }
 
+/// How many values [`hadamard`] mixes in a block of this many groups. The transform multiplies dot
+/// products by this number, and doing it twice multiplies the block by the same.
+#[inline(always)]
+pub(super) fn hadamard_points(groups: usize) -> usize {
+    GROUP << groups.trailing_zeros()
+}
+
 /// The fast Walsh-Hadamard transform, of as many points as the largest power of two that divides the
 /// block's length. So a block of 192 values gets three transforms of 64 points.
 #[inline(always)]
-fn hadamard<S: Simd>(simd: S, block: &mut [Floats]) {
+pub(super) fn hadamard<S: Simd>(simd: S, block: &mut [Floats]) {
     for group in &mut *block {
         let [mut low, mut high] = group.load(simd);
         for _ in 0..GROUP.ilog2() {

@@ -7,7 +7,7 @@ use crate::weights::{self, Weights};
 /// The largest root mean square of a head's key biases with which keys are rounded to 8 bits.
 const LARGEST_BIAS: f32 = 3.0;
 /// The same limit for the weights of the keys' norm, as a multiple of their median.
-const LARGEST_SPREAD: f32 = 1.5;
+const LARGEST_SPREAD: f32 = 3.0;
 
 pub(super) struct Layout {
     pub(super) layers: Vec<Layer>,

@@ -14,7 +14,7 @@ use super::grid::Grid;
 use super::ops::Ops;
 use crate::architecture::Architecture;
 use crate::kernels::attention::{MaskedPage, Workspace};
-use crate::kernels::{Floats, GROUP, even_ranges, prefetch};
+use crate::kernels::{Fletcher, Floats, GROUP, even_ranges, prefetch};
 use crate::kv_cache::{Block, KvCache};
 use crate::rope::Rotation;
 
@@ -26,7 +26,7 @@ const PREFETCH_PAGES: usize = 8;
 
 /// A thread takes neighbouring jobs together, so that it can prefetch for the next and reuse its
 /// buffers. A step is cut into about this many such chunks for each thread.
-const CHUNKS_PER_THREAD: usize = 32;
+const CHUNKS_PER_THREAD: usize = 12;
 
 /// The projections, in the order in which a layer has them.
 #[derive(Clone, Copy, PartialEq)]
@@ -222,14 +222,21 @@ impl<'a> Plan<'a> {
             for (index, (&(_, span), masks)) in blocks.iter().zip(masks.chunks(queries)).enumerate()
             {
                 let upcoming = pages.get(index + PREFETCH_PAGES).unwrap_or(&pages[index]).lines;
-                masked.push(MaskedPage { lines: pages[index].lines, masks, span, upcoming });
+                let (lines, checksum) =
+                    (pages[index].lines, pages[index].is_checked().then(Fletcher::default));
+                masked.push(MaskedPage { lines, masks, span, upcoming, checksum });
             }
             let cells = queries * self.sizes.head_width / GROUP;
             let heads = heads.split_off_mut(..cells).expect("each job has its queries");
-            let verify = |read: Range<usize>| pages[read].iter().rev().for_each(|it| it.verify());
-            let set = self.ops.0.instructions;
-            cache.precision(layer).attend(set, heads, &masked, &mut workspace, &verify);
-            pages.drain(..blocks.len());
+            cache.precision(layer).attend(
+                self.ops.0.instructions,
+                heads,
+                &mut masked,
+                &mut workspace,
+            );
+            for (page, read) in pages.drain(..blocks.len()).zip(&masked) {
+                page.verify_reading(read.checksum.map(Fletcher::finish));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! Moving blocks between the model's cache and host memory, on the model's thread.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Instant;
 
 use model::{BlockId, Model};
@@ -13,6 +14,10 @@ use super::{CacheWork, Claim, KvCache, Table, TableId};
 /// The most tokens that are copied in one step. Steps are short so that copying never delays a pass
 /// for long.
 const STEP_TOKENS: usize = 2048;
+
+/// This many exported blocks are hashed side by side. Until it is hashed a copy has no checksum, so
+/// it must not wait for many others.
+const HASHED_TOGETHER: usize = 8;
 
 /// Blocks to export or import. Run it on the model's thread, in turn with the passes, and give its
 /// outcome to [`KvCache::finish`].
@@ -68,15 +73,24 @@ impl Offload {
     pub fn run(self, model: &mut dyn Model) -> Offloaded {
         self.work.run(model);
         let mut done = Offloaded::default();
-        for Export { stream, index, block, digest } in self.exports {
-            let copy = BlockCopy::new(&digest, model.export(block));
-            done.exported.push(Block { stream, index, digest, copy });
+        for exports in self.exports.chunks(HASHED_TOGETHER) {
+            let copies =
+                exports.iter().map(|export| (export, model.export(export.block))).collect();
+            let seal = |(&Export { stream, index, digest, .. }, bytes)| Block {
+                stream,
+                index,
+                digest,
+                copy: BlockCopy::new(&digest, bytes),
+            };
+            done.exported.extend(map_on_threads(model, copies, seal));
         }
         for Import { table, first, blocks } in self.imports {
-            let is_imported = |(block, digest, copy): &&(BlockId, BlockDigest, BlockCopy)| {
-                copy.verified(digest).is_some_and(|bytes| model.import(*block, bytes).is_ok())
-            };
-            let count = blocks.iter().take_while(is_imported).count();
+            let verified =
+                map_on_threads(model, blocks.iter().collect(), |(block, digest, copy)| {
+                    Some((*block, copy.verified(digest)?))
+                });
+            let intact = verified.into_iter().map_while(|block| block);
+            let count = intact.take_while(|&(id, bytes)| model.import(id, bytes).is_ok()).count();
             done.rejected.extend(blocks.get(count).map(|&(_, digest, _)| digest));
             done.imported.push((table, (first + count) * self.block_tokens));
             done.tokens.imported += count * self.block_tokens;
@@ -85,6 +99,21 @@ impl Offload {
         done.tokens.rejected = done.rejected.len() * self.block_tokens;
         done
     }
+}
+
+/// Maps `items` on the model's threads, and returns the results in the same order.
+fn map_on_threads<T: Send, R: Send>(
+    model: &dyn Model,
+    items: Vec<T>,
+    map: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let jobs = Vec::from_iter(items.into_iter().map(|item| Mutex::new((Some(item), None))));
+    model.share(jobs.len(), &|index| {
+        let (item, result) = &mut *jobs[index].lock().expect("each job is run once");
+        *result = item.take().map(&map);
+    });
+    let results = jobs.into_iter().map(|job| job.into_inner().ok()?.1);
+    results.collect::<Option<_>>().expect("each job is run once")
 }
 
 impl KvCache {

@@ -59,7 +59,7 @@ fn to_halves(group: &Floats) -> Halves {
     halves
 }
 
-pub(super) fn attend<S: Instructions>(simd: S, heads: &mut [Floats], pages: &[MaskedPage]) {
+pub(super) fn attend<S: Instructions>(simd: S, heads: &mut [Floats], pages: &mut [MaskedPage]) {
     let count = pages[0].masks.len();
     let groups = heads.len() / count;
     for tile in even_ranges(count, S::TILE_QUERIES) {
@@ -88,7 +88,7 @@ fn score<S: Instructions, const QUERIES: usize>(
     simd: S,
     queries: &[Floats],
     first: usize,
-    pages: &[MaskedPage],
+    pages: &mut [MaskedPage],
 ) -> Vec<[Floats; QUERIES]> {
     let queries: &[f32] = cast_slice(queries);
     let width = queries.len() / QUERIES;
@@ -96,13 +96,13 @@ fn score<S: Instructions, const QUERIES: usize>(
         .map(|dimension| std::array::from_fn(|query| queries[query * width + dimension]))
         .collect();
     let mut scores = vec![[Floats::default(); QUERIES]; pages.len()];
-    for (page, scores) in pages.iter().zip(&mut scores) {
+    for (page, scores) in pages.iter_mut().zip(&mut scores) {
         let mut sums = [[f32x16::splat(simd, 0.0); 2]; QUERIES];
         let keys = keys_and_values(page.lines).0;
-        for (line, (keys, &factors)) in keys.iter().zip(&by_dimension).enumerate() {
-            simd.prefetch(page.upcoming.as_ptr().wrapping_add(line));
+        for (keys, &factors) in keys.iter().zip(&by_dimension) {
             add_scaled(simd, keys, factors, &mut sums);
         }
+        page.was_read(simd, first..first + QUERIES, 0..keys.len());
         for query in 0..QUERIES {
             scores[query].store(sums[query]);
             hide(simd, &mut scores[query], page.masks[first + query]);
@@ -156,22 +156,21 @@ fn mix<S: Instructions, const QUERIES: usize>(
     weights: &[[Floats; QUERIES]],
     totals: [f32; QUERIES],
     first: usize,
-    pages: &[MaskedPage],
+    pages: &mut [MaskedPage],
     outputs: &mut [Floats],
 ) {
     let groups = outputs.len() / QUERIES;
     for group in 0..groups {
         let mut sums = [[f32x16::splat(simd, 0.0); 2]; QUERIES];
-        for (page, weights) in pages.iter().zip(weights) {
+        for (page, weights) in pages.iter_mut().zip(weights) {
             let seen = page.masks[first..][..QUERIES].iter().fold(0, |seen, mask| seen | mask);
-            let [values, upcoming] =
-                [page.lines, page.upcoming].map(|it| &keys_and_values(it).1[group * GROUP..]);
-            let values = &values[..GROUP - seen.leading_zeros() as usize];
+            let start = page.lines.len() / 2 + group * GROUP;
+            let values = &page.lines[start..][..GROUP - seen.leading_zeros() as usize];
             for (token, values) in values.iter().enumerate() {
-                simd.prefetch(upcoming.as_ptr().wrapping_add(token));
                 let factors = std::array::from_fn(|query| weights[query].0[token]);
                 add_scaled(simd, values, factors, &mut sums);
             }
+            page.was_read(simd, first..first + QUERIES, start..start + GROUP);
         }
         for query in 0..QUERIES {
             let ([low, high], total) = (sums[query], totals[query]);

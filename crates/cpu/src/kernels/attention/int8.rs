@@ -5,13 +5,15 @@
 //! added as floats, in the order of the text.
 
 use std::f32::consts::LOG2_E;
+use std::ops::Range;
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16};
 
-use super::int8_page::{ROUNDER, Rounding, Square, magnitude_bits, parts, rotate, rotation_size};
+use super::int8_page::{ROUNDER, Rounding, Square, lines_of, magnitude_bits, parts};
 use super::{MaskedPage, hide, keys_and_values};
-use crate::kernels::{Floats, GROUP, Instructions, Line, even_ranges};
+use crate::kernels::rotation::{hadamard, hadamard_points};
+use crate::kernels::{Floats, GROUP, Instructions, even_ranges};
 
 /// A span is short enough that its sums fit in 32 bits and its pages in the L1 cache. Its weights
 /// are rounded with a scale of their own, so a long text's many small weights are not lost beside
@@ -61,9 +63,8 @@ struct Tile<'a> {
 pub(super) fn attend<S: Instructions>(
     simd: S,
     heads: &mut [Floats],
-    pages: &[MaskedPage],
+    pages: &mut [MaskedPage],
     Workspace { queries, softmaxes, scores }: &mut Workspace,
-    were_read: &dyn Fn(std::ops::Range<usize>),
 ) {
     let count = pages[0].masks.len();
     let groups = heads.len() / count;
@@ -71,8 +72,7 @@ pub(super) fn attend<S: Instructions>(
     vectorize!(simd, round_queries(simd, heads, groups, queries, softmaxes));
     heads.fill(Floats::default());
 
-    let mut read = 0;
-    for span in pages.chunk_by(|left, right| left.span == right.span) {
+    for span in pages.chunk_by_mut(|left, right| left.span == right.span) {
         scores.resize(scores.len().max(span.len() * most.min(count)), Floats::default());
         for range in even_ranges(count, most) {
             let cells = range.start * groups..range.end * groups;
@@ -95,14 +95,12 @@ pub(super) fn attend<S: Instructions>(
             }
             by_size!(1 2 3 4 5 6 7 8);
         }
-        were_read(read..read + span.len());
-        read += span.len();
     }
 
     vectorize!(simd, {
         for (head, softmax) in heads.chunks_exact_mut(groups).zip(&*softmaxes) {
-            rotate(simd, head);
-            let factor = (softmax.total * rotation_size(groups) as f32).recip();
+            hadamard(simd, head);
+            let factor = (softmax.total * hadamard_points(groups) as f32).recip();
             for group in head {
                 let [low, high] = group.load(simd);
                 group.store([low * factor, high * factor]);
@@ -121,9 +119,9 @@ fn round_queries<S: Simd>(
 ) {
     queries.clear();
     softmaxes.clear();
-    let factor = LOG2_E / rotation_size(groups) as f32;
+    let factor = LOG2_E / hadamard_points(groups) as f32;
     for head in heads.chunks_exact_mut(groups) {
-        rotate(simd, head);
+        hadamard(simd, head);
         let rounding = Rounding::of(simd, head, QUERY_LIMIT);
         for group in head {
             queries.push(rounding.pairs(group.load(simd)).to_array());
@@ -135,64 +133,77 @@ fn round_queries<S: Simd>(
 
 impl Tile<'_> {
     #[inline(always)]
-    #[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
-    fn add_span<S: Instructions, const QUERIES: usize>(self, simd: S, pages: &[MaskedPage]) {
-        let Self { first, queries, softmaxes, sums, scores } = self;
-        let scores = &mut scores.as_chunks_mut::<QUERIES>().0[..pages.len()];
-        let groups = queries.len() / QUERIES;
-        // How many of a square's two halves the registers have room for.
-        let halves = if S::IS_WIDE { 2 } else { 1 };
-        // Only the first tile waits for memory, so it alone prefetches.
-        let prefetch = |lines: &[Line]| (first == 0).then_some(lines.as_ptr());
+    fn add_span<S: Instructions, const QUERIES: usize>(
+        mut self,
+        simd: S,
+        pages: &mut [MaskedPage],
+    ) {
+        self.score::<S, QUERIES>(simd, pages);
+        let scores = &mut self.scores.as_chunks_mut::<QUERIES>().0[..pages.len()];
+        let mut factors = [[0.0; 2]; QUERIES];
+        for (query, factors) in factors.iter_mut().enumerate() {
+            *factors = self.softmaxes[query].add_span(simd, pages, scores, query);
+        }
+        self.mix(simd, pages, factors);
+    }
 
-        for (page, scores) in pages.iter().zip(&mut *scores) {
+    /// Scores each key for each query, but for the query's own scale.
+    #[inline(always)]
+    fn score<S: Instructions, const QUERIES: usize>(&mut self, simd: S, pages: &mut [MaskedPage]) {
+        let (tile, groups) = (self.first..self.first + QUERIES, self.queries.len() / QUERIES);
+        for (page, scores) in pages.iter_mut().zip(self.scores.as_chunks_mut::<QUERIES>().0) {
             let (scales, squares) = parts(keys_and_values(page.lines).0);
-            let masks = &page.masks[first..][..QUERIES];
-            let upcoming = prefetch(keys_and_values(page.upcoming).0);
-            for from in (0..2).step_by(halves) {
+            for from in (0..2).step_by(halves::<S>()) {
                 let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
                 for (group, square) in squares.iter().enumerate() {
-                    prefetch_square(simd, upcoming, group, from..from + halves);
-                    let factors = std::array::from_fn(|query| &queries[query * groups + group]);
-                    add_dots(simd, square, from..from + halves, factors, &mut dots);
+                    let queries =
+                        std::array::from_fn(|query| &self.queries[query * groups + group]);
+                    add_dots(simd, square, from, queries, &mut dots);
                 }
-                for half in 0..halves {
-                    let lanes = 16 * (from + half)..16 * (from + half + 1);
-                    let scales = f32x16::from_slice(simd, &scales.0[lanes.clone()]);
+                for half in 0..halves::<S>() {
+                    let scales = f32x16::from_slice(simd, &scales.0[16 * (from + half)..][..16]);
                     for query in 0..QUERIES {
                         let score = dots[query][half].to_float::<f32x16<S>>() * scales;
-                        score.store_slice(&mut scores[query].0[lanes.clone()]);
+                        score.store_slice(&mut scores[query].0[16 * (from + half)..][..16]);
                     }
                 }
             }
-            for (scores, &mask) in scores.iter_mut().zip(masks) {
+            for (scores, &mask) in scores.iter_mut().zip(&page.masks[tile.clone()]) {
                 if mask != u32::MAX {
                     hide(simd, scores, mask);
                 }
             }
+            page.was_read(simd, tile.clone(), 0..page.lines.len() / 2);
         }
+    }
 
-        let mut factors = [[0.0; 2]; QUERIES];
-        for query in 0..QUERIES {
-            factors[query] = softmaxes[query].add_span(simd, pages, scores, query);
-        }
-
+    /// Adds the weighted values to the sums. `factors` are what [`Softmax::add_span`] returned.
+    #[inline(always)]
+    fn mix<S: Instructions, const QUERIES: usize>(
+        &mut self,
+        simd: S,
+        pages: &mut [MaskedPage],
+        factors: [[f32; 2]; QUERIES],
+    ) {
+        let (tile, groups) = (self.first..self.first + QUERIES, self.queries.len() / QUERIES);
         for group in 0..groups {
-            for from in (0..2).step_by(halves) {
+            for from in (0..2).step_by(halves::<S>()) {
                 let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
-                for (page, weights) in pages.iter().zip(&*scores) {
-                    let square = &parts(keys_and_values(page.lines).1).1[group];
-                    let upcoming = prefetch(keys_and_values(page.upcoming).1);
-                    prefetch_square(simd, upcoming, group, from..from + halves);
+                for (page, weights) in pages.iter_mut().zip(self.scores.as_chunks::<QUERIES>().0) {
+                    let (keys, values) = keys_and_values(page.lines);
                     let weights = std::array::from_fn(|query| as_pairs(&weights[query]));
-                    add_dots(simd, square, from..from + halves, weights, &mut dots);
+                    add_dots(simd, &parts(values).1[group], from, weights, &mut dots);
+                    if from + halves::<S>() == 2 {
+                        let Range { start, end } = lines_of(group);
+                        page.was_read(simd, tile.clone(), keys.len() + start..keys.len() + end);
+                    }
                 }
-                for query in 0..QUERIES {
-                    let [old, new] = factors[query];
-                    for half in 0..halves {
-                        let sums = &mut sums[query * groups + group].0[16 * (from + half)..][..16];
+                for (query, [old, new]) in factors.into_iter().enumerate() {
+                    let sums = self.sums[query * groups + group].0.as_chunks_mut().0;
+                    for half in 0..halves::<S>() {
+                        let sums = &mut sums[from + half];
                         let added = dots[query][half].to_float::<f32x16<S>>() * new;
-                        (f32x16::from_slice(simd, sums) * old + added).store_slice(sums);
+                        (f32x16::load_array_ref(simd, sums) * old + added).store_array(sums);
                     }
                 }
             }
@@ -228,7 +239,7 @@ impl Softmax {
             let mut halves = scores[query].load(simd);
             for (half, value_scales) in halves.iter_mut().zip(value_scales) {
                 let weights = exp2(*half * scale - ceiling);
-                total += (weights * UNIT_WEIGHT + ROUNDER).bitcast::<i32x16<S>>();
+                total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
                 *half = weights * value_scales;
                 largest = largest.max(magnitude_bits(*half));
             }
@@ -250,16 +261,22 @@ impl Softmax {
     }
 }
 
-/// Adds the dot product of each query's `factors` with each row in some `halves` of a square.
+/// How many of a square's two halves the registers have room for.
+const fn halves<S: Instructions>() -> usize {
+    if S::IS_WIDE { 2 } else { 1 }
+}
+
+/// Adds the dot product of each query's `factors` with each row in that many halves of a square,
+/// beginning with half number `from`.
 #[inline(always)]
-fn add_dots<S: Simd, const QUERIES: usize>(
+fn add_dots<S: Instructions, const QUERIES: usize>(
     simd: S,
     square: &Square,
-    halves: std::ops::Range<usize>,
+    from: usize,
     factors: [&Pairs; QUERIES],
     dots: &mut [[i32x16<S>; 2]; QUERIES],
 ) {
-    let halves = &square[halves];
+    let halves = &square[from..][..halves::<S>()];
     // Taking all the even bytes before the odd ones needs fewer registers, of which AVX2 is short.
     for parity in 0..2 {
         for line in 0..8 {
@@ -276,21 +293,6 @@ fn add_dots<S: Simd, const QUERIES: usize>(
                 }
             }
         }
-    }
-}
-
-/// Prefetches some halves of one square, among the keys or values that begin at `lines`. Two more
-/// lines are fetched before them, which for the first square are the scales.
-#[inline(always)]
-fn prefetch_square<S: Instructions>(
-    simd: S,
-    lines: Option<*const Line>,
-    group: usize,
-    halves: std::ops::Range<usize>,
-) {
-    let Some(lines) = lines else { return };
-    for line in 0..8 * halves.len() + 2 {
-        simd.prefetch(lines.wrapping_add(16 * group + 8 * halves.start + line));
     }
 }
 

@@ -4,12 +4,15 @@
 //! others, and then rounded with a scale of its own. Each half of a page has the 32 tokens' scales,
 //! and then a [`Square`] for each group of 32 dimensions.
 
+use std::ops::Range;
+
 use bytemuck::{cast_mut, cast_ref, cast_slice, cast_slice_mut};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
 use super::{keys_and_values, keys_and_values_mut};
-use crate::kernels::{Floats, GROUP, Line};
+use crate::kernels::rotation::hadamard;
+use crate::kernels::{Floats, Line};
 
 /// Thirty-two rows of 32 bytes, of which a dot product takes one row. Among the keys a row is a
 /// token, and among the values it is a dimension.
@@ -23,6 +26,13 @@ const SCALE_LINES: usize = size_of::<Floats>() / size_of::<Line>();
 /// The size of a page whose heads have this many groups of dimensions.
 pub(super) fn lines(groups: usize) -> usize {
     2 * (SCALE_LINES + groups * size_of::<Square>() / size_of::<Line>())
+}
+
+/// The lines of one square, among a page's keys or its values. The scales go with the first square.
+#[inline(always)]
+pub(super) fn lines_of(group: usize) -> Range<usize> {
+    let start = if group == 0 { 0 } else { lines(group) / 2 };
+    start..lines(group + 1) / 2
 }
 
 /// The scales and the squares of a page's keys, or of its values.
@@ -49,8 +59,8 @@ pub(super) fn store<S: Simd>(
 ) {
     let (keys, values) = keys_and_values_mut(page);
     let ((key_scales, keys), (value_scales, values)) = (parts_mut(keys), parts_mut(values));
-    rotate(simd, key);
-    rotate(simd, value);
+    hadamard(simd, key);
+    hadamard(simd, value);
     let (for_key, for_value) = (Rounding::of(simd, key, 127.0), Rounding::of(simd, value, 127.0));
     let is_finite = for_key.scale.is_finite() && for_value.scale.is_finite();
     (key_scales.0[offset], value_scales.0[offset]) =
@@ -138,34 +148,4 @@ pub(super) const ROUNDER: f32 = (3 << 22) as f32;
 #[inline(always)]
 pub(super) fn magnitude_bits<S: Simd>(numbers: f32x16<S>) -> i32x16<S> {
     numbers.abs().bitcast()
-}
-
-/// How many dimensions [`rotate`] mixes: the largest power of two that divides a head's width.
-#[inline(always)]
-pub(super) fn rotation_size(groups: usize) -> usize {
-    GROUP << groups.trailing_zeros()
-}
-
-/// The fast Walsh-Hadamard transform. It is not normalized, so it multiplies dot products by
-/// [`rotation_size`], and doing it twice multiplies a head by the same.
-#[inline(always)]
-pub(super) fn rotate<S: Simd>(simd: S, head: &mut [Floats]) {
-    for group in &mut *head {
-        let [mut low, mut high] = group.load(simd);
-        for _ in 0..GROUP.ilog2() {
-            let (even, odd) = low.deinterleave(high);
-            (low, high) = (even + odd, even - odd);
-        }
-        group.store([low, high]);
-    }
-    for stage in 0..head.len().trailing_zeros() {
-        for groups in head.chunks_exact_mut(2 << stage) {
-            let (firsts, seconds) = groups.split_at_mut(1 << stage);
-            for (first, second) in firsts.iter_mut().zip(seconds) {
-                let (left, right) = (first.load(simd), second.load(simd));
-                first.store([left[0] + right[0], left[1] + right[1]]);
-                second.store([left[0] - right[0], left[1] - right[1]]);
-            }
-        }
-    }
 }

@@ -31,10 +31,14 @@ fn attend(precision: Precision, query: &Head, text: &[[Head; 2]], seen: usize) -
         }
         let masked = pages.iter().enumerate().map(|(index, (lines, masks))| {
             let span = index * GROUP / precision.span_tokens();
-            MaskedPage { lines, masks, span, upcoming: lines }
+            MaskedPage { lines, masks, span, upcoming: lines, checksum: Some(Fletcher::default()) }
         });
         let (mut head, workspace) = (query.clone(), &mut Workspace::default());
-        precision.attend(set, &mut head, &Vec::from_iter(masked), workspace, &|_| ());
+        let mut masked = Vec::from_iter(masked);
+        precision.attend(set, &mut head, &mut masked, workspace);
+        for page in masked {
+            assert_eq!(page.checksum.unwrap().finish(), crate::kernels::checksum(set, page.lines));
+        }
         cast_slice::<_, f32>(&head).to_vec()
     };
     let mut results = InstructionSet::available().into_iter().map(attend_with);
