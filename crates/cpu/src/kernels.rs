@@ -33,12 +33,14 @@ mod checksum;
 pub(crate) mod elementwise;
 mod instructions;
 pub(crate) mod matmul;
+pub(crate) mod rotated_matmul;
+pub(crate) mod rotation;
 
 use bytemuck::{Pod, Zeroable};
-use fearless_simd::f32x16;
 use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i32x16};
 
-pub(crate) use self::checksum::checksum;
+pub(crate) use self::checksum::{Fletcher, checksum};
 use self::instructions::{Instructions, Portable, portable};
 
 /// The values that share a scale. Every dimension of a model is a multiple of this.
@@ -125,11 +127,26 @@ impl Floats {
 }
 
 impl Line {
+    #[inline(always)]
+    fn words<S: Simd>(&self, simd: S) -> i32x16<S> {
+        i32x16::load_array_ref(simd, bytemuck::cast_ref(self))
+    }
+
     /// The first or the second 16 of its 32 half-precision floats.
     #[inline(always)]
     fn widen<S: Instructions>(&self, simd: S, half: usize) -> f32x16<S> {
         simd.widen_f16(&bytemuck::cast_ref::<Self, [[u16; 16]; 2]>(self)[half])
     }
+}
+
+/// Asks the processor to fetch all of `value` into its cache.
+pub(crate) fn prefetch<T: ?Sized>(set: InstructionSet, value: &T) {
+    let first = std::ptr::from_ref(value).cast::<Line>();
+    dispatch!(set, simd => vectorize!(simd, {
+        for line in 0..size_of_val(value).div_ceil(size_of::<Line>()) {
+            simd.prefetch(first.wrapping_add(line));
+        }
+    }));
 }
 
 /// Cuts `0..count` into the fewest ranges of at most `most`, as evenly as can be.
