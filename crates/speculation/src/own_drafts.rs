@@ -11,7 +11,7 @@ use model::{BatchDraftModel, Clock, DraftSegment, DraftToken, DraftWork, Gap, Se
 use protocol::StreamId;
 use protocol::drafting::WINDOW_HEAD;
 
-use crate::constants::trust::GOOD_ACCURACY;
+use crate::peers::constants::trust::GOOD_ACCURACY;
 use crate::reputation::{Claim, Reputation};
 use crate::stream::Stream;
 use crate::stream_sampler::StreamSampler;

@@ -6,6 +6,7 @@
 
 mod assignment;
 mod balancing;
+pub(crate) mod constants;
 mod draft_tree;
 mod drafters;
 mod id;

@@ -5,7 +5,7 @@
 //! a sudden change, make it quick to lose. This module only keeps score. `peers/pool.rs` quarantines
 //! a peer that has failed.
 
-use crate::constants::trust::{
+use crate::peers::constants::trust::{
     AFTER_FAILURE, CONCLUSIVE_EVIDENCE, CONFIDENCE_BANDS, DOUBTFUL_EVIDENCE, GOOD_ACCURACY, MEMORY,
     PRIOR_WEIGHT, USUAL_ACCURACY,
 };

@@ -35,12 +35,12 @@ use self::prefill::PrefillQueue;
 use self::sampling::SamplingQueue;
 use self::slack::Debts;
 use self::waste_cap::{ByOrigin, WasteCap};
-use crate::constants::assignment::TENURE;
 use crate::constants::passes::{
     CATCH_UP_PASSES, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE,
 };
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
+use crate::peers::constants::assignment::TENURE;
 use crate::peers::{Conditions, Demand, Peers};
 use crate::policy::Policy;
 use crate::seconds::Seconds;

@@ -4,7 +4,7 @@
 use protocol::drafting::WINDOW_HEAD;
 use serde::{Deserialize, Serialize};
 
-use crate::constants::assignment::WINDOWS;
+use crate::peers::constants::assignment::WINDOWS;
 
 /// How much of a text a draft model prefills: its first few tokens, and this many at its end.
 /// `None` means the whole text.

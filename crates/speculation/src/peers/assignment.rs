@@ -14,8 +14,10 @@ use super::drafters::Drafters;
 use super::id::PeerId;
 use super::pool::Pool;
 use super::yields::{self, Conditions, Yield};
-use crate::constants::assignment::{HYSTERESIS, MAX_BIDS, MAX_DONORS, MESSAGE_PRICE, MIN_YIELD};
-use crate::constants::trials;
+use crate::peers::constants::assignment::{
+    HYSTERESIS, MAX_BIDS, MAX_DONORS, MESSAGE_PRICE, MIN_YIELD,
+};
+use crate::peers::constants::trials;
 use crate::seconds::Seconds;
 use crate::stream::Stream;
 use crate::window::Window;

@@ -15,8 +15,8 @@ use super::id::PeerId;
 use super::peer::{Peer, Stage};
 use super::pool::Pool;
 use super::referral::{self, Standing};
-use crate::constants::assignment::MIN_YIELD;
-use crate::constants::balancing::{DEAD_BAND, PACE};
+use crate::peers::constants::assignment::MIN_YIELD;
+use crate::peers::constants::balancing::{DEAD_BAND, PACE};
 
 /// A peer's rank is its drafting power in hundredths.
 const RANKS_A_TOKEN: f32 = 100.0;

@@ -9,7 +9,7 @@ use protocol::drafting::{Draft, MAX_CHOICES, MAX_DEPTH, Step};
 use protocol::serving::DraftSource;
 
 use super::id::PeerId;
-use crate::constants::jobs::{MAX_TREE_NODES, MIN_LEAF_CHANCE};
+use crate::peers::constants::jobs::{MAX_TREE_NODES, MIN_LEAF_CHANCE};
 use crate::reputation::{Claim, Reputation};
 use crate::tree::{NodeId, Tree};
 

@@ -9,7 +9,7 @@ use protocol::{AnchorId, JobId, Position};
 use super::draft_tree::DraftTree;
 use super::id::PeerId;
 use super::yields::{Conditions, Speed, Yield};
-use crate::constants::jobs::{
+use crate::peers::constants::jobs::{
     DRAFTS_FROM_AFAR, LONGEST_COMPILE, MIN_TIMEOUT, SEND_AHEAD, STEPS, TIMEOUT_PASSES,
 };
 use crate::seconds::Seconds;

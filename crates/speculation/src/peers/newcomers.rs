@@ -6,7 +6,7 @@
 //! from that share. The more newcomers fail, the longer the next must draft well before it is
 //! believed. So a peer gains nothing by reconnecting to escape a bad record.
 
-use crate::constants::trials::{
+use crate::peers::constants::trials::{
     HALF_PROVEN_TOKENS, LEARNING_RATE, LEAST_SERVED, MAX_BALANCE, VETERAN_TOKENS,
 };
 

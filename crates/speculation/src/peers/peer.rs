@@ -7,7 +7,7 @@ use protocol::{JoinTokenId, Privacy, StreamId};
 
 use super::prefixes::Prefixes;
 use super::yields::{Ability, Conditions, Speed, Yield};
-use crate::constants::assignment::MIN_YIELD;
+use crate::peers::constants::assignment::MIN_YIELD;
 use crate::reputation::Reputation;
 use crate::window::Window;
 

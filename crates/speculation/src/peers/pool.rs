@@ -17,7 +17,7 @@ use super::outbox::Outbox;
 use super::peer::{Peer, Stage};
 use super::prefixes::Prefixes;
 use super::yields::{Conditions, Yield, time_saved};
-use crate::constants::assignment::RANKING_REPLY;
+use crate::peers::constants::assignment::RANKING_REPLY;
 use crate::seconds::Seconds;
 use crate::window::Window;
 

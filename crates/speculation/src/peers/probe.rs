@@ -15,7 +15,7 @@ use protocol::drafting::{Draft, Job, Orders, Shape};
 use protocol::{JobId, Position};
 
 use super::yields::Speed;
-use crate::constants::probes::{
+use crate::peers::constants::probes::{
     BUSY_ROUND, PASS_MARK, QUICK_PASS, ROUND_TIMEOUT, ROUNDS, SHORTEST_STEP, TIMED_ROUNDS,
     TIMED_STEPS, TOP_K, TOTAL_TIMEOUT,
 };

@@ -10,7 +10,7 @@ use super::peer::Stage;
 use super::pool::Pool;
 use super::prefixes::Prefixes;
 use super::probe::{Probe, ProbeState, ProbeText};
-use crate::constants::probes::{MAX_AT_ONCE, MAX_BUSY};
+use crate::peers::constants::probes::{MAX_AT_ONCE, MAX_BUSY};
 use crate::reputation::Failure;
 
 pub(super) struct Prober {

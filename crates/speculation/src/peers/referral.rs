@@ -20,7 +20,7 @@ use super::job::DraftJob;
 use super::peer::{Peer, Stage};
 use super::pool::Pool;
 use super::yields::Speed;
-use crate::constants::trials::HALF_PROVEN_TOKENS;
+use crate::peers::constants::trials::HALF_PROVEN_TOKENS;
 use crate::reputation::Reputation;
 use crate::stream::{Stream, Streams};
 use crate::window::Window;

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use super::draft_tree::DraftTree;
 use super::job::DraftJob;
-use crate::constants::jobs::{JITTER, MIN_LEAF_CHANCE, WORTH_MOVING};
+use crate::peers::constants::jobs::{JITTER, MIN_LEAF_CHANCE, WORTH_MOVING};
 use crate::tree::NodeId;
 
 /// For each job, the leaf that it holds.

@@ -9,8 +9,8 @@ use super::id::PeerId;
 use super::peer::Stage;
 use super::pool::Pool;
 use super::yields::Conditions;
-use crate::constants::assignment::MIN_YIELD;
-use crate::constants::trials::{MAX_AT_ONCE, MAX_ON_A_STREAM};
+use crate::peers::constants::assignment::MIN_YIELD;
+use crate::peers::constants::trials::{MAX_AT_ONCE, MAX_ON_A_STREAM};
 use crate::stream::Stream;
 use crate::window::Window;
 
@@ -61,8 +61,8 @@ mod tests {
     use protocol::{OwnedStream, Privacy};
 
     use super::*;
-    use crate::constants::trials::{LEAST_SERVED, MAX_PASSES};
     use crate::fixtures::{ms, owned};
+    use crate::peers::constants::trials::{LEAST_SERVED, MAX_PASSES};
     use crate::peers::scene::{FAST, Scene, TOO_SLOW};
 
     /// How many jobs each stream has, after so many fast newcomers have been offered trials.

@@ -5,8 +5,8 @@ use protocol::report::PeerState;
 use protocol::{JobId, Position, StreamId};
 
 use super::*;
-use crate::constants::jobs::{MIN_TIMEOUT, SEND_AHEAD, STEPS};
 use crate::fixtures::{assert_near, ms, owned, spell, tokens};
+use crate::peers::constants::jobs::{MIN_TIMEOUT, SEND_AHEAD, STEPS};
 use crate::peers::scene::{FAST, Scene, USUAL};
 
 fn orders(scene: &mut Scene, peer: PeerId) -> Orders {

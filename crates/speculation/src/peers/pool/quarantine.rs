@@ -6,7 +6,7 @@ use protocol::drafting::Job;
 use protocol::report::PeerState;
 
 use super::Pool;
-use crate::constants::trust::{FIRST_QUARANTINE, MAX_STRIKES, TOKENS_TO_FORGIVE};
+use crate::peers::constants::trust::{FIRST_QUARANTINE, MAX_STRIKES, TOKENS_TO_FORGIVE};
 use crate::peers::id::PeerId;
 use crate::peers::peer::Stage;
 use crate::reputation::Failure;

@@ -3,8 +3,8 @@ use std::time::Duration;
 use protocol::report::PeerState;
 
 use super::*;
-use crate::constants::trust::{FIRST_QUARANTINE, TOKENS_TO_FORGIVE};
 use crate::fixtures::{assert_near, ms};
+use crate::peers::constants::trust::{FIRST_QUARANTINE, TOKENS_TO_FORGIVE};
 use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW, USUAL};
 use crate::peers::yields::Speed;
 use crate::reputation::{Claim, Failure};

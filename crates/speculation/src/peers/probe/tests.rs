@@ -2,9 +2,9 @@ use protocol::drafting::Step;
 use protocol::report::PeerState;
 
 use super::*;
-use crate::constants::probes::MAX_BUSY;
 use crate::fixtures::{assert_near, ms, tokens};
 use crate::peers::PeerId;
+use crate::peers::constants::probes::MAX_BUSY;
 use crate::peers::scene::{Scene, probe_text};
 
 /// Takes a probe on a machine of this speed, and answers rightly in the rounds that `knows` accepts.
@@ -94,7 +94,7 @@ fn a_quarantined_peer_is_probed_again_only_when_its_time_is_up() {
     starts(&mut scene);
     scene.now += 2 * ROUND_TIMEOUT;
     assert_eq!(starts(&mut scene), 0);
-    scene.now += crate::constants::trust::FIRST_QUARANTINE;
+    scene.now += crate::peers::constants::trust::FIRST_QUARANTINE;
     assert_eq!(starts(&mut scene), 1);
 }
 
