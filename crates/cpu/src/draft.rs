@@ -1,4 +1,4 @@
-//! The draft model, which a peer runs for one text and an anchor for many.
+//! The draft model, which a peer runs for a text or two and an anchor for many.
 //!
 //! Each text is cached in a block table, and its tree of draft tokens in the scratch space. When
 //! the text grows by tokens that were in its tree, their keys and values are copied instead of
@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use model::{
-    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint, Logits,
-    Sampler, SequenceId, Token,
+    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint,
+    LaneStep, Logits, Sampler, SequenceId, Token,
 };
 
 use crate::architecture::Architecture;
@@ -29,8 +29,6 @@ const MAX_NODES: usize = 256;
 /// If a peer gets no more than this many new tokens, it prefills them as part of its next step,
 /// which saves a pass.
 const DEFERRED_TOKENS: usize = 8;
-/// The id of the only text that a peer has.
-const ONLY: SequenceId = SequenceId(0);
 
 /// A GGUF model that drafts, with the anchor's own noise.
 pub struct CpuDraft {
@@ -45,6 +43,8 @@ pub struct CpuDraft {
     /// For each segment of the last pass, its paths and where their logits are, if it could be run.
     last_pass: Vec<(SequenceId, Vec<DraftedPath>)>,
     logits: Logits,
+    /// The text of the lane that a peer has selected.
+    lane: SequenceId,
 }
 
 type DraftedPath = (Vec<Token>, Option<usize>);
@@ -111,6 +111,7 @@ impl CpuDraft {
             slots,
             last_pass,
             logits,
+            lane: SequenceId(0),
         })
     }
 
@@ -245,23 +246,38 @@ impl DraftModel for CpuDraft {
 
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         if keep == 0 {
-            self.free(ONLY);
+            self.free(self.lane);
         }
-        self.truncate(ONLY, keep);
-        self.extend(ONLY, tokens);
-        let Sequence { text, cached, .. } = &self.sequences[&ONLY];
+        self.truncate(self.lane, keep);
+        self.extend(self.lane, tokens);
+        let Sequence { text, cached, .. } = &self.sequences[&self.lane];
         if cached + DEFERRED_TOKENS < text.len() {
-            self.run(&[(ONLY, &[])]);
+            self.run(&[(self.lane, &[])]);
         }
     }
 
     fn skip(&mut self, tokens: &[Token], _: usize) {
-        self.sequences.entry(ONLY).or_default().skipped = tokens.len();
+        self.sequences.entry(self.lane).or_default().skipped = tokens.len();
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
-        self.extend(ONLY, &[]);
-        self.run(&[(ONLY, paths)]);
+        self.extend(self.lane, &[]);
+        self.run(&[(self.lane, paths)]);
         self.candidates(0, sampler)
+    }
+
+    fn lanes(&self) -> u8 {
+        u8::MAX
+    }
+
+    fn select(&mut self, lane: u8) {
+        self.lane = SequenceId(lane.into());
+    }
+
+    fn draft_lanes(&mut self, steps: &mut [LaneStep]) -> Vec<Vec<Vec<DraftToken>>> {
+        let batch: Vec<_> = steps.iter().map(|it| (SequenceId(it.lane.into()), it.paths)).collect();
+        batch.iter().for_each(|&(id, _)| self.extend(id, &[]));
+        self.run(&batch);
+        steps.iter_mut().enumerate().map(|(index, it)| self.candidates(index, it.sampler)).collect()
     }
 }

@@ -42,7 +42,20 @@ impl DraftToken {
     }
 }
 
+/// One lane's share of a step.
+pub struct LaneStep<'a> {
+    /// The lane whose context the paths follow.
+    pub lane: u8,
+    /// The model drafts the token after each of these.
+    pub paths: &'a [Vec<Token>],
+    /// It must already have been given that context.
+    pub sampler: &'a mut Sampler,
+}
+
 /// A cheap model that often chooses as the anchor will, because it draws the same noise.
+///
+/// It may have several *lanes*, each with a context of its own, so that a peer can draft for
+/// several streams in one step.
 pub trait DraftModel: Send {
     /// What its tokens mean.
     fn vocabulary(&self) -> &dyn Vocabulary;
@@ -59,4 +72,22 @@ pub trait DraftModel: Send {
     /// path, best first. The context must not be empty, but a path may be. `sampler` must already
     /// have been given the context.
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>>;
+
+    /// How many lanes it has.
+    fn lanes(&self) -> u8 {
+        1
+    }
+
+    /// Chooses the lane whose context the methods above use. At first that is lane 0.
+    fn select(&mut self, _lane: u8) {}
+
+    /// One step for several lanes, which gives what [`Self::draft`] would for each. Any lane may be
+    /// selected afterwards.
+    fn draft_lanes(&mut self, steps: &mut [LaneStep]) -> Vec<Vec<Vec<DraftToken>>> {
+        let draft = |step: &mut LaneStep| {
+            self.select(step.lane);
+            self.draft(step.paths, step.sampler)
+        };
+        steps.iter_mut().map(draft).collect()
+    }
 }

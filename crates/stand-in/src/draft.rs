@@ -26,14 +26,23 @@ const WINDOWS: [(usize, f32); 4] = [(512, 0.94), (256, 0.90), (128, 0.88), (64, 
 /// are the same model and draft alike.
 pub struct StandInDraft {
     weights: Arc<Weights>,
-    /// With the whole text, and with the present window.
+    /// Its agreement when it has the whole text.
     full_agreement: f32,
+    /// The selected lane, its number, and the other lane.
+    lane: Lane,
+    selected: u8,
+    other_lane: Lane,
+    logits: Logits,
+}
+
+#[derive(Clone)]
+struct Lane {
+    /// The agreement with the present window.
     agreement: f32,
     handicap: Handicap,
     /// It covers the skipped tokens too, since the target's logits depend on them.
     context: Vec<Entry>,
     skipped: usize,
-    logits: Logits,
 }
 
 impl StandInDraft {
@@ -41,25 +50,20 @@ impl StandInDraft {
     /// An agreement outside 0 to 1 counts as the nearer of the two.
     pub fn new(weights: Arc<Weights>, agreement: f32) -> Self {
         let agreement = if agreement > 0.0 { agreement.min(1.0) } else { 0.0 };
-        Self {
-            handicap: weights.calibration().handicap(agreement),
-            weights,
-            full_agreement: agreement,
-            agreement,
-            context: Vec::new(),
-            skipped: 0,
-            logits: Logits::new(),
-        }
+        let handicap = weights.calibration().handicap(agreement);
+        let lane = Lane { agreement, handicap, context: Vec::new(), skipped: 0 };
+        let (other_lane, logits) = (lane.clone(), Logits::new());
+        Self { weights, full_agreement: agreement, lane, selected: 0, other_lane, logits }
     }
 
     fn set_window(&mut self, skipped: usize, agreement_kept: f32) {
-        (self.skipped, self.agreement) = (skipped, self.full_agreement * agreement_kept);
-        self.handicap = self.weights.calibration().handicap(self.agreement);
+        (self.lane.skipped, self.lane.agreement) = (skipped, self.full_agreement * agreement_kept);
+        self.lane.handicap = self.weights.calibration().handicap(self.lane.agreement);
     }
 
     fn draft_after(&mut self, path: &[Token], sampler: &mut Sampler) -> Vec<DraftToken> {
-        let mut index = self.context.len() + path.len();
-        let root = self.context.last().copied().unwrap_or_else(|| self.weights.start());
+        let mut index = self.lane.context.len() + path.len();
+        let root = self.lane.context.last().copied().unwrap_or_else(|| self.weights.start());
         let mut entry = path.iter().fold(root, |entry, &token| self.weights.advance(entry, token));
         self.weights.logits(entry, &mut self.logits);
         if self.is_lost(sampler, path, index) {
@@ -67,9 +71,9 @@ impl StandInDraft {
             (entry, index) = (self.weights.elsewhere(entry), !index);
             self.weights.logits(entry, &mut self.logits);
         }
-        let errors = Errors::new(entry.digest, self.agreement.max(WEAKEST_BLURRED).to_bits());
+        let errors = Errors::new(entry.digest, self.lane.agreement.max(WEAKEST_BLURRED).to_bits());
         for (token, logit) in &mut self.logits {
-            *logit += self.handicap.blur * errors.of(*token);
+            *logit += self.lane.handicap.blur * errors.of(*token);
         }
         self.rank(self.scores(sampler, path, index))
     }
@@ -80,19 +84,19 @@ impl StandInDraft {
     }
 
     fn is_lost(&self, sampler: &mut Sampler, path: &[Token], index: usize) -> bool {
-        let least_margin = self.handicap.least_margin;
+        let least_margin = self.lane.handicap.least_margin;
         least_margin > 0.0 && margin(&self.scores(sampler, path, index)) < least_margin
     }
 
     /// The best few. Their confidences come from the margin between the first two and nothing else,
     /// because that is the one clue whose worth was measured in a real draft model.
     fn rank(&self, mut scores: Logits) -> Vec<DraftToken> {
-        let scale = (CONFIDENCE_SCALE * self.handicap.blur).max(f32::MIN_POSITIVE);
+        let scale = (CONFIDENCE_SCALE * self.lane.handicap.blur).max(f32::MIN_POSITIVE);
         let second_odds = libm::expf(-margin(&scores) / scale);
-        let falloff = FALLOFF * (1.0 - self.agreement.max(WEAKEST_BLURRED));
+        let falloff = FALLOFF * (1.0 - self.lane.agreement.max(WEAKEST_BLURRED));
         let later_odds = iter::successors(Some(second_odds), |odds| Some(odds * falloff));
         let all_odds = 1.0 + second_odds / (1.0 - falloff);
-        let not_lost = (self.agreement / WEAKEST_BLURRED).min(1.0);
+        let not_lost = (self.lane.agreement / WEAKEST_BLURRED).min(1.0);
 
         keep_best(&mut scores, MAX_CANDIDATES);
         scores.sort_unstable_by(best_first);
@@ -108,20 +112,30 @@ impl DraftModel for StandInDraft {
     }
 
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
-        if keep == 0 && self.skipped > 0 {
+        if keep == 0 && self.lane.skipped > 0 {
             self.set_window(0, 1.0);
         }
-        self.context.truncate(keep + self.skipped);
-        self.weights.extend(&mut self.context, tokens);
+        self.lane.context.truncate(keep + self.lane.skipped);
+        self.weights.extend(&mut self.lane.context, tokens);
     }
 
     fn skip(&mut self, tokens: &[Token], window: usize) {
         let kept = WINDOWS.iter().find(|&&(least, _)| window >= least);
         self.set_window(tokens.len(), kept.map_or(0.0, |&(_, kept)| kept));
-        self.weights.extend(&mut self.context, tokens);
+        self.weights.extend(&mut self.lane.context, tokens);
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
         paths.iter().map(|path| self.draft_after(path, sampler)).collect()
+    }
+
+    fn lanes(&self) -> u8 {
+        2
+    }
+
+    fn select(&mut self, lane: u8) {
+        if std::mem::replace(&mut self.selected, lane) != lane {
+            std::mem::swap(&mut self.lane, &mut self.other_lane);
+        }
     }
 }
