@@ -220,7 +220,7 @@ impl Peer {
 fn decode(bytes: &[u8]) -> Option<Draft> {
     match protocol::decode(bytes).ok()? {
         FromPeer::Draft(draft) => Some(draft),
-        FromPeer::Hello(_) => None,
+        FromPeer::Hello(_) | FromPeer::Ready(_) => None,
     }
 }
 

@@ -309,6 +309,7 @@ impl MainLoop {
                 }
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
+            PeerEvent::Ready { .. } => {}
             PeerEvent::Left { peer } => self.hang_up(peer),
         }
     }

@@ -20,7 +20,7 @@ use metrics::{Labelled, add};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Draft, Ticket, ToPeer};
+use protocol::drafting::{Draft, Ready, Ticket, ToPeer};
 use protocol::{JoinTokenId, Privacy};
 use rustix::process::Resource;
 use secrets::Keyring;
@@ -82,6 +82,8 @@ pub enum PeerEvent {
         clearance: Privacy,
         /// A ticket that it says another anchor gave it. It has not been checked yet.
         ticket: Option<Ticket>,
+        /// What it can draft with.
+        ready: Ready,
         /// Dropping this hangs up, once what it holds has been sent.
         outbox: mpsc::Sender<ToPeer>,
     },
@@ -92,6 +94,13 @@ pub enum PeerEvent {
         peer: PeerId,
         /// What it sent.
         draft: Draft,
+    },
+    /// A peer has loaded or unloaded a drafter.
+    Ready {
+        /// Which peer.
+        peer: PeerId,
+        /// What it can draft with now.
+        ready: Ready,
     },
     /// The last event of every peer that joined, whichever side hung up.
     Left {
@@ -256,7 +265,7 @@ impl PeerServer {
     }
 
     async fn host(&self, peer: PeerId, admitted: Admitted) {
-        let Admitted { mut socket, unparsed, name, ticket, grant, slot } = admitted;
+        let Admitted { mut socket, unparsed, name, ticket, ready, grant, slot } = admitted;
         let mut place = self.rules.terminal_limits.claim(&grant);
         if let Err(reason) = place.until_granted().await {
             let refusal = ToPeer::Refused { reason, lasting: false };
@@ -266,7 +275,7 @@ impl PeerServer {
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         let token = grant.token_id();
-        let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, outbox };
+        let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, ready, outbox };
         if self.events.send(joined).await.is_err() {
             return;
         }

@@ -71,6 +71,7 @@ fn downloader(anchor: &Address, token: &str, cache: impl Into<PathBuf>) -> Downl
         vocabulary: Fingerprint([0; 16]),
         name,
         ticket: None,
+        ready: Default::default(),
     };
     let dialer = Dialer::new(Arc::new(Tcp), vec![anchor.clone()], hello, 1);
     Downloader::new(dialer, Availability::default(), cache.into())

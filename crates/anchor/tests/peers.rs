@@ -100,7 +100,14 @@ fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEv
 
 fn hello() -> Hello {
     let (join_token, name) = ("open sesame".into(), "desk".into());
-    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name, ticket: None }
+    Hello {
+        version: VERSION,
+        join_token,
+        vocabulary: Fingerprint([7; 16]),
+        name,
+        ticket: None,
+        ready: Default::default(),
+    }
 }
 
 fn draft(steps: usize, depth: usize, choices: usize, confidence: f32) -> Message {

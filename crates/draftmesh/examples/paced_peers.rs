@@ -82,6 +82,7 @@ async fn main() -> anyhow::Result<()> {
             vocabulary: model.vocabulary_fingerprint(),
             name: format!("paced-{number}"),
             ticket: None,
+            ready: Default::default(),
         };
         let dialer =
             Dialer::new(network.clone(), flags.joining.join.clone(), hello, rand::random());

@@ -95,8 +95,14 @@ fn start_liar(cluster: &Cluster, anchor: usize, file: &Path) -> (AbortHandle, Ar
     let liar = Box::new(Liar { honest, context_tokens: 0, skipped: 0, lies: lies.clone() });
     let join_token = cluster.manifest().join_token;
     let network = ToAnchors::new(Arc::new(Tcp), secrets::authority_in(&join_token).unwrap());
-    let hello =
-        Hello { version: VERSION, join_token, vocabulary, name: "liar".into(), ticket: None };
+    let hello = Hello {
+        version: VERSION,
+        join_token,
+        vocabulary,
+        name: "liar".into(),
+        ticket: None,
+        ready: Default::default(),
+    };
     let dialer = Dialer::new(Arc::new(network.unwrap()), vec![door(cluster, anchor)], hello, 0);
     let task =
         tokio::spawn(peer::run(dialer, liar, Availability::default(), &mut Default::default()));

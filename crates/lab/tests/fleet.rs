@@ -122,6 +122,7 @@ impl Mesh {
             PeerEvent::Drafted { peer, .. } => {
                 self.answers.push(self.outboxes[&(anchor, peer)].0.elapsed());
             }
+            PeerEvent::Ready { .. } => {}
             PeerEvent::Left { peer } => drop(self.outboxes.remove(&(anchor, peer))),
         }
     }

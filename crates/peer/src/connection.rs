@@ -165,7 +165,7 @@ impl Connection {
             }
         };
         match protocol::decode(&bytes).map_err(|_| Disconnect::ProtocolViolation)? {
-            ToPeer::Job(job) => {
+            ToPeer::Job(job) | ToPeer::SlotJob(_, job) => {
                 self.standby.take_if(|_| !matches!(job, Job::Renew { .. }));
                 Ok(Some(job))
             }

@@ -143,7 +143,14 @@ impl Flags {
         let name = self.name.clone().unwrap_or(gethostname::gethostname().display().to_string());
         let dialer = |vocabulary| {
             let (join_token, name) = (join_token.clone(), name.clone());
-            let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket: None };
+            let hello = Hello {
+                version: VERSION,
+                join_token,
+                vocabulary,
+                name,
+                ticket: None,
+                ready: Default::default(),
+            };
             Dialer::new(network.clone(), self.joining.join.clone(), hello, rand::random())
                 .remembering_in(self.cache().join("anchors"))
         };

@@ -1,8 +1,8 @@
 //! What an anchor and a peer say to each other: one binary WebSocket message each.
 //!
-//! A peer holds one job at a time. A job's text only grows, so the text's length serves as its
-//! *version*: a draft names the version that it continues, and the anchor can tell by comparison
-//! how much of a late one is still of use.
+//! Each of a peer's [`Slot`]s holds one job at a time. A job's text only grows, so the text's length
+//! serves as its *version*: a draft names the version that it continues, and the anchor can tell by
+//! comparison how much of a late one is still of use.
 
 use std::time::Duration;
 
@@ -12,7 +12,13 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, JobId, Position};
 
 /// The version of this protocol. Raise it whenever a message here changes.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
+/// The oldest version that an anchor accepts. Such a peer has only the default [`Slot`].
+pub const OLDEST_VERSION: u32 = 2;
+/// The most drafters that an anchor offers, and that a peer may have ready.
+pub const MAX_DRAFTERS: usize = 6;
+/// The most jobs that a peer may take at once.
+pub const MAX_JOBS: u8 = 2;
 /// The largest message that a peer may send.
 pub const MAX_MESSAGE_BYTES: usize = 16 * 1024;
 /// The most steps in one draft.
@@ -29,8 +35,11 @@ pub const WINDOW_HEAD: usize = 32;
 pub enum FromPeer {
     /// The peer's first message. It is sent only once.
     Hello(Hello),
-    /// Draft tokens for the current job.
+    /// Draft tokens for one of its jobs.
     Draft(Draft),
+    /// Replaces what the peer last said that it has ready. The jobs of any slot that it no longer
+    /// has are over.
+    Ready(Ready),
 }
 
 /// A peer asks to join.
@@ -46,6 +55,58 @@ pub struct Hello {
     pub name: String,
     /// From the last [`ToPeer::Standby`], if the peer is following its stream here.
     pub ticket: Option<Ticket>,
+    /// What it can draft with. Version 2 lacks this field.
+    pub ready: Ready,
+}
+
+/// Names a draft model. The default id stands for the only model of a peer that names none.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct DrafterId(pub u64);
+
+impl DrafterId {
+    /// The id of the model whose file has this BLAKE3 digest.
+    pub fn of(digest: [u8; 32]) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|index| digest[index])))
+    }
+}
+
+/// The drafters that a peer has loaded, and how much work it takes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ready {
+    /// Smallest first.
+    pub drafters: Vec<DrafterId>,
+    /// How many of its slots may have a job at once. Each drafter has this many lanes.
+    pub jobs: u8,
+}
+
+impl Default for Ready {
+    /// One unnamed model, and one job at a time.
+    fn default() -> Self {
+        Self { drafters: vec![DrafterId::default()], jobs: 1 }
+    }
+}
+
+impl Ready {
+    /// Whether it is within this protocol's limits, and names no drafter twice.
+    pub fn is_valid(&self) -> bool {
+        let Self { drafters, jobs } = self;
+        (1..=MAX_JOBS).contains(jobs)
+            && (1..=MAX_DRAFTERS).contains(&drafters.len())
+            && drafters.iter().enumerate().all(|(index, id)| !drafters[..index].contains(id))
+    }
+}
+
+/// One of a peer's drafters, with a KV cache of its own and at most one job.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Slot {
+    /// The model that drafts.
+    pub drafter: DrafterId,
+    /// Which of that model's KV caches it uses. It is less than [`Ready::jobs`].
+    pub lane: u8,
 }
 
 /// The key that signs the tickets for one stream, or for one anchor. The ledger holds it, and only anchors ever see it.
@@ -104,7 +165,7 @@ pub enum ToPeer {
         /// Where to join.
         anchor: Address,
     },
-    /// Starts, renews or stops the peer's job.
+    /// Starts, renews or stops the job of the default [`Slot`].
     Job(Job),
     /// If this connection ends during the present job, join this anchor at once and keep the KV cache.
     /// It is also sent just before a [`Move`](Self::Move), to give the peer a ticket.
@@ -114,12 +175,30 @@ pub enum ToPeer {
         /// The ticket to put in the [`Hello`] to that anchor.
         ticket: Ticket,
     },
+    /// Starts, renews or stops the job of any other slot.
+    SlotJob(Slot, Job),
+}
+
+impl ToPeer {
+    /// The message that carries `job` to `slot`.
+    pub fn job(slot: Slot, job: Job) -> Self {
+        if slot == Slot::default() { Self::Job(job) } else { Self::SlotJob(slot, job) }
+    }
+
+    /// The inverse of [`Self::job`].
+    pub fn into_job(self) -> Option<(Slot, Job)> {
+        match self {
+            Self::Job(job) => Some((Slot::default(), job)),
+            Self::SlotJob(slot, job) => Some((slot, job)),
+            _ => None,
+        }
+    }
 }
 
 /// A change to what a peer should be drafting.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Job {
-    /// Drop any other job and take this one.
+    /// Drop any other job of this slot, and take this one.
     Start {
         /// The job's id, which the peer puts in every draft for it.
         id: JobId,
@@ -127,7 +206,7 @@ pub enum Job {
         sampling: Sampling,
         /// The text so far.
         text: Vec<Token>,
-        /// Reuse at most this many tokens of the last job's KV cache. To reuse more would let one
+        /// Reuse at most this many tokens of the slot's KV cache. To reuse more would let one
         /// caller learn, from the speed of its reply, how another's text began.
         reuse: u32,
         /// Prefill only the first [`WINDOW_HEAD`] tokens, this many at the end, and all that follows.

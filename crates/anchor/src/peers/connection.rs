@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use futures::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
+use futures::{Sink, SinkExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use link::RateLimiter;
 use protocol::drafting::{Draft, FromPeer, Job, MAX_CHOICES, MAX_DEPTH, MAX_STEPS, Step, ToPeer};
 use speculation::PeerId;
@@ -124,7 +124,9 @@ async fn speak(
             }
             message = outgoing.recv() => match message {
                 Some(message) => {
-                    if let ToPeer::Job(Job::Start { orders, .. } | Job::Renew { orders, .. }) = &message {
+                    if let ToPeer::Job(job) | ToPeer::SlotJob(_, job) = &message
+                        && let Job::Start { orders, .. } | Job::Renew { orders, .. } = job
+                    {
                         asked.order(orders.steps);
                     }
                     Message::binary(protocol::encode(&message))
@@ -151,20 +153,26 @@ async fn listen(
 ) -> Result<Infallible, CloseReason> {
     let mut allowance = server.shared_limit.allowance();
     let [unasked, unasked_bytes] = [UNASKED_BURST, UNASKED_BYTE_BURST].map(RateLimiter::new);
+    let report = |event| server.events.send(event).map_err(|_| CloseReason::Dismissed);
     loop {
         allowance.pay(MESSAGE_PRICE).await;
         let message = stream.next().await.ok_or(CloseReason::Closed)??;
         let bytes = message.len() as u32;
         match message {
-            Message::Binary(bytes) => {
-                let draft = read_draft(&bytes)?;
-                server.drafts.inc();
-                if asked.takes(&draft) {
-                    let drafted = PeerEvent::Drafted { peer, draft };
-                    server.events.send(drafted).await.map_err(|_| CloseReason::Dismissed)?;
-                    continue;
+            Message::Binary(bytes) => match protocol::decode(&bytes) {
+                Ok(FromPeer::Draft(draft)) if is_within_limits(&draft) => {
+                    server.drafts.inc();
+                    if asked.takes(&draft) {
+                        report(PeerEvent::Drafted { peer, draft }).await?;
+                        continue;
+                    }
                 }
-            }
+                // No one asks for this message, so it is passed on and then charged for.
+                Ok(FromPeer::Ready(ready)) if ready.is_valid() => {
+                    report(PeerEvent::Ready { peer, ready }).await?;
+                }
+                _ => return Err(CloseReason::Malformed),
+            },
             Message::Pong(echo) if asked.takes_pong(&echo) => continue,
             Message::Ping(_) | Message::Pong(_) => {}
             Message::Close(_) => return Err(CloseReason::Closed),
@@ -178,18 +186,11 @@ async fn listen(
     }
 }
 
-fn read_draft(bytes: &[u8]) -> Result<Draft, CloseReason> {
+fn is_within_limits(draft: &Draft) -> bool {
     let sound = |step: &Step| {
         step.path.len() <= MAX_DEPTH
             && step.choices.len() <= MAX_CHOICES
             && step.choices.iter().all(|choice| (0.0..=1.0).contains(&choice.confidence))
     };
-    match protocol::decode(bytes) {
-        Ok(FromPeer::Draft(draft))
-            if draft.steps.len() <= MAX_STEPS && draft.steps.iter().all(sound) =>
-        {
-            Ok(draft)
-        }
-        _ => Err(CloseReason::Malformed),
-    }
+    draft.steps.len() <= MAX_STEPS && draft.steps.iter().all(sound)
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use futures::{SinkExt, StreamExt};
 use link::Io;
-use protocol::drafting::{FromPeer, Hello, MAX_MESSAGE_BYTES, Ticket, ToPeer, VERSION};
+use protocol::drafting::{
+    FromPeer, Hello, MAX_MESSAGE_BYTES, OLDEST_VERSION, Ready, Ticket, ToPeer, VERSION,
+};
 use secrets::{Grant, Kind};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_tungstenite::accept_hdr_async_with_config;
@@ -41,6 +43,7 @@ pub(super) struct Admitted {
     pub(super) unparsed: UnparsedBytes,
     pub(super) name: String,
     pub(super) ticket: Option<Ticket>,
+    pub(super) ready: Ready,
     pub(super) grant: Arc<Grant>,
     pub(super) slot: OwnedSemaphorePermit,
 }
@@ -71,8 +74,9 @@ pub(super) async fn admit(
         return Ok(Accepted::Download(socket, first));
     }
     let refusal = match (judge(&first, rules)?, slots.clone().try_acquire_owned()) {
-        (Ok((Hello { name, ticket, .. }, grant)), Ok(slot)) => {
-            return Ok(Accepted::Peer(Admitted { socket, unparsed, name, ticket, grant, slot }));
+        (Ok((Hello { name, ticket, ready, .. }, grant)), Ok(slot)) => {
+            let admitted = Admitted { socket, unparsed, name, ticket, ready, grant, slot };
+            return Ok(Accepted::Peer(admitted));
         }
         (Ok(_), Err(_)) => {
             let reason = format!("this anchor is full: it takes {} peers", rules.max_peers);
@@ -100,15 +104,19 @@ fn judge(
     let Ok((0, version)) = protocol::decode::<(u32, u32)>(first) else {
         return Err(CloseReason::Malformed);
     };
-    if version != VERSION {
+    if !(OLDEST_VERSION..=VERSION).contains(&version) {
         let reason = format!(
             "this anchor speaks protocol version {VERSION} and the peer speaks {version}; \
              install the same release on both"
         );
         return Ok(Err(ToPeer::Refused { reason, lasting: true }));
     }
-    let Ok(FromPeer::Hello(hello)) = protocol::decode(first) else {
-        return Err(CloseReason::Malformed);
+    // The oldest version's Hello ends before its last field.
+    let missing =
+        if version == OLDEST_VERSION { protocol::encode(&Ready::default()) } else { vec![] };
+    let hello = match protocol::decode(&[first, &missing].concat()) {
+        Ok(FromPeer::Hello(hello)) if hello.ready.is_valid() => hello,
+        _ => return Err(CloseReason::Malformed),
     };
     let name = hello.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_CHARACTERS).collect();
     let ticket = hello.ticket.filter(|ticket| ticket.body.len() <= MAX_TICKET_BYTES);

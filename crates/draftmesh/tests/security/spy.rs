@@ -61,6 +61,7 @@ impl Spies {
                 vocabulary,
                 name: "spy".into(),
                 ticket: None,
+                ready: Default::default(),
             };
             let dialer = Dialer::new(self.wiretap.clone(), vec![address.clone()], hello, 0);
             let guesser = Box::new(StandInDraft::new(weights.clone(), agreement));

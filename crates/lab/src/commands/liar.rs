@@ -31,7 +31,14 @@ pub(crate) struct Flags {
 pub(crate) async fn run(Flags { joining, model, threads, name }: Flags) -> anyhow::Result<()> {
     let (model, vocabulary) = cli::models::drafter(&model, threads)?;
     let join_token = joining.token()?;
-    let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket: None };
+    let hello = Hello {
+        version: VERSION,
+        join_token,
+        vocabulary,
+        name,
+        ticket: None,
+        ready: Default::default(),
+    };
     let network = joining.secure(Arc::new(link::Tcp))?;
     let dialer = Dialer::new(network, joining.join.clone(), hello, rand::random());
     let mut registry = Registry::default();

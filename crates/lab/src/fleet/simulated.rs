@@ -77,7 +77,7 @@ impl SimulatedPeer {
         let job = match message {
             ToPeer::Job(job) => job,
             ToPeer::Move { .. } | ToPeer::Refused { .. } => Job::Stop,
-            ToPeer::Welcome { .. } | ToPeer::Standby { .. } => return,
+            ToPeer::Welcome { .. } | ToPeer::Standby { .. } | ToPeer::SlotJob(..) => return,
         };
         self.inbound.push_back((now + self.one_way, job));
     }

@@ -191,6 +191,7 @@ impl Slot {
             vocabulary: settings.weights.tokenizer().fingerprint(),
             name: format!("terminal-{:08x}", self.random.random::<u32>()),
             ticket: None,
+            ready: Default::default(),
         };
         Dialer::new(network.clone(), settings.anchors.clone(), hello, self.random.random())
     }

@@ -48,7 +48,14 @@ impl DraftModel for Counter {
 
 pub(crate) fn hello() -> Hello {
     let (join_token, name) = ("open sesame".into(), "desk".into());
-    Hello { version: VERSION, join_token, vocabulary: Fingerprint([7; 16]), name, ticket: None }
+    Hello {
+        version: VERSION,
+        join_token,
+        vocabulary: Fingerprint([7; 16]),
+        name,
+        ticket: None,
+        ready: Default::default(),
+    }
 }
 
 pub(crate) fn start(
