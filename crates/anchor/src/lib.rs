@@ -5,6 +5,7 @@
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 mod addresses;
+mod draft_models;
 pub mod gateways;
 mod keys;
 mod kv_transfer;
@@ -33,15 +34,16 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+pub use self::draft_models::DraftModels;
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
 use self::kv_transfer::{HostFile, KvTransfer, Receiving};
 pub use self::main_loop::ModelThread;
 use self::main_loop::{PassSettings, StatusClient};
 use self::maintenance::Maintenance;
 pub use self::maintenance::ModelChanges;
-pub use self::model_folder::{DRAFT_MODEL, ModelFolder, ModelSettings};
+pub use self::model_folder::{DRAFT_MODELS, ModelFolder, ModelSettings};
 pub use self::models::Models;
-use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
+use self::peers::{JoinRules, TerminalLimits};
 
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
@@ -71,7 +73,7 @@ pub struct Settings {
     /// The most peers joined at once.
     pub max_peers: usize,
     /// The draft model file that peers may download.
-    pub draft_model: Option<Arc<DraftModelFile>>,
+    pub draft_models: Option<Arc<DraftModels>>,
     /// What lets the operator change the target model, if anything does.
     pub model_changes: Option<ModelChanges>,
     /// What clients call the model.
@@ -185,7 +187,7 @@ impl Anchor {
     ) -> Result<Self, Error> {
         let Settings {
             max_peers,
-            draft_model,
+            draft_models,
             model_name,
             instructions,
             kv_cache,
@@ -249,7 +251,7 @@ impl Anchor {
             challenge_key,
             model_changes: settings.model_changes,
             preparations: Arc::default(),
-            draft_model: draft_model.clone(),
+            draft_models: draft_models.clone(),
         });
         let service = GatewayService {
             anchor: id,
@@ -268,7 +270,7 @@ impl Anchor {
             terminal_limits: terminal_limits.clone(),
             vocabulary: model.tokenizer().fingerprint(),
             max_peers,
-            draft_model,
+            draft_models,
         };
         let pass_settings = PassSettings { id, cache, kv_transfer, model_thread, policy };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);

@@ -13,17 +13,14 @@ use ledger::Ledger;
 use link::{Generation, Link};
 use model::Fingerprint;
 use protocol::AnchorId;
-use protocol::maintenance::{Inspection, Reply, Request};
+use protocol::maintenance::{Inspection, ModelChange, Reply, Request};
 use secrets::{Certificates, Folder};
 use tempfile::{NamedTempFile, TempDir};
 use tokio::task::spawn_blocking;
 
-use crate::model_folder::{DRAFT_MODEL, STAGED};
-use crate::peers::DraftModelFile;
+use crate::draft_models::{DraftModels, Listing};
+use crate::model_folder::{DRAFT_MODELS, STAGED, check_room};
 use crate::{ModelFolder, ModelSettings};
-
-/// What an upload must leave free, unless that is over a quarter of the disk.
-const KEPT_FREE_BYTES: u64 = 1 << 30;
 
 /// What lets the operator change an anchor's target model.
 #[derive(Clone)]
@@ -45,7 +42,7 @@ pub(crate) struct Maintenance {
     pub secrets: Option<Folder>,
     pub server_certificate: Option<Vec<u8>>,
     pub challenge_key: [u8; 32],
-    pub draft_model: Option<Arc<DraftModelFile>>,
+    pub draft_models: Option<Arc<DraftModels>>,
     pub model_changes: Option<ModelChanges>,
     /// Each link on which a change of model is being prepared holds a clone of this.
     pub preparations: Arc<()>,
@@ -56,8 +53,10 @@ pub(crate) struct Maintenance {
 struct Upload {
     file: Option<(NamedTempFile, blake3::Hasher)>,
     staged: Option<TempDir>,
-    /// The digest of the draft model, if that is among the staged files.
-    draft: Option<[u8; 32]>,
+    /// The digests of the draft models that are among the staged files.
+    staged_drafts: Vec<[u8; 32]>,
+    /// The draft models that are to be installed with no change of target.
+    drafts: Vec<NamedTempFile>,
     /// Held from the trial of another model, since the order to change to it may follow.
     preparation: Option<Arc<()>>,
 }
@@ -114,7 +113,8 @@ impl Maintenance {
             }
             Request::TryModel => {
                 let staged = upload.staged.take().ok_or("no model has been sent")?;
-                let (preparation, draft) = (self.preparations.clone(), upload.draft.take());
+                let draft = ModelChange::digest_of(&std::mem::take(&mut upload.staged_drafts));
+                let preparation = self.preparations.clone();
                 let (model, vocabulary) =
                     spawn_blocking(move || this.try_model(staged, draft)).await??;
                 upload.preparation = (model != self.model).then_some(preparation);
@@ -130,9 +130,9 @@ impl Maintenance {
     }
 
     async fn inspect(&self) -> Inspection {
-        let draft_model = match &self.draft_model {
-            Some(file) => file.current().await.ok().flatten().map(|(offer, _)| offer),
-            None => None,
+        let offered = match &self.draft_models {
+            Some(models) => models.all().await,
+            None => Listing::EMPTY,
         };
         let listings = self.ledger.listings().borrow().clone();
         let own = self.ledger.members().into_iter().find(|member| member.id == self.id);
@@ -166,17 +166,16 @@ impl Maintenance {
             model: self.model,
             intended_model: self.ledger.intended_model(),
             vocabulary: self.vocabulary,
-            draft_model,
+            draft_models: offered.catalog(self.vocabulary),
         }
     }
 
     fn write(&self, request: Request, upload: &mut Upload) -> Outcome<()> {
         let secrets = || self.secrets.as_ref().ok_or("it has no secrets folder");
-        let draft_path =
-            || self.draft_model.as_ref().map(|it| it.path()).ok_or("it has no --draft-model");
-        let upload_folder = || match &self.model_changes {
-            Some(changes) => Ok(changes.folder.0.clone()),
-            None => draft_path().map(|path| path.with_file_name(".")),
+        let upload_folder = || match (&self.model_changes, self.draft_paths().first()) {
+            (Some(changes), _) => Ok(changes.folder.0.clone()),
+            (None, Some(path)) => Ok(path.with_file_name(".")),
+            (None, None) => Err("it has no --draft-model"),
         };
         match request {
             Request::RecordCluster(cluster) => secrets()?.set_cluster(cluster)?,
@@ -193,11 +192,12 @@ impl Maintenance {
                 let added = upload.add(&bytes, &folder);
                 added.map_err(|error| format!("cannot write in {}: {error}", folder.display()))?
             }
-            Request::InstallDraftModel(digest) => {
-                self.check_no_change()?;
-                upload.whole_file(digest)?.persist(draft_path()?)?;
-                fs::File::open(draft_path()?.with_file_name("."))?.sync_all()?;
-                tracing::info!("now offering a new draft model");
+            Request::StageDraftModel(digest) => {
+                let file = upload.whole_file(digest)?;
+                upload.drafts.push(file);
+            }
+            Request::InstallDraftModels => {
+                self.install_drafts(std::mem::take(&mut upload.drafts))?
             }
             Request::StageFile(name, digest) => {
                 let file = upload.whole_file(digest)?;
@@ -206,8 +206,8 @@ impl Maintenance {
                     none => none.insert(self.model_changes()?.folder.stage()?),
                 };
                 file.persist(staged.path().join(Path::new(&name).file_name().ok_or("no name")?))?;
-                if name == DRAFT_MODEL {
-                    upload.draft = Some(digest);
+                if DRAFT_MODELS.contains(&name.as_str()) {
+                    upload.staged_drafts.push(digest);
                 }
             }
             Request::Inspect
@@ -221,8 +221,36 @@ impl Maintenance {
         Ok(())
     }
 
+    fn draft_paths(&self) -> Vec<&Path> {
+        self.draft_models.as_ref().map(|models| models.given_paths()).unwrap_or_default()
+    }
+
+    /// A crash may leave some old draft models among the new. That is harmless, since all have one
+    /// vocabulary, and the command has not reported success.
+    fn install_drafts(&self, drafts: Vec<NamedTempFile>) -> Outcome<()> {
+        self.check_no_change()?;
+        let paths = self.draft_paths();
+        // Files that the operator named are theirs to delete.
+        let least = if self.model_changes.is_some() { 1 } else { paths.len() };
+        if !(least..=paths.len()).contains(&drafts.len()) {
+            let (sent, named) = (drafts.len(), paths.len());
+            return Err(format!("{sent} were sent, and its --draft-model names {named}").into());
+        }
+        let mut drafts = drafts.into_iter();
+        for path in paths {
+            match drafts.next() {
+                Some(draft) => drop(draft.persist(path)?),
+                None if path.exists() => fs::remove_file(path)?,
+                None => {}
+            }
+            fs::File::open(path.with_file_name("."))?.sync_all()?;
+        }
+        tracing::info!("now offering new draft models");
+        Ok(())
+    }
+
     /// Fails from the trial of another model until this anchor runs it. That model's folder already has
-    /// its draft model, so one that was installed now would be deleted with the old model.
+    /// its draft models, so any that were installed now would be deleted with the old model.
     fn check_no_change(&self) -> Outcome<()> {
         let is_ordered = self.ledger.intended_model().is_some_and(|it| it != self.model);
         if is_ordered || Arc::strong_count(&self.preparations) > 1 {
@@ -259,25 +287,6 @@ impl Maintenance {
         }
         Ok((model, vocabulary))
     }
-}
-
-/// Fails unless `bytes` can be written in `folder` with a margin to spare. The ledger is usually on
-/// the same disk, and an anchor stops if it cannot write there.
-fn check_room(folder: &Path, bytes: u64) -> Outcome<()> {
-    let name = folder.display();
-    let disk =
-        rustix::fs::statvfs(folder).map_err(|error| format!("cannot use {name}: {error}"))?;
-    let [free, size] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks * disk.f_frsize);
-    let margin = KEPT_FREE_BYTES.min(size / 4);
-    if bytes.saturating_add(margin) <= free {
-        return Ok(());
-    }
-    let [bytes, free, margin] = [bytes, free, margin].map(|bytes| bytes.div_ceil(1_000_000));
-    let reason = format!(
-        "there is no room for {bytes} MB in {name}: {free} MB are free, and {margin} MB must stay \
-         free for the ledger"
-    );
-    Err(reason.into())
 }
 
 impl Upload {

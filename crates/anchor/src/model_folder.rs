@@ -3,12 +3,15 @@
 //! ```text
 //! current -> 5f0c...        a symbolic link, which is replaced in one step
 //! 5f0c.../NAME.gguf         the target model, in one file or several. With none, the stand-in runs
-//! 5f0c.../draft.gguf        the draft model
+//! 5f0c.../draft.gguf        a draft model. Any others are draft.gguf.2 and so on
 //! 91ab.../                  a model that has been tried, named by its fingerprint
-//! model-draft-c7d2...       a draft model that was sent with a trial, named by its digest
+//! model-draft-c7d2.../      the draft models that were sent with a trial, named by their digest
+//! model-copy/               the smaller copy of the current target, which can be made again
 //! changing                  a note that is kept, with the old model, until most anchors have the new one
 //! old-settings              the old model's settings, from the trial of a new one until that has replaced it
 //! ```
+
+mod room;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -20,8 +23,10 @@ use model::Fingerprint;
 use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, TempDir};
 
-/// The name of the draft model's file.
-pub const DRAFT_MODEL: &str = "draft.gguf";
+pub(crate) use self::room::check_room;
+
+/// The names of the draft models' files. A folder with fewer models has only the first of them.
+pub const DRAFT_MODELS: [&str; 4] = ["draft.gguf", "draft.gguf.2", "draft.gguf.3", "draft.gguf.4"];
 /// The prefix of the name of a file or a folder that is still being uploaded.
 pub(crate) const STAGED: &str = "model-";
 const CURRENT: &str = "current";
@@ -70,7 +75,18 @@ impl ModelFolder {
 
     /// The target model in `folder`, or the first of its files.
     pub fn target(folder: &Path) -> io::Result<Option<PathBuf>> {
-        Ok(Self::files(folder)?.into_iter().find(|file| !file.ends_with(DRAFT_MODEL)))
+        let is_draft = |file: &Path| DRAFT_MODELS.iter().any(|name| file.ends_with(name));
+        Ok(Self::files(folder)?.into_iter().find(|file| !is_draft(file)))
+    }
+
+    /// The folder for a smaller copy of the current target, which a change of model deletes. Fails if
+    /// the copy has yet to be made, and there is no room for `bytes`.
+    pub fn copy_folder(&self, bytes: u64) -> io::Result<PathBuf> {
+        let folder = self.0.join(format!("{STAGED}copy"));
+        if !folder.exists() {
+            check_room(&self.0, bytes)?;
+        }
+        Ok(folder)
     }
 
     /// An empty folder for files that are being uploaded. Dropping it deletes them.
@@ -88,13 +104,13 @@ impl ModelFolder {
         Ok(Self::files(&self.0)?.iter().filter_map(|folder| named_model(folder)).collect())
     }
 
-    fn sent_draft(&self, digest: [u8; 32]) -> PathBuf {
+    fn sent_drafts(&self, digest: [u8; 32]) -> PathBuf {
         self.0.join(format!("{STAGED}draft-{}", blake3::Hash::from(digest)))
     }
 
-    /// Does [`Self::keep`] after a trial. Several commands may try one model, so a `draft` model among
-    /// the staged files is kept apart until an order names it. The folder gets the present draft model
-    /// instead, if that `fits` the new vocabulary.
+    /// Does [`Self::keep`] after a trial. Several commands may try one model, so any draft models among
+    /// the staged files are kept apart until an order names their digest, `draft`. The folder gets the
+    /// present draft models instead, if the present vocabulary `fits` the new model.
     pub(crate) fn keep_trial(
         &self,
         staged: TempDir,
@@ -105,12 +121,12 @@ impl ModelFolder {
         // The folder of `model` is missing for a moment while another trial replaces it.
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
         let _turn = ONE_AT_A_TIME.lock().unwrap_or_else(PoisonError::into_inner);
-        let (present, new) = (self.current().join(DRAFT_MODEL), staged.path().join(DRAFT_MODEL));
-        if let Some(digest) = draft {
-            fs::rename(&new, self.sent_draft(digest))?;
+        if let Some(sent) = draft.map(|digest| self.sent_drafts(digest)) {
+            fs::create_dir_all(&sent)?;
+            move_drafts(staged.path(), &sent)?;
         }
-        if fits && present.exists() {
-            fs::hard_link(present, new)?;
+        for name in DRAFT_MODELS.iter().filter(|name| fits && self.current().join(name).exists()) {
+            fs::hard_link(self.current().join(name), staged.path().join(name))?;
         }
         self.keep(staged, model)
     }
@@ -184,9 +200,9 @@ impl ModelFolder {
         self.delete_all_but(&[name])
     }
 
-    /// Has the anchor, which runs `from`, load `to` when it next starts, with the `draft` model of that
-    /// digest. The old model is kept until [`Self::finish_change`]. Returns `false` if there are no
-    /// files for `to`.
+    /// Has the anchor, which runs `from`, load `to` when it next starts, with the draft models whose digest
+    /// is `draft`. The old model is kept until [`Self::finish_change`]. Returns `false` if there
+    /// are no files for `to`.
     pub fn begin_change(
         &self,
         from: Fingerprint,
@@ -201,9 +217,8 @@ impl ModelFolder {
         if !self.can_switch_to(to) {
             return Ok(false);
         }
-        // It is gone from there if an earlier call got this far.
-        if let Some(sent) = draft.map(|digest| self.sent_draft(digest)).filter(|it| it.exists()) {
-            fs::rename(sent, self.tried(to).join(DRAFT_MODEL))?;
+        if let Some(digest) = draft {
+            move_drafts(&self.sent_drafts(digest), &self.tried(to))?;
         }
         let new = self.tried(to).file_name().unwrap_or_default().into();
         let change = Change { old_model: from, old: current, new, starts: 0 };
@@ -277,6 +292,22 @@ impl ModelFolder {
     }
 }
 
+/// Replaces the draft models in the folder `to` with those in `from`, if that has any. After a crash
+/// it can be called again, since the last of the files is also the last to be moved.
+fn move_drafts(from: &Path, to: &Path) -> io::Result<()> {
+    let Some(last) = DRAFT_MODELS.iter().rposition(|name| from.join(name).exists()) else {
+        return Ok(());
+    };
+    let (moved, surplus) = DRAFT_MODELS.split_at(last + 1);
+    for name in surplus.iter().filter(|name| to.join(name).exists()) {
+        fs::remove_file(to.join(name))?;
+    }
+    for name in moved.iter().filter(|name| from.join(name).exists()) {
+        fs::rename(from.join(name), to.join(name))?;
+    }
+    File::open(to)?.sync_all()
+}
+
 /// Whether it has a name that `stage` or `tried` gives. Anything else is the operator's own.
 fn is_ours(folder: &Path) -> bool {
     let name = folder.file_name().unwrap_or_default().to_string_lossy();
@@ -323,12 +354,18 @@ mod tests {
     /// Bugs 585 and 589.
     #[test]
     fn of_simultaneous_trials_of_one_model_the_order_decides_whose_draft_model_is_installed() {
-        for (ordered, expected) in [(Some([1; 32]), "1"), (Some([3; 32]), "3"), (None, "present")] {
+        let orders = [(Some([1; 32]), "1"), (Some([3; 32]), "3 3 3"), (None, "present present")];
+        for (ordered, expected) in orders {
             let root = tempfile::tempdir().unwrap();
             let folder = ModelFolder(root.path().into());
             let (old, new) = (Fingerprint([6; 16]), Fingerprint([7; 16]));
             let present = folder.stage().unwrap().keep();
-            fs::write(present.join(DRAFT_MODEL), "present").unwrap();
+            let write = |folder: &Path, count: usize, text: &str| {
+                DRAFT_MODELS[..count]
+                    .iter()
+                    .for_each(|it| fs::write(folder.join(it), text).unwrap());
+            };
+            write(&present, 2, "present");
             folder.switch_to(&present).unwrap();
 
             let try_often = |command: u8| {
@@ -336,7 +373,7 @@ mod tests {
                     let (staged, draft) = (folder.stage().unwrap(), Some([command; 32]));
                     let draft = draft.filter(|_| command % 2 == 1);
                     if draft.is_some() {
-                        fs::write(staged.path().join(DRAFT_MODEL), command.to_string()).unwrap();
+                        write(staged.path(), command.into(), &command.to_string());
                     }
                     folder.keep_trial(staged, new, draft, true).unwrap();
                 }
@@ -347,7 +384,9 @@ mod tests {
                 }
             });
             assert!(folder.begin_change(old, new, ordered).unwrap());
-            assert_eq!(fs::read_to_string(folder.current().join(DRAFT_MODEL)).unwrap(), expected);
+            let installed = ModelFolder::files(&folder.current()).unwrap();
+            let installed = Vec::from_iter(installed.iter().flat_map(fs::read_to_string));
+            assert_eq!(installed.join(" "), expected);
             folder.finish_change().unwrap();
             let left = ModelFolder::files(root.path()).unwrap();
             assert_eq!(left, [folder.tried(new), folder.current()]);

@@ -30,10 +30,10 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
-pub use self::download::DraftModelFile;
 use self::handshake::{Accepted, Admitted};
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
+use crate::draft_models::DraftModels;
 
 /// The most connections that may be waiting to finish their handshake. At the rate that
 /// [`ACCEPT_PRICE`] allows, a flood needs at least three quarters of a second to push out an honest
@@ -49,6 +49,7 @@ const ACCEPT_PRICE: Duration = Duration::from_micros(500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How many messages a peer may fall behind.
 const OUTBOX_MESSAGES: usize = 128;
+const WRONG_TOKEN: &str = "the join token is wrong, or has been revoked; ask the operator for one";
 
 /// Who may join.
 #[derive(Clone)]
@@ -64,7 +65,7 @@ pub struct JoinRules {
     /// The most peers joined at once.
     pub max_peers: usize,
     /// What peers may fetch.
-    pub draft_model: Option<Arc<DraftModelFile>>,
+    pub draft_models: Option<Arc<DraftModels>>,
 }
 
 /// What peers do, as the pass loop sees it.
@@ -162,7 +163,7 @@ impl From<tungstenite::Error> for CloseReason {
 struct PeerServer {
     rules: JoinRules,
     slots: Arc<Semaphore>,
-    /// Limits the connections that download the draft model. They are counted separately from
+    /// Limits the connections that download draft models. They are counted separately from
     /// joined peers, so neither kind can crowd out the other.
     downloads: Semaphore,
     shared_limit: SharedLimit,
@@ -254,9 +255,9 @@ impl PeerServer {
     async fn attend(self: Arc<Self>, peer: PeerId, outcome: Result<Accepted, CloseReason>) {
         match outcome {
             Ok(Accepted::Peer(admitted)) => self.host(peer, admitted).await,
-            Ok(Accepted::Download(socket, token)) => {
+            Ok(Accepted::Download(download, first)) => {
                 let Ok(_place) = self.downloads.try_acquire() else { return };
-                if let Err(reason) = download::serve(socket, &token, &self.rules).await {
+                if let Err(reason) = download.serve(&first, &self.rules).await {
                     self.count(peer, reason);
                 }
             }

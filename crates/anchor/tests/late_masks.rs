@@ -30,7 +30,7 @@ async fn lone_anchor(disk: MemoryDisk) -> Anchor {
         max_peers: 1,
         secrets: None,
         model_changes: None,
-        draft_model: None,
+        draft_models: None,
         model_name: String::new(),
         instructions: None,
         kv_cache: KvCacheSettings::new(200_000, 0.0),

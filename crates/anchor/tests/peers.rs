@@ -91,7 +91,7 @@ fn serve(listener: Box<dyn Listener>, max_peers: usize) -> mpsc::Receiver<PeerEv
         vocabulary: hello().vocabulary,
         max_peers,
         terminal_limits: Default::default(),
-        draft_model: None,
+        draft_models: None,
     };
     let (sender, events) = mpsc::channel(8);
     tokio::spawn(peers::serve(listener, rules, sender, &mut Registry::default()));
@@ -188,6 +188,34 @@ async fn a_peer_joins_hears_drafts_and_leaves() {
     assert!(anchor.time_to_leave().await < SECOND);
 }
 
+fn ready(drafters: &[u64], jobs: u8) -> Message {
+    let ready = Ready { drafters: drafters.iter().copied().map(DrafterId).collect(), jobs };
+    Message::binary(protocol::encode(&FromPeer::Ready(ready)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_of_version_2_joins_with_one_unnamed_drafter() {
+    let (mut anchor, Hello { join_token, vocabulary, name, ticket, .. }) =
+        (Anchor::new(1), hello());
+    let first = protocol::encode(&(0_u32, 2_u32, join_token, vocabulary, name, ticket));
+    let _socket = greet(anchor.connect(), first).await;
+    let event = anchor.event().await;
+    assert!(matches!(event, PeerEvent::Joined { ready, .. } if ready == Ready::default()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_drafters_is_passed_on_but_a_flood_of_them_only_slowly() {
+    let mut anchor = Anchor::new(1);
+    let (mut socket, _outbox) = anchor.join().await;
+    tokio::spawn(async move { while socket.send(ready(&[5, 6], 2)).await.is_ok() {} });
+    let mut changes = 0;
+    while let PeerEvent::Ready { ready, .. } = anchor.event().await {
+        assert_eq!(ready, Ready { drafters: vec![DrafterId(5), DrafterId(6)], jobs: 2 });
+        changes += 1;
+    }
+    assert!((1..=100).contains(&changes), "{changes}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_refusal_gives_its_reason() {
     let anchor = Anchor::new(1);
@@ -250,6 +278,11 @@ async fn anything_malformed_is_hung_up_on_and_goes_no_further() {
         Message::binary(protocol::encode(&(1_u32, 1_u64, 9_u32, 1_u64 << 60))),
         Message::binary(protocol::encode(&FromPeer::Hello(hello()))),
         Message::text("hello"),
+        ready(&[], 1),
+        ready(&[5, 5], 1),
+        ready(&[1, 2, 3, 4, 5, 6, 7], 1),
+        ready(&[5], 0),
+        ready(&[5], MAX_JOBS + 1),
     ] {
         let (mut socket, _outbox) = anchor.join().await;
         socket.send(message).await.ok();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use chat_template::NoCallFormat;
 use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
-use model::{BatchDraftModel, DraftModel, Fingerprint, Model};
+use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 /// A draft model is small, and more threads would mostly wait for each other.
@@ -49,6 +49,38 @@ pub struct CacheSize {
     /// Size that cache for this many whole chats instead
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(2..=256))]
     pub slots: Option<u16>,
+}
+
+/// The flags that say what a peer's draft models run on.
+#[derive(Clone, Copy, clap::Args)]
+pub struct DraftHardware {
+    /// The threads that run a draft model [default: one for every two cores, up to 8]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZero<u16>>,
+    /// The SIMD instructions that they use [default: the best that there are]
+    #[arg(long, value_name = "avx512|avx2|portable", value_parser = instructions)]
+    pub instructions: Option<InstructionSet>,
+}
+
+impl DraftHardware {
+    /// The model in a file, and the fingerprint of its vocabulary. See [`CpuDraft::load_within`].
+    pub fn load(
+        self,
+        path: &Path,
+        limits: Arc<DraftLimits>,
+        is_abandoned: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
+        let model = CpuDraft::load_within(path, self.hardware(), limits, is_abandoned)?;
+        let vocabulary = model.vocabulary_fingerprint();
+        Ok((Box::new(model), vocabulary))
+    }
+
+    fn hardware(self) -> Hardware {
+        Hardware {
+            threads: self.threads.unwrap_or_else(|| threads_each(2).min(MOST_DRAFT_THREADS)),
+            instructions: self.instructions.unwrap_or_else(InstructionSet::best),
+        }
+    }
 }
 
 /// A target model.
@@ -195,10 +227,8 @@ pub fn drafter(
     path: &Path,
     threads: Option<NonZero<u16>>,
 ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-    let threads = threads.unwrap_or_else(|| threads_each(2).min(MOST_DRAFT_THREADS));
-    let model = CpuDraft::load(path, Hardware::new(threads)).with_context(|| unusable(path))?;
-    let vocabulary = model.vocabulary_fingerprint();
-    Ok((Box::new(model), vocabulary))
+    let hardware = DraftHardware { threads, instructions: None };
+    hardware.load(path, Arc::default(), || false).with_context(|| unusable(path))
 }
 
 /// How many threads each of `sharers` models on this machine should have. A model's threads wait

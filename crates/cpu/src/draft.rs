@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use model::{
-    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint,
-    LaneStep, Logits, Sampler, SequenceId, Token,
+    BatchDraftModel, BlockId, DraftLimits, DraftModel, DraftSegment, DraftToken, DraftWork,
+    Fingerprint, LaneStep, Logits, Sampler, SequenceId, Token,
 };
 
 use crate::architecture::Architecture;
@@ -34,6 +34,7 @@ const DEFERRED_TOKENS: usize = 8;
 pub struct CpuDraft {
     transformer: Transformer,
     vocabulary: Arc<Vocabulary>,
+    limits: Arc<DraftLimits>,
     sequences: BTreeMap<SequenceId, Sequence>,
     /// How many blocks have ever been used, and those of them that are free.
     blocks: u32,
@@ -97,7 +98,19 @@ impl Sequence {
 impl CpuDraft {
     /// A draft model with an empty cache. The file needs no chat template.
     pub fn load(path: &Path, hardware: Hardware) -> Result<Self, Error> {
+        Self::load_within(path, hardware, Arc::default(), || false)
+    }
+
+    /// The same, for a model that obeys `limits`. Loading fails before the next tensor once
+    /// `is_abandoned` returns true.
+    pub fn load_within(
+        path: &Path,
+        hardware: Hardware,
+        limits: Arc<DraftLimits>,
+        is_abandoned: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
         let mut file = Gguf::open(path)?;
+        file.is_abandoned = Some(Box::new(is_abandoned));
         let architecture = Architecture::read(&mut file)?;
         let vocabulary = Arc::new(Vocabulary::read(&file)?);
         let transformer = Transformer::new(hardware.load(file, architecture, &vocabulary)?);
@@ -105,6 +118,7 @@ impl CpuDraft {
         Ok(Self {
             transformer,
             vocabulary,
+            limits,
             sequences,
             blocks,
             free_blocks,
@@ -125,7 +139,9 @@ impl CpuDraft {
         let Sequence { text, cached, .. } = &self.sequences[&id];
         let longest = self.transformer.runtime.weights.architecture.context_tokens;
         let mut tokens = text[*cached..].iter().chain(paths.iter().flatten());
+        let cache_bytes = text.len().div_ceil(BLOCK_TOKENS) * self.transformer.cache.block_bytes();
         (1..=longest.min(MAX_CONTEXT_TOKENS)).contains(&text.len())
+            && cache_bytes as u64 <= self.limits.cache_bytes()
             && paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES
             && tokens.all(|token| (token.0 as usize) < self.vocabulary.size())
     }
@@ -193,6 +209,7 @@ impl CpuDraft {
             }
             self.last_pass.push((id, paths.iter().cloned().zip(places).collect()));
         }
+        let starts = Vec::from_iter(parts.iter().map(|&(id, from, ..)| (id, from)));
         let mut inputs = Vec::new();
         for (id, from, wants_root, nodes) in parts {
             let Sequence { text, table, .. } = &self.sequences[&id];
@@ -202,8 +219,23 @@ impl CpuDraft {
                 |(token, path, wants_logits)| Input { token, table, prefix, path, wants_logits };
             inputs.extend(nodes.into_iter().map(node));
         }
-        self.transformer.forward(&inputs);
-        DraftWork { tokens: inputs.len(), ..work }
+        work.tokens = inputs.len();
+        if !self.transformer.forward_unless(&inputs, self.limits.interrupted()) {
+            self.undo_pass(&starts);
+        }
+        work
+    }
+
+    /// Forgets what an interrupted pass has half computed. `starts` has each of its sequences, and
+    /// the first position that it ran.
+    fn undo_pass(&mut self, starts: &[(SequenceId, usize)]) {
+        for &(id, from) in starts {
+            let sequence = self.sequences.entry(id).or_default();
+            sequence.cached = from;
+            sequence.drop_tree();
+        }
+        let paths = self.last_pass.iter_mut().flat_map(|(_, paths)| paths);
+        paths.for_each(|(_, place)| *place = None);
     }
 }
 

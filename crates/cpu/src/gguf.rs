@@ -15,6 +15,8 @@ use crate::matrix::{Format, Rows, floats};
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
 pub(crate) struct Gguf {
     pub(crate) paths: Vec<PathBuf>,
+    /// Once this returns true, reading a tensor fails.
+    pub(crate) is_abandoned: Option<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The model's metadata, all of which is in the first file.
     metadata: Metadata,
     /// A tensor is removed from here when it is read.
@@ -36,7 +38,8 @@ impl Gguf {
     /// Opens a model's file. If the model is in several files, `path` must be the first.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
         let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
-        let mut this = Self { paths: Vec::new(), metadata, tensors, buffer: Vec::new() };
+        let mut this =
+            Self { paths: Vec::new(), is_abandoned: None, metadata, tensors, buffer: Vec::new() };
         this.metadata = this.add_part(path)?.metadata().clone();
         let parts = this.get("split.count", count).unwrap_or(1);
         for part in 2..=parts {
@@ -144,6 +147,9 @@ impl Gguf {
 
     /// Reads a tensor into the buffer.
     fn read(&mut self, name: &str, shape: &[usize]) -> Result<GGUFTensorType, Error> {
+        if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
+            return Err(Error::Unreadable(std::io::ErrorKind::Interrupted.into()));
+        }
         let damaged = |fault: &str| Error::Damaged(format!("{name} {fault}"));
         let tensor = self.tensors.remove(name).ok_or_else(|| damaged("is missing"))?;
         if tensor.shape != shape {

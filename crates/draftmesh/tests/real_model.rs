@@ -151,7 +151,7 @@ async fn serve_through_lies_and_a_kill(file: &str) {
     let folder = tempfile::tempdir().unwrap();
     let cost = folder.path().join("cost.json");
     std::fs::write(&cost, COST).unwrap();
-    let flags = model_flags.into_iter().chain(["--slots", "4"]);
+    let flags = model_flags.into_iter().chain(["--slots", "4", "--share-model", "none"]);
     let settings = Settings {
         model: Some(file.into()),
         fleet: None,

@@ -148,7 +148,7 @@ impl Demo {
             gateways: 1,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             fleet: None,
-            draft_model: None,
+            draft_models: Vec::new(),
             real_peers: 0,
             anchor_flags: flags.flatten().cloned().chain(no_drafts).collect(),
             ..self.settings.clone()

@@ -44,7 +44,7 @@ impl Mesh {
                 vocabulary,
                 max_peers: 1000,
                 terminal_limits: Default::default(),
-                draft_model: None,
+                draft_models: None,
             };
             let (sender, receiver) = mpsc::channel(1024);
             tokio::spawn(peers::serve(listener, rules, sender, &mut registry));

@@ -1,5 +1,8 @@
 //! What a peer asks of a draft model.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Logits, Sampler, Token, Vocabulary};
@@ -50,6 +53,42 @@ pub struct LaneStep<'a> {
     pub paths: &'a [Vec<Token>],
     /// It must already have been given that context.
     pub sampler: &'a mut Sampler,
+}
+
+/// Bounds on a draft model's work, which another thread may change while the model runs.
+#[derive(Debug)]
+pub struct DraftLimits {
+    interrupted: AtomicBool,
+    cache_bytes: AtomicU64,
+}
+
+impl Default for DraftLimits {
+    /// No bounds.
+    fn default() -> Self {
+        Self { interrupted: false.into(), cache_bytes: u64::MAX.into() }
+    }
+}
+
+impl DraftLimits {
+    /// While this is set, the model abandons its work as soon as it can, and drafts nothing.
+    pub fn interrupted(&self) -> &AtomicBool {
+        &self.interrupted
+    }
+
+    /// Sets or clears [`Self::interrupted`].
+    pub fn set_interrupted(&self, is_interrupted: bool) {
+        self.interrupted.store(is_interrupted, Relaxed);
+    }
+
+    /// The most memory for one text's KV cache. The model drafts nothing for a text that needs more.
+    pub fn cache_bytes(&self) -> u64 {
+        self.cache_bytes.load(Relaxed)
+    }
+
+    /// Changes [`Self::cache_bytes`].
+    pub fn set_cache_bytes(&self, bytes: u64) {
+        self.cache_bytes.store(bytes, Relaxed);
+    }
 }
 
 /// A cheap model that often chooses as the anchor will, because it draws the same noise.

@@ -31,7 +31,7 @@ pub use calibration::time_passes;
 pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, PromptForm, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
-pub use draft::{DraftModel, DraftToken, LaneStep};
+pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use ending::Ending;
 pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};

@@ -1,5 +1,6 @@
 //! One WebSocket to one anchor.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use futures::{SinkExt, StreamExt};
 use link::{Io, Network};
 use protocol::Address;
-use protocol::drafting::{Draft, FromPeer, Hello, Job, Ticket, ToPeer};
+use protocol::drafting::{Draft, FromPeer, Hello, Job, Ready, Slot, Ticket, ToPeer};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
@@ -58,6 +59,9 @@ pub enum Disconnect {
     /// The machine is wanted for something else.
     #[error("this machine is not free")]
     MachineBusy,
+    /// The peer no longer has any model with the anchor's vocabulary.
+    #[error("the draft models have been unloaded")]
+    Unloaded,
     /// The anchor sent this peer to another.
     #[error("asked to move to {0}")]
     Moved(Address),
@@ -104,8 +108,12 @@ pub struct Connection {
     pub(crate) anchor: Address,
     /// Every anchor, as this one last listed them.
     pub(crate) anchors: Vec<Address>,
-    /// The anchor that would take over the present job's stream, and the ticket for joining it.
+    /// The anchor that would take over a present job's stream, and the ticket for joining it.
     pub(crate) standby: Option<(Address, Ticket)>,
+    /// The slots that have a job.
+    working: BTreeSet<Slot>,
+    /// Those of them whose job is older than the ticket.
+    referable: BTreeSet<Slot>,
 }
 
 impl Connection {
@@ -118,7 +126,9 @@ impl Connection {
         let joining = async {
             let socket = open_socket(&*network, &anchor, "/").await?;
             let silence = Box::pin(sleep(SILENCE_TIMEOUT));
-            let mut connection = Self { socket, silence, anchor, anchors: vec![], standby: None };
+            let (anchors, standby, working, referable) = Default::default();
+            let mut connection =
+                Self { socket, silence, anchor, anchors, standby, working, referable };
             connection.write(&FromPeer::Hello(hello)).await?;
             match connection.read().await? {
                 None => Ok(connection),
@@ -130,7 +140,7 @@ impl Connection {
 
     /// The next change of work. Pings are answered only while this is being awaited.
     /// Cancelling it loses nothing.
-    pub async fn next_job(&mut self) -> Result<Job, Disconnect> {
+    pub async fn next_job(&mut self) -> Result<(Slot, Job), Disconnect> {
         loop {
             if let Some(job) = self.read().await? {
                 return Ok(job);
@@ -143,13 +153,18 @@ impl Connection {
         self.write(&FromPeer::Draft(draft)).await
     }
 
+    /// Tells the anchor that the peer's drafters have changed.
+    pub(crate) async fn announce(&mut self, ready: Ready) -> Result<(), Disconnect> {
+        self.write(&FromPeer::Ready(ready)).await
+    }
+
     /// The bytes beneath the WebSocket.
     pub fn io(&mut self) -> &mut dyn Io {
         self.socket.get_mut().as_mut()
     }
 
     /// The next message: a job, or `None` for any other news.
-    async fn read(&mut self) -> Result<Option<Job>, Disconnect> {
+    async fn read(&mut self) -> Result<Option<(Slot, Job)>, Disconnect> {
         let bytes = loop {
             let message = tokio::select! {
                 biased;
@@ -165,12 +180,11 @@ impl Connection {
             }
         };
         match protocol::decode(&bytes).map_err(|_| Disconnect::ProtocolViolation)? {
-            ToPeer::Job(job) | ToPeer::SlotJob(_, job) => {
-                self.standby.take_if(|_| !matches!(job, Job::Renew { .. }));
-                Ok(Some(job))
-            }
+            ToPeer::Job(job) => Ok(Some(self.note(Slot::default(), job))),
+            ToPeer::SlotJob(slot, job) => Ok(Some(self.note(slot, job))),
             ToPeer::Standby { anchor, ticket } => {
                 self.standby = Some((anchor, ticket));
+                self.referable = self.working.clone();
                 Ok(None)
             }
             ToPeer::Welcome { anchors } => {
@@ -180,6 +194,18 @@ impl Connection {
             ToPeer::Refused { reason, lasting } => Err(Disconnect::Refused { reason, lasting }),
             ToPeer::Move { anchor } => Err(Disconnect::Moved(anchor)),
         }
+    }
+
+    /// Drops the ticket once every job that it could be for has ended.
+    fn note(&mut self, slot: Slot, job: Job) -> (Slot, Job) {
+        match job {
+            Job::Renew { .. } => return (slot, job),
+            Job::Start { .. } => self.working.insert(slot),
+            Job::Stop => self.working.remove(&slot),
+        };
+        self.referable.remove(&slot);
+        self.standby.take_if(|_| self.referable.is_empty());
+        (slot, job)
     }
 
     async fn write(&mut self, message: &FromPeer) -> Result<(), Disconnect> {

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use futures::future::select_ok;
 use link::Network;
+use model::Fingerprint;
 use protocol::Address;
-use protocol::drafting::{Hello, Ticket};
+use protocol::drafting::{Hello, Ready, Ticket};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -22,7 +23,7 @@ use crate::{Connection, Disconnect};
 /// After a lost connection, a peer waits a random time of up to this long, so that a dead anchor's
 /// peers do not all return at once. Each further failure doubles it.
 const FIRST_JITTER: Duration = Duration::from_millis(500);
-const MAX_JITTER: Duration = Duration::from_secs(4);
+pub(crate) const MAX_JITTER: Duration = Duration::from_secs(4);
 /// With more anchors than this to choose from, a peer tries this many at once and takes the
 /// quickest to answer. Drawing them at random keeps it from always picking the same one.
 const CANDIDATES: usize = 3;
@@ -44,7 +45,7 @@ pub struct Refused {
 
 /// Finds an anchor for a peer to join, each time that it needs one.
 pub struct Dialer {
-    network: Arc<dyn Network>,
+    pub(crate) network: Arc<dyn Network>,
     pub(crate) hello: Hello,
     /// The addresses that the operator gave. They are never forgotten, whatever anchors say.
     given: Vec<Address>,
@@ -89,6 +90,26 @@ impl Dialer {
     /// even if the anchors that it was given are down, or have been replaced.
     pub(crate) fn remembering_in(self, file: PathBuf) -> Self {
         Self { memory: Some(file), ..self }
+    }
+
+    /// A dialer that starts as this one did, for a connection that is made beside this one's.
+    pub(crate) fn another(&self) -> Self {
+        let (network, hello) = (self.network.clone(), self.hello.clone());
+        let fresh = Self::new(network, self.given.clone(), hello, rand::random());
+        Self { memory: self.memory.clone(), ..fresh }
+    }
+
+    /// The anchors that it was given, and those that it remembers.
+    pub(crate) fn all_anchors(&self) -> BTreeSet<Address> {
+        self.known().cloned().chain(self.remembered()).collect()
+    }
+
+    /// Changes what its `Hello` says of the peer's models.
+    pub(crate) fn introduce(&mut self, vocabulary: Fingerprint, ready: Ready) {
+        if replace(&mut self.hello.vocabulary, vocabulary) != vocabulary {
+            self.set_mismatched(false);
+        }
+        self.hello.ready = ready;
     }
 
     /// Turns true when an anchor refuses this peer's vocabulary, and false when one welcomes it.
@@ -170,7 +191,8 @@ impl Dialer {
         self.prefers_learned = self.learned.iter().any(|anchor| *anchor != connection.anchor);
         self.jitter = Duration::ZERO;
         self.recover(connection.anchor, cause);
-        let is_wanted = !matches!(cause, Disconnect::MachineBusy | Disconnect::Behind);
+        let is_wanted =
+            !matches!(cause, Disconnect::MachineBusy | Disconnect::Behind | Disconnect::Unloaded);
         if let Some((standby, ticket)) = connection.standby.filter(|_| is_wanted) {
             self.redirect.get_or_insert(standby);
             (self.ticket, self.jitter) = (Some(ticket), Duration::ZERO);

@@ -1,174 +1,181 @@
-//! Fetches the cluster's draft model, and keeps it in a folder, under the name of its digest.
+//! Asks the anchors which draft models they offer, and fetches them.
 
-use std::fs::{self, File};
+use std::fs::{self, TryLockError};
 use std::io::{self, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
 use link::Network;
 use protocol::Address;
-use protocol::download::{Answer, Offer, PATH};
-use tempfile::TempDir;
-use tokio::io::{AsyncSeekExt, AsyncWriteExt};
-use tokio::time::timeout;
+use protocol::download::{Answer, Catalog, ModelFile, PATH};
+use protocol::drafting::VERSION;
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::connection::{self, JOIN_TIMEOUT, Socket};
-use crate::{Availability, Dialer, Disconnect, Refused};
+use crate::model_cache::ModelCache;
+use crate::{Dialer, Disconnect, Refused};
 
-/// An anchor sends something every two seconds, even to a peer that waits for its turn.
+/// An anchor sends something every two seconds to a peer that waits for its turn. It rests for
+/// longer than this between chunks only if the link is choked.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+/// How often a peer looks whether another that shares its cache has finished a download.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Allows for a damaged file, a damaged part of one, and then a whole download.
+const MAX_WRONG_DIGESTS: u32 = 3;
+const HASHED_AT_ONCE_BYTES: usize = 256 * 1024;
 
-/// Why a peer cannot have the draft model.
+/// Why a peer cannot have a draft model.
 #[derive(Debug, thiserror::Error)]
 pub enum DownloadError {
     /// Every anchor refuses its join token.
     #[error(transparent)]
     Refused(#[from] Refused),
     /// There is nowhere to put it.
-    #[error("cannot store the draft model: {0}; give --cache a folder that has room")]
+    #[error("cannot store it; give --cache a folder that has room")]
     Disk(#[from] io::Error),
+    /// Even a fresh download has the wrong digest.
+    #[error("it keeps arriving damaged; check this machine's disk and memory")]
+    Damaged,
 }
 
-/// Keeps this peer's copy of the draft model the same as the one that the anchors offer.
+/// Gets draft models from the anchors.
 pub struct Downloader {
     dialer: Dialer,
-    availability: Availability,
-    cache: PathBuf,
-    /// A temporary folder that is used if the cache cannot be written. It is deleted when this
-    /// process ends.
-    scratch: Option<TempDir>,
-    held: Option<Offer>,
+    pub(crate) cache: ModelCache,
 }
 
 impl Downloader {
-    /// Keeps models in `cache`, which is made only if one is offered.
-    pub fn new(dialer: Dialer, availability: Availability, cache: PathBuf) -> Self {
-        Self { dialer, availability, cache, scratch: None, held: None }
+    /// Keeps models in `cache`, which is made only when one is fetched.
+    pub fn new(dialer: Dialer, cache: PathBuf) -> Self {
+        Self { dialer, cache: ModelCache::new(cache) }
     }
 
-    /// Downloads the model on offer, and returns its file. `None` if no model is offered, or none
-    /// newer than the last that this returned. A download pauses while the machine is busy, and
-    /// cancelling this loses no progress.
-    pub async fn fetch(&mut self) -> Result<Option<PathBuf>, DownloadError> {
-        let availability = self.availability.clone();
-        loop {
-            if let Some(reason) = availability.reason_to_pause() {
-                if self.held.is_none() {
-                    tracing::info!("paused: {reason}");
-                }
-                availability.until_free().await;
-                self.dialer.stagger();
-            }
-            tokio::select! {
-                fetched = self.fetch_now() => return fetched,
-                () = availability.until_busy() => {}
+    /// What some anchor offers, and any model in the cache that another still offers. So while
+    /// anchors differ, a peer does not delete and fetch the same model over and over.
+    pub async fn catalog(&self) -> Result<Catalog, Refused> {
+        let (_, mut catalog) = self.dialer.another().dial(|to, at| self.ask(to, at)).await?;
+        let mut unlisted = self.cache.held();
+        unlisted.retain(|held| catalog.files.iter().all(|file| file.digest != held.digest));
+        if unlisted.is_empty() {
+            return Ok(catalog);
+        }
+        let ask = |anchor| self.ask(self.dialer.network.clone(), anchor);
+        let answers = join_all(self.dialer.all_anchors().into_iter().map(ask)).await;
+        for (_, mut other) in answers.into_iter().flatten() {
+            if other.vocabulary == catalog.vocabulary {
+                other.files.retain(|file| unlisted.iter().any(|held| held.digest == file.digest));
+                catalog.add(other.files);
+                catalog.is_complete &= other.is_complete;
             }
         }
+        Ok(catalog)
     }
 
-    /// Makes the next fetch like the first, which takes whichever model is on offer, however old.
-    pub fn allow_older(&mut self) {
-        self.held = None;
+    /// The path of `file`, once it is whole and its digest has been checked. This keeps trying for as
+    /// long as no anchor sends it, and cancelling it loses no progress.
+    pub async fn fetch(&self, file: ModelFile) -> Result<PathBuf, DownloadError> {
+        for _ in 0..MAX_WRONG_DIGESTS {
+            self.download(file).await?;
+            let path = self.cache.path(file);
+            if describe(&path).await.is_ok_and(|found| found == file) {
+                return Ok(path);
+            }
+            tracing::warn!("{} has the wrong digest", path.display());
+            fs::remove_file(path).ok();
+        }
+        Err(DownloadError::Damaged)
     }
 
-    async fn fetch_now(&mut self) -> Result<Option<PathBuf>, DownloadError> {
-        loop {
-            let token = self.dialer.hello.join_token.clone();
-            let (socket, offer) = self.dialer.dial(|to, at| ask(to, at, token.clone())).await?;
-            let Some(offer) = offer.filter(|offer| self.is_new(offer)) else { return Ok(None) };
-            let name = blake3::Hash::from(offer.digest).to_string();
-            let mut path = self.cache.join(&name).with_extension("gguf");
-            if !path.exists() {
-                path = self.writable_folder()?.join(&name).with_extension("part");
-                if !receive(socket, &path, offer.bytes).await? {
-                    self.dialer.stagger();
-                    continue;
+    async fn download(&self, file: ModelFile) -> Result<(), DownloadError> {
+        let mut dialer = self.dialer.another();
+        while !self.cache.path(file).exists() {
+            self.cache.make_writable()?;
+            let whole = self.cache.path(file);
+            let partial = whole.with_extension("part");
+            let Some(mut part) = open_locked(&partial)? else {
+                sleep(LOOK_EVERY).await;
+                continue;
+            };
+            // Another peer may have finished the file just before it released the lock.
+            if whole.exists() {
+                fs::remove_file(partial).ok();
+                break;
+            }
+            let (socket, _) = dialer.dial(|to, at| self.ask(to, at)).await?;
+            match receive(socket, &mut part, file).await {
+                Ok(true) => fs::rename(partial, whole)?,
+                Ok(false) => dialer.stagger(),
+                Err(error) => {
+                    // The disk is probably full, and patrons need it more.
+                    fs::remove_file(partial).ok();
+                    return Err(error.into());
                 }
             }
-            if has_digest(path.clone(), offer.digest).await {
-                let whole = path.with_extension("gguf");
-                if path != whole {
-                    fs::rename(&path, &whole)?;
-                }
-                remove_other_models(&whole);
-                self.held = Some(offer);
-                return Ok(Some(whole));
+        }
+        Ok(())
+    }
+
+    async fn ask(
+        &self,
+        network: Arc<dyn Network>,
+        anchor: Address,
+    ) -> Result<(Socket, Catalog), Disconnect> {
+        let asking = async {
+            let mut socket = connection::open_socket(&*network, &anchor, PATH).await?;
+            let question = protocol::encode(&(&self.dialer.hello.join_token, VERSION));
+            socket.send(Message::binary(question)).await?;
+            let answer = socket.next().await.ok_or(Disconnect::Closed)??.into_data();
+            if let Ok(Err(reason)) = protocol::decode::<Answer>(&answer) {
+                return Err(Disconnect::Refused { reason, lasting: true });
             }
-            tracing::warn!("{} has the wrong digest; fetching it again", path.display());
-            fs::remove_file(path)?;
-            self.dialer.stagger();
-        }
-    }
-
-    fn is_new(&self, offer: &Offer) -> bool {
-        self.held.is_none_or(|held| {
-            offer.digest != held.digest && offer.installed_ms > held.installed_ms
-        })
-    }
-
-    fn writable_folder(&mut self) -> io::Result<&Path> {
-        let probe =
-            fs::create_dir_all(&self.cache).and_then(|()| tempfile::tempfile_in(&self.cache));
-        if let Err(error) = probe {
-            tracing::warn!(%error, "cannot keep the draft model in {}", self.cache.display());
-            self.cache = self.scratch.insert(tempfile::tempdir()?).path().into();
-        }
-        Ok(&self.cache)
+            let parts = protocol::decode::<(Answer, Catalog)>(&answer);
+            Ok((socket, parts.map_err(|_| Disconnect::ProtocolViolation)?.1))
+        };
+        timeout(JOIN_TIMEOUT, asking).await.map_err(|_| Disconnect::Unanswered)?
     }
 }
 
-async fn ask(
-    network: Arc<dyn Network>,
-    anchor: Address,
-    join_token: String,
-) -> Result<(Socket, Option<Offer>), Disconnect> {
-    let asking = async {
-        let mut socket = connection::open_socket(&*network, &anchor, PATH).await?;
-        socket.send(Message::binary(protocol::encode(&join_token))).await?;
-        let answer = socket.next().await.ok_or(Disconnect::Closed)??.into_data();
-        match protocol::decode::<Answer>(&answer).map_err(|_| Disconnect::ProtocolViolation)? {
-            Ok(offer) => Ok((socket, offer)),
-            Err(reason) => Err(Disconnect::Refused { reason, lasting: true }),
-        }
-    };
-    timeout(JOIN_TIMEOUT, asking).await.map_err(|_| Disconnect::Unanswered)?
+/// Opens a partial download, unless another peer that shares the cache is writing it.
+fn open_locked(path: &Path) -> io::Result<Option<File>> {
+    let file = fs::File::options().write(true).create(true).truncate(false).open(path)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Ok(None),
+        // On a disk that has no locks, the digest still catches any mishap.
+        Ok(()) | Err(TryLockError::Error(_)) => Ok(Some(file.into())),
+    }
 }
 
-/// Appends to the file at `path` until it is `bytes` long or the connection ends. Returns whether
-/// it is complete.
-async fn receive(mut socket: Socket, path: &Path, bytes: u64) -> io::Result<bool> {
-    let mut file =
-        tokio::fs::File::options().write(true).create(true).truncate(false).open(path).await?;
-    let mut offset = file.seek(SeekFrom::End(0)).await?;
-    tracing::info!("fetching the draft model, from byte {offset} of {bytes}");
-    socket.send(Message::binary(protocol::encode(&offset))).await.ok();
+/// Appends to `part` until it has all of `file` or the connection ends. Returns whether it is whole.
+async fn receive(mut socket: Socket, part: &mut File, file: ModelFile) -> io::Result<bool> {
+    let ModelFile { digest, bytes } = file;
+    let mut offset = part.seek(SeekFrom::End(0)).await?;
+    tracing::info!("fetching a draft model, from byte {offset} of {bytes}");
+    socket.send(Message::binary(protocol::encode(&(offset, digest)))).await.ok();
     while offset < bytes
         && let Ok(Some(Ok(message))) = timeout(SILENCE_TIMEOUT, socket.next()).await
     {
         if let Message::Binary(chunk) = message {
-            file.write_all(&chunk).await?;
+            part.write_all(&chunk).await?;
             offset += chunk.len() as u64;
         }
     }
-    file.flush().await?;
+    part.flush().await?;
     Ok(offset >= bytes)
 }
 
-async fn has_digest(path: PathBuf, digest: [u8; 32]) -> bool {
-    let hash = || blake3::Hasher::new().update_reader(File::open(path)?).map(|it| it.finalize());
-    matches!(tokio::task::spawn_blocking(hash).await, Ok(Ok(found)) if found == digest)
-}
-
-/// Deletes every model except `kept`. Windows cannot delete one that is in use, so that is deleted
-/// at the next start.
-fn remove_other_models(kept: &Path) {
-    let entries = kept.parent().and_then(|folder| folder.read_dir().ok()).into_iter().flatten();
-    for path in entries.flatten().map(|entry| entry.path()).filter(|path| path != kept) {
-        if blake3::Hash::from_hex(path.file_stem().unwrap_or_default().as_encoded_bytes()).is_ok() {
-            fs::remove_file(path).ok();
-        }
+/// The digest and the length of a file. It is read in small parts, so that cancelling this stops
+/// the work at once.
+pub(crate) async fn describe(path: &Path) -> io::Result<ModelFile> {
+    let (mut file, mut hasher) = (File::open(path).await?, blake3::Hasher::new());
+    let mut buffer = vec![0; HASHED_AT_ONCE_BYTES];
+    while let read @ 1.. = file.read(&mut buffer).await? {
+        hasher.update(&buffer[..read]);
     }
+    Ok(ModelFile { digest: hasher.finalize().into(), bytes: hasher.count() })
 }

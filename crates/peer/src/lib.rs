@@ -1,11 +1,11 @@
 //! `draftmesh-peer`: drafts tokens on a terminal while it is free.
 //!
 //! A peer dials out, so it needs no open port, and it has no identity to keep. A [`Dialer`] finds it
-//! an anchor, and a [`Downloader`] fetches the draft model. It writes only that model and a list of
-//! the anchors' addresses.
+//! an anchor, and a [`Downloader`] fetches the draft models. It writes only those models and a list
+//! of the anchors' addresses.
 //!
-//! A [`Connection`] carries jobs in and drafts out, and [`run`] puts the model behind them for as
-//! long as its [`Availability`] allows.
+//! A [`Connection`] carries jobs in and drafts out, and [`run`] puts a model behind them for as long
+//! as its [`Availability`] allows. The program has several models, which `supply.rs` chooses and loads.
 
 mod availability;
 mod connection;
@@ -13,8 +13,11 @@ mod dialer;
 mod download;
 mod hours;
 mod main_loop;
+mod model_cache;
+mod model_thread;
 mod program;
 mod proxy;
+mod supply;
 mod user_activity;
 #[cfg(windows)]
 mod windows;

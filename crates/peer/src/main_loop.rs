@@ -1,31 +1,32 @@
-//! A peer's main loop: it runs the draft model on a thread of its own, and connects it to whichever
-//! anchor the dialer has found.
+//! A peer's main loop: it connects the draft models that are loaded to whichever anchor the dialer
+//! has found.
 
 use std::convert::Infallible;
-use std::sync::mpsc::{self as blocking, RecvTimeoutError};
-use std::time::{Duration, Instant};
 
 use metrics::add;
-use model::DraftModel;
+use model::{DraftModel, Fingerprint};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Draft, Job};
-use speculation::Drafter;
-use tokio::sync::mpsc;
+use protocol::drafting::{DrafterId, Job, Ready};
+use tokio::sync::watch;
 
 use crate::connection::JOIN_TIMEOUT;
+use crate::model_thread::ModelThread;
 use crate::{Availability, Connection, Dialer, Disconnect, Refused};
 
-/// The most job messages that may wait for the model. A slow model may take half a minute to
-/// prefill a long text, and the anchor renews the job after every pass.
-const QUEUED_JOBS: usize = 4096;
-const QUEUED_DRAFTS: usize = 16;
+/// What a peer can draft with.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Loaded {
+    pub(crate) vocabulary: Fingerprint,
+    pub(crate) ready: Ready,
+}
 
 #[derive(Clone)]
 pub(crate) struct Metrics {
-    pub(crate) joined: Gauge,
+    joined: Gauge,
     paused: Gauge,
+    drafters: Gauge,
     joins: Counter,
     jobs: Counter,
     drafts: Counter,
@@ -37,6 +38,7 @@ impl Metrics {
         Self {
             joined: add(registry, "joined", "1 while joined to an anchor"),
             paused: add(registry, "paused", "1 while paused"),
+            drafters: add(registry, "drafters", "Draft models that its anchor knows to be ready"),
             joins: add(registry, "joins", "Times that an anchor welcomed this peer"),
             jobs: add(registry, "jobs", "Jobs started"),
             drafts: add(registry, "drafts", "Drafts sent"),
@@ -51,123 +53,106 @@ pub fn run(
     availability: Availability,
     registry: &mut Registry,
 ) -> impl Future<Output = Result<Infallible, Refused>> + use<> {
-    work(dialer, drafter, availability, Metrics::new(registry))
+    let metrics = Metrics::new(registry);
+    async move {
+        let thread = ModelThread::start();
+        thread.insert(DrafterId::default(), drafter);
+        let loaded = Loaded { vocabulary: dialer.hello.vocabulary, ready: Ready::default() };
+        work(dialer, thread, watch::channel(Some(loaded)).1, &availability, metrics).await
+    }
 }
 
+/// Does what [`run`] does, with whichever models are `loaded` on `thread`.
 pub(crate) async fn work(
     mut dialer: Dialer,
-    drafter: Box<dyn DraftModel>,
-    availability: Availability,
+    thread: ModelThread,
+    mut loaded: watch::Receiver<Option<Loaded>>,
+    availability: &Availability,
     metrics: Metrics,
 ) -> Result<Infallible, Refused> {
-    let mut drafting = Drafter::new(drafter);
     loop {
         if let Some(reason) = availability.reason_to_pause() {
-            drafting.forget();
+            thread.forget();
             tracing::info!("paused: {reason}");
             metrics.paused.set(1);
             availability.until_free().await;
             metrics.paused.set(0);
             dialer.stagger();
         }
-        let mut connection = {
-            // Keep the job's text only for as long as it could take to follow its stream to another
-            // anchor.
-            let forget = async {
-                tokio::time::sleep(JOIN_TIMEOUT).await;
-                drafting.forget();
-                std::future::pending::<Infallible>().await
+        let models = loaded.borrow_and_update().clone();
+        let joining = async {
+            let Some(Loaded { vocabulary, ready }) = models else {
+                return std::future::pending().await;
             };
-            tokio::select! {
-                connection = dialer.join() => connection?,
-                () = availability.until_busy() => {
-                    drafting.forget();
-                    continue;
-                }
-                never = forget => match never {},
-            }
+            dialer.introduce(vocabulary, ready);
+            dialer.join().await
+        };
+        // Keep the jobs' texts only for as long as it could take to follow a stream to another
+        // anchor.
+        let forget = async {
+            tokio::time::sleep(JOIN_TIMEOUT).await;
+            thread.forget();
+            std::future::pending::<Infallible>().await
+        };
+        let connection = tokio::select! {
+            connection = joining => Some(connection?),
+            () = availability.until_busy() => None,
+            Ok(()) = loaded.changed() => None,
+            never = forget => match never {},
+        };
+        let Some(mut connection) = connection else {
+            thread.forget();
+            continue;
         };
         tracing::info!(anchor = %connection.anchor, "joined");
         metrics.joins.inc();
         metrics.joined.set(1);
-        // New queues each time, so that no draft reaches an anchor that did not ask for it.
-        let (jobs, queued_jobs) = blocking::sync_channel(QUEUED_JOBS);
-        let (drafts, queued_drafts) = mpsc::channel(QUEUED_DRAFTS);
-        let model = tokio::task::spawn_blocking(move || draft(drafting, &queued_jobs, &drafts));
+        metrics.drafters.set(dialer.hello.ready.drafters.len() as i64);
+        let vocabulary = dialer.hello.vocabulary;
         let cause = tokio::select! {
-            Err(cause) = relay(&mut connection, jobs, queued_drafts, &metrics) => cause,
+            Err(cause) = relay(&mut connection, &thread, &mut loaded, vocabulary, &metrics) => cause,
             () = availability.until_busy() => Disconnect::MachineBusy,
         };
         tracing::info!(anchor = %connection.anchor, "left: {cause}");
         metrics.joined.set(0);
+        metrics.drafters.set(0);
         dialer.close(connection, &cause);
-        drafting = model.await.expect("the draft model does not panic");
-        if !dialer.is_following() {
-            drafting.forget();
+        if dialer.is_following() {
+            thread.stop_jobs();
+        } else {
+            thread.forget();
         }
     }
 }
 
-/// Passes jobs and drafts between the socket and the model's thread. It keeps answering pings
-/// however long a step takes.
+/// Passes jobs and drafts between the socket and the models' thread, for as long as any model with
+/// `vocabulary` is loaded.
 async fn relay(
     connection: &mut Connection,
-    jobs: blocking::SyncSender<Job>,
-    mut drafts: mpsc::Receiver<Draft>,
+    thread: &ModelThread,
+    loaded: &mut watch::Receiver<Option<Loaded>>,
+    vocabulary: Fingerprint,
     metrics: &Metrics,
 ) -> Result<Infallible, Disconnect> {
+    let mut drafts = thread.connect();
     loop {
         tokio::select! {
             job = connection.next_job() => {
-                let job = job?;
+                let (slot, job) = job?;
                 metrics.jobs.inc_by(matches!(job, Job::Start { .. }).into());
-                jobs.try_send(job).map_err(|_| Disconnect::Behind)?;
+                thread.handle(slot, job)?;
             }
             draft = drafts.recv() => {
                 connection.send(draft.ok_or(Disconnect::Behind)?).await?;
                 metrics.drafts.inc();
             }
-        }
-    }
-}
-
-/// The loop on the model's thread. Returns `drafting`, with no job, once the connection is over.
-fn draft(
-    mut drafting: Drafter,
-    jobs: &blocking::Receiver<Job>,
-    drafts: &mpsc::Sender<Draft>,
-) -> Drafter {
-    let mut rest = Duration::ZERO;
-    loop {
-        match jobs.recv_timeout(rest) {
-            Ok(job) => {
-                // Handle every waiting message before the next step, so that the step does not
-                // extend a text that has since grown.
-                drafting.handle(job, Instant::now());
-                rest = Duration::ZERO;
-                continue;
+            Ok(()) = loaded.changed() => {
+                let models = loaded.borrow_and_update().clone();
+                let usable = models.filter(|models| models.vocabulary == vocabulary);
+                let ready = usable.ok_or(Disconnect::Unloaded)?.ready;
+                metrics.drafters.set(ready.drafters.len() as i64);
+                connection.announce(ready).await?;
             }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => break,
         }
-        let began = Instant::now();
-        let worked = drafting.begin_step().is_some();
-        if worked {
-            drafting.end_step();
-        }
-        let now = Instant::now();
-        // If a draft would fall due during the next step, send it now: that step would not finish
-        // in time to be part of it.
-        let draft = drafting.poll_draft(now + (now - began));
-        if draft.is_some_and(|draft| drafts.blocking_send(draft).is_err()) {
-            break;
-        }
-        rest = match drafting.due() {
-            _ if worked => Duration::ZERO,
-            Some(due) if due > now => due - now,
-            _ => Duration::MAX,
-        };
     }
-    drafting.handle(Job::Stop, Instant::now());
-    drafting
 }

@@ -3,27 +3,26 @@
 mod join_flags;
 
 use std::env;
-use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use cli::drafters::Memory;
+use cli::models::DraftHardware;
 use link::Network;
-use model::{DraftModel, Fingerprint};
+use model::Fingerprint;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Hello, VERSION};
+use protocol::drafting::{Hello, Ready, VERSION};
 use tokio::runtime;
 use tokio::sync::watch;
-use tokio::time::sleep;
 
 pub use self::join_flags::JoinFlags;
 use crate::main_loop::{Metrics, work};
-use crate::{Availability, Dialer, DownloadError, Downloader, Hours, Proxy, user_activity};
-
-/// How long a peer whose vocabulary is refused tries other anchors, before it asks which model they offer.
-const RECHECK_AFTER_REFUSAL: Duration = Duration::from_secs(4);
+use crate::model_thread::ModelThread;
+use crate::supply::{Settings, Supply};
+use crate::{Availability, Dialer, Downloader, Hours, Proxy, user_activity};
 
 /// Draft tokens for a draftmesh cluster while this machine is free.
 #[derive(clap::Parser)]
@@ -33,18 +32,25 @@ struct Flags {
     command: Option<Command>,
     #[command(flatten)]
     joining: JoinFlags,
-    /// Draft with this model, and not the one that the anchors offer. It must have their vocabulary
+    /// Draft with this model, and not with those that the anchors offer. It must have their
+    /// vocabulary. Repeat the flag for several
     #[arg(long, value_name = "MODEL", conflicts_with_all = ["agreement", "corpus"])]
-    model: Option<PathBuf>,
-    /// Where to keep the model that the anchors offer [default: the account's cache folder]
+    model: Vec<PathBuf>,
+    /// Where to keep the models that the anchors offer [default: the account's cache folder]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
-    /// How often to ask whether they offer another
+    /// The most memory for models and their KV caches. The smallest models are taken first
+    /// [default: half of this machine's]
+    #[arg(long, value_name = "MiB")]
+    memory_mib: Option<u32>,
+    /// The most that models take in --cache [default: what leaves 10 GiB or a tenth of the disk free]
+    #[arg(long, value_name = "MiB")]
+    disk_mib: Option<u32>,
+    /// How often to ask which models they offer
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration, value_name = "TIME")]
     check_every: Duration,
-    /// The threads that run the model [default: one for every two cores, up to 8]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZero<u16>>,
+    #[command(flatten)]
+    hardware: DraftHardware,
     /// If no model is given or offered: how often the stand-in agrees with the anchors, from 0 to 1
     #[arg(long, default_value_t = 0.8)]
     agreement: f32,
@@ -124,98 +130,65 @@ fn watch(activity: &Path, has_new_input: impl FnMut() -> bool) -> Result<()> {
 }
 
 impl Flags {
-    /// On one thread, at the lowest priority. The draft model adds its own threads.
+    /// On one thread, at the lowest priority. The draft models add their own threads.
     fn run(&self) -> Result<()> {
         crate::lower_priority().context("cannot lower this process's priority")?;
-        let mut own_model = self.model.clone();
-        cli::models::resolve("--model", &mut own_model)?;
-        // Two blocking threads: one for the model, and one to look up an anchor's name or write a
+        let mut own_models = self.model.clone();
+        cli::models::resolve("--model", &mut own_models)?;
+        // Two blocking threads: one to load a model, and one to look up an anchor's name or write a
         // file meanwhile.
         let runtime =
             runtime::Builder::new_current_thread().max_blocking_threads(2).enable_all().build();
-        runtime?.block_on(self.draft(own_model))
+        runtime?.block_on(self.draft(own_models))
     }
 
-    async fn draft(&self, own_model: Option<PathBuf>) -> Result<()> {
+    async fn draft(&self, own_models: Vec<PathBuf>) -> Result<()> {
         anyhow::ensure!((0.0..=1.0).contains(&self.agreement), "--agreement must be from 0 to 1");
         let network = self.joining.secure(self.network().context("cannot use --proxy")?)?;
         let join_token = self.joining.token()?;
         let name = self.name.clone().unwrap_or(gethostname::gethostname().display().to_string());
-        let dialer = |vocabulary| {
-            let (join_token, name) = (join_token.clone(), name.clone());
-            let hello = Hello {
-                version: VERSION,
-                join_token,
-                vocabulary,
-                name,
-                ticket: None,
-                ready: Default::default(),
-            };
-            Dialer::new(network.clone(), self.joining.join.clone(), hello, rand::random())
-                .remembering_in(self.cache().join("anchors"))
-        };
-        let availability = Availability {
-            hours: self.hours.clone(),
-            pause_file: self.pause_file.clone(),
-            activity: self.activity.clone().map(|folder| (folder, self.idle_after)),
-        };
+        // The main loop fills these in once a model is loaded. Downloading takes only the join token.
+        let (vocabulary, ready) = (Fingerprint([0; 16]), Ready::default());
+        let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket: None, ready };
+        let dialer = Dialer::new(network, self.joining.join.clone(), hello, rand::random())
+            .remembering_in(self.cache().join("anchors"));
         let mut registry = Registry::default();
         let metrics = Metrics::new(&mut registry);
         self.joining.serve_metrics(registry).await?;
 
-        // The vocabulary is not known yet, and is not needed: downloading the model takes only the
-        // join token.
-        let asking = dialer(Fingerprint([0; 16]));
-        let mut downloader = Downloader::new(asking, availability.clone(), self.cache());
-        let is_following = own_model.is_none();
-        let mut path = if is_following { downloader.fetch().await? } else { own_model };
-        loop {
-            let (model, vocabulary) = self.load(path.as_deref())?;
-            let dialer = dialer(vocabulary);
-            let change = self.next_change(&mut downloader, path, dialer.is_mismatched());
-            let drafting = work(dialer, model, availability.clone(), metrics.clone());
-            path = tokio::select! {
-                changed = change, if is_following => changed?,
-                Err(refused) = drafting => return Err(refused.into()),
-            };
-            metrics.joined.set(0);
-            tracing::info!("changing to the draft model that the anchors now offer");
+        let (settings, thread) = (self.settings(), ModelThread::start());
+        let (announced, loaded) = watch::channel(None);
+        let supply = Supply::new(&settings, thread.clone(), announced);
+        let downloader = Downloader::new(dialer.another(), self.cache());
+        let is_mismatched = dialer.is_mismatched();
+        let stand_in =
+            || Ok(cli::models::stand_in_drafter(self.joining.weights()?, self.agreement));
+        let supplying = async {
+            if own_models.is_empty() {
+                supply.follow_anchors(&downloader, &stand_in, is_mismatched).await
+            } else {
+                supply.keep_own(own_models).await
+            }
+        };
+        let drafting = work(dialer, thread, loaded, &settings.availability, metrics);
+        tokio::select! {
+            Err(error) = supplying => Err(error),
+            Err(refused) = drafting => Err(refused.into()),
         }
     }
 
-    /// Waits until this peer should draft with another model than `loaded`. `None` is the stand-in.
-    async fn next_change(
-        &self,
-        downloader: &mut Downloader,
-        loaded: Option<PathBuf>,
-        mut is_mismatched: watch::Receiver<bool>,
-    ) -> Result<Option<PathBuf>, DownloadError> {
-        let about = |time: Duration| sleep(time.mul_f64(rand::random_range(0.5..1.0)));
-        loop {
-            let is_due = tokio::select! {
-                () = about(self.check_every) => true,
-                Ok(()) = is_mismatched.changed() => false,
-            };
-            if !is_due {
-                about(self.check_every.min(RECHECK_AFTER_REFUSAL)).await;
-            }
-            if *is_mismatched.borrow_and_update() {
-                // The anchors may have gone back to an earlier model, or to one with no draft model.
-                downloader.allow_older();
-                let offered = downloader.fetch().await?;
-                if offered != loaded {
-                    return Ok(offered);
-                }
-            } else if is_due && let Some(path) = downloader.fetch().await? {
-                return Ok(Some(path));
-            }
-        }
-    }
-
-    fn load(&self, path: Option<&Path>) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-        match path {
-            Some(path) => cli::models::drafter(path, self.threads),
-            None => Ok(cli::models::stand_in_drafter(self.joining.weights()?, self.agreement)),
+    fn settings(&self) -> Settings {
+        let bytes = |mib| u64::from(mib) << 20;
+        Settings {
+            availability: Availability {
+                hours: self.hours.clone(),
+                pause_file: self.pause_file.clone(),
+                activity: self.activity.clone().map(|folder| (folder, self.idle_after)),
+            },
+            hardware: self.hardware,
+            memory_bytes: self.memory_mib.map_or_else(|| Memory::measure().total / 2, bytes),
+            disk_bytes: self.disk_mib.map(bytes),
+            check_every: self.check_every,
         }
     }
 

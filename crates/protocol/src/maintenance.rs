@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use model::Fingerprint;
 use serde::{Deserialize, Serialize};
 
-use crate::download::Offer;
+use crate::download::Catalog;
 use crate::{Address, AnchorId, ClusterId};
 
 /// A request to one anchor. Each is answered by a [`Reply`].
@@ -44,8 +44,10 @@ pub enum Request {
     CheckRoom(u64),
     /// The next part of a file.
     FilePart(Vec<u8>),
-    /// The parts are a draft model. Offer it to peers, if it has this digest.
-    InstallDraftModel([u8; 32]),
+    /// The parts are a draft model. Keep it for installing, if it has this digest.
+    StageDraftModel([u8; 32]),
+    /// Offer the staged draft models to peers, in place of the present ones.
+    InstallDraftModels,
     /// The parts are a file of a new target model. Keep it under this name, if it has this digest.
     StageFile(String, [u8; 32]),
     /// Load the staged files in another process, and keep them for an order if that works. Answered
@@ -72,9 +74,16 @@ pub struct ModelChange {
     pub from: Fingerprint,
     /// The new model.
     pub to: Fingerprint,
-    /// The digest of the draft model that was sent with it. With none, the present one stays if it
-    /// has the new vocabulary.
+    /// The [digest](Self::digest_of) of the draft models that were sent with it. With none, the
+    /// present ones stay if they have the new vocabulary.
     pub draft: Option<[u8; 32]>,
+}
+
+impl ModelChange {
+    /// One digest for the draft models whose files have these, if there are any.
+    pub fn digest_of(drafts: &[[u8; 32]]) -> Option<[u8; 32]> {
+        (!drafts.is_empty()).then(|| blake3::hash(drafts.as_flattened()).into())
+    }
 }
 
 /// An inspection if one was asked for, or why the request failed.
@@ -117,5 +126,5 @@ pub struct Inspection {
     /// The addresses at which it has met more than one server since the last revocation.
     pub changed_servers: Vec<Address>,
     /// What it offers to peers.
-    pub draft_model: Option<Offer>,
+    pub draft_models: Catalog,
 }

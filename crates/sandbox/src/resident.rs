@@ -42,6 +42,11 @@ pub fn watch_resident_memory(
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
+/// Returns to the system now whatever this process has freed.
+pub fn return_freed_memory() {
+    allocator::trim();
+}
+
 /// The process's resident memory, apart from mapped files.
 fn resident_bytes(mut file: &File) -> Option<usize> {
     let mut status = String::new();

@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anchor::peers::DraftModelFile;
 use anchor::{
-    Anchor, DRAFT_MODEL, KvCacheSettings, ModelChanges, ModelFolder, ModelSettings, ModelThread,
+    Anchor, DRAFT_MODELS, KvCacheSettings, ModelChanges, ModelFolder, ModelSettings, ModelThread,
     Models, Settings,
 };
 use anyhow::{Context, Result, ensure};
@@ -29,7 +27,7 @@ use tokio::runtime::Runtime;
 use cli::models::{CacheSize, Choice, Loaded};
 use cli::{scraping, shared_memory, stop};
 
-use crate::self_draft;
+use crate::{offer, self_draft};
 
 /// The flags of `draftmesh anchor`.
 #[derive(clap::Args)]
@@ -101,12 +99,8 @@ pub(crate) struct Flags {
     /// The most peers that may be joined to this anchor
     #[arg(long, default_value_t = 4096, value_name = "N")]
     max_peers: usize,
-    /// The draft model, which peers fetch and this anchor runs too. Both follow when the file is replaced
-    #[arg(long, value_name = "MODEL")]
-    pub draft_model: Option<PathBuf>,
-    /// The most that all their downloads together may take of this anchor's network
-    #[arg(long, default_value = "200", value_name = "MBIT/S")]
-    download_rate: NonZeroU32,
+    #[command(flatten)]
+    pub offer: offer::Flags,
     // One server is enough with this. It is off because no token then has a second copy. Turn it on
     // for a pilot. Its effect on speed was not measured. See journal/cluster-settings.md and
     // journal/bugs/bug-06-restored-pilot.md.
@@ -208,8 +202,8 @@ fn try_model(flags: &Flags) -> Result<()> {
     });
     runtime.shutdown_background();
     let (model, vocabulary) = fingerprints?;
-    // Files that pass replace those of an order that is waiting, so the draft model is checked here.
-    if let Some(draft) = flags.draft_model.as_deref().filter(|file| file.exists()) {
+    // Files that pass replace those of an order that is waiting, so draft models are checked here.
+    for draft in flags.offer.files() {
         ensure!(
             crate::models::draft_vocabulary(draft)? == vocabulary,
             "--draft-model has another vocabulary; choose one of the same family"
@@ -241,6 +235,9 @@ async fn run(flags: Flags) -> Result<()> {
 
     let mut registry = Registry::default();
     let models = flags.models(target, cost, &settings);
+    if let Some((offered, target)) = settings.draft_models.clone().zip(flags.choice.model.clone()) {
+        tokio::spawn(flags.offer.share(offered, target, flags.model_folder.clone()));
+    }
     let anchor = Anchor::start(settings, models, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
     Ok(anchor.run(stop).await?)
@@ -251,7 +248,7 @@ impl Flags {
     /// a [`ModelFolder`].
     pub(crate) fn resolve_models(&mut self) -> Result<()> {
         self.choice.resolve()?;
-        cli::models::resolve("--draft-model", &mut self.draft_model)
+        cli::drafters::resolve("--draft-model", &mut self.offer.draft_model)
     }
 
     /// If --model is a [`ModelFolder`], points it and --draft-model at the files in there.
@@ -262,7 +259,8 @@ impl Flags {
         let files = self.try_model.clone().unwrap_or_else(|| folder.current());
         self.choice.model = ModelFolder::target(&files)
             .with_context(|| format!("--model: cannot read {}", files.display()))?;
-        self.draft_model = self.choice.model.is_some().then(|| files.join(DRAFT_MODEL));
+        let names = DRAFT_MODELS.iter().filter(|_| self.choice.model.is_some());
+        self.offer.draft_model = names.map(|name| files.join(name)).collect();
         self.model_folder = Some(folder);
         Ok(())
     }
@@ -358,8 +356,7 @@ impl Flags {
             identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
             secrets: Some(secrets),
             max_peers: self.max_peers,
-            draft_model: (self.draft_model.clone())
-                .map(|path| Arc::new(DraftModelFile::new(path, self.download_rate))),
+            draft_models: Some(self.offer.draft_models(self.choice.model.is_some())),
             model_name: model::name(self.choice.model.as_deref()),
             instructions: self.choice.hardware().map(|it| it.instructions.name().into()),
             kv_cache,

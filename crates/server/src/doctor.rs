@@ -94,7 +94,7 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
     disk::check(&flags.data, &mut findings);
     let running = own.map(|own| (own.model, own.vocabulary));
     check_models(&flags, running, &sessions, &mut findings);
-    for file in flags.choice.model.iter().chain(&flags.draft_model).filter(|file| file.exists()) {
+    for file in flags.choice.model.iter().filter(|file| file.exists()).chain(flags.offer.files()) {
         check_service_can_read(file, &flags.secrets, &mut findings);
     }
     if sessions.iter().any(|session| session.found.anchors.len() == 1) {
@@ -207,24 +207,42 @@ fn check_models(
             );
         }
     }
+    check_draft_models(flags, vocabulary, sessions, findings);
+}
 
+fn check_draft_models(
+    flags: &anchor::Flags,
+    vocabulary: Fingerprint,
+    sessions: &[Session],
+    findings: &mut Findings,
+) {
     const CHOOSE: &str =
         "run `draftmesh draft-model MODEL`, with a smaller model of the same family";
-    let digests: Vec<_> =
-        sessions.iter().map(|it| it.found.draft_model.map(|it| it.digest)).collect();
-    match flags.draft_model.as_deref().filter(|path| path.exists()) {
-        None if is_stand_in => {}
-        None => findings.warn_if(true, "model", "terminals have no draft model to fetch", CHOOSE),
-        Some(path) => match cli::models::drafter(path, None) {
-            Err(error) => findings.fail("model", format!("{error:#}"), CHOOSE),
+    for path in flags.offer.files() {
+        match cli::models::drafter(path, None) {
+            Err(error) => return findings.fail("model", format!("{error:#}"), CHOOSE),
             Ok((_, drafts)) if drafts != vocabulary => {
-                findings.fail("model", "the draft model has another vocabulary", CHOOSE);
+                return findings.fail("model", "a draft model has another vocabulary", CHOOSE);
             }
-            Ok(_) if digests.windows(2).any(|pair| pair[0] != pair[1]) => {
-                findings.fail("model", "the anchors offer different draft models", CHOOSE);
-            }
-            Ok(_) => findings.ok("model", "the draft model fits it"),
-        },
+            Ok(_) => {}
+        }
+    }
+    let catalogs = sessions.iter().map(|session| &session.found.draft_models);
+    let offers = Vec::from_iter(catalogs.filter(|it| it.is_complete).map(|it| &it.files));
+    if offers.windows(2).any(|pair| pair[0] != pair[1]) {
+        let fix = format!("give every server the same `share-model`, and {CHOOSE}");
+        return findings.fail("model", "the anchors offer different draft models", &fix);
+    }
+    match flags.offer.files().count() {
+        0 if flags.choice.model.is_none() => {}
+        0 => findings.warn_if(true, "model", "there is no small draft model", CHOOSE),
+        1 => findings.ok("model", "the draft model fits it"),
+        count => findings.ok("model", format!("the {count} draft models fit it")),
+    }
+    if let Some(files) = offers.first().filter(|files| !files.is_empty()) {
+        let sizes = files.iter().map(|file| file.bytes.div_ceil(1_000_000).to_string());
+        let sizes = Vec::from_iter(sizes).join(", ");
+        findings.ok("model", format!("terminals are offered models of {sizes} MB"));
     }
 }
 

@@ -9,6 +9,7 @@ mod generate;
 mod https;
 mod maintenance;
 mod models;
+mod offer;
 mod page;
 mod secrets;
 mod self_draft;

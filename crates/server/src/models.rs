@@ -1,12 +1,13 @@
-//! `draftmesh model` and `draftmesh draft-model`: give every anchor a new target or draft model.
+//! `draftmesh model` and `draftmesh draft-model`: give every anchor a new target or new draft models.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anchor::{DRAFT_MODEL, ModelFolder};
+use anchor::DRAFT_MODELS;
 use anyhow::{Context, Result, bail, ensure};
+use cli::drafters::{MAX_DRAFT_MODELS, parts};
 use futures::future::{join_all, try_join_all};
 use link::Links;
 use model::Fingerprint;
@@ -18,11 +19,16 @@ use crate::maintenance::{Session, known_anchors, links, retrying};
 
 /// How long an anchor may take to start. A large model takes minutes to load and to test itself.
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
+/// What an operator is told whose real model has no draft model.
+pub(crate) const NO_DRAFT_MODEL: &str =
+    "Anchors, and most terminals, can draft only once you have run: draftmesh draft-model MODEL";
 
 /// An anchor that serves has had every entry of the ledger that is older than this.
 const LONGEST_LAG: Duration = Duration::from_secs(4);
 const PART_BYTES: u64 = 1 << 20;
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
+
+const _: () = assert!(MAX_DRAFT_MODELS == DRAFT_MODELS.len(), "each draft model needs a name");
 
 /// The flags of `draftmesh model`.
 #[derive(clap::Args)]
@@ -30,9 +36,9 @@ pub(crate) struct TargetFlags {
     /// The model that is to answer. docs/real-models.md says which ones work
     #[arg(value_name = "MODEL")]
     file: PathBuf,
-    /// A smaller model of its family [default: the present one, if it has the same vocabulary]
+    /// A smaller model of its family. Give up to four [default: the present ones, if they have its vocabulary]
     #[arg(long, value_name = "MODEL")]
-    draft_model: Option<PathBuf>,
+    draft_model: Vec<PathBuf>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -40,9 +46,9 @@ pub(crate) struct TargetFlags {
 /// The flags of `draftmesh draft-model`.
 #[derive(clap::Args)]
 pub(crate) struct DraftFlags {
-    /// A smaller model with the vocabulary of the anchors' own
-    #[arg(value_name = "MODEL")]
-    file: PathBuf,
+    /// Up to four smaller models with the vocabulary of the anchors' own. They replace all the present ones
+    #[arg(required = true, value_name = "MODEL")]
+    files: Vec<PathBuf>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -64,34 +70,41 @@ impl Cluster {
     }
 }
 
-/// No anchor offers the file until all of them have it.
-pub(crate) async fn change_draft(DraftFlags { mut file, cluster }: DraftFlags) -> Result<()> {
-    cli::models::resolve("the draft model", [&mut file])?;
-    let vocabulary = draft_vocabulary(&file)?;
+/// No anchor offers the files until every anchor has them all.
+pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) -> Result<()> {
+    cli::drafters::resolve("the draft model", &mut files)?;
+    let vocabularies = files.iter().map(|file| draft_vocabulary(file));
+    let vocabularies = vocabularies.collect::<Result<Vec<_>>>()?;
     let mut sessions = cluster.open().await?;
-    ensure!(
-        sessions.iter().all(|session| session.found.vocabulary == vocabulary),
-        "its vocabulary is not that of the anchors' model; choose one of the same family"
-    );
-    install_draft(&mut sessions, &file).await
+    for (file, vocabulary) in files.iter().zip(vocabularies) {
+        ensure!(
+            sessions.iter().all(|session| session.found.vocabulary == vocabulary),
+            "{}: its vocabulary is not that of the anchors' model; choose one of the same family",
+            name(file)
+        );
+    }
+    install_drafts(&mut sessions, &files).await
 }
 
-async fn install_draft(sessions: &mut [Session], file: &Path) -> Result<()> {
-    check_room(sessions, [file]).await?;
-    let digest = upload(sessions, file).await?;
-    ask_all(sessions, Request::InstallDraftModel(digest)).await?;
+async fn install_drafts(sessions: &mut [Session], files: &[PathBuf]) -> Result<()> {
+    check_room(sessions, files.iter().map(PathBuf::as_path)).await?;
+    for file in files {
+        let digest = upload(sessions, file).await?;
+        ask_all(sessions, Request::StageDraftModel(digest)).await?;
+    }
+    ask_all(sessions, Request::InstallDraftModels).await?;
     println!(
-        "Every anchor offers the draft model. Idle terminals start to fetch it within a minute."
+        "Every anchor offers what you gave. Idle terminals start to fetch it within a minute."
     );
     Ok(())
 }
 
-/// Checks that terminals can use `file` as their draft model, and returns its vocabulary.
+/// Checks that terminals can use `file` as a draft model, and returns its vocabulary.
 pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
     let (_, vocabulary) = cli::models::drafter(file, None)?;
     ensure!(
         parts(file)?.len() == 1,
-        "a draft model must be one file, since terminals fetch only one; choose one that is not split"
+        "a draft model must be one file; choose one that is not split"
     );
     Ok(vocabulary)
 }
@@ -101,7 +114,7 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
 /// this command only watches.
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     cli::models::resolve("the model", [&mut flags.file])?;
-    cli::models::resolve("--draft-model", &mut flags.draft_model)?;
+    cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
     let mut sessions = flags.cluster.open().await?;
     let (change, same_vocabulary) =
         flags.prepare(&mut sessions).await.context("the model was not changed")?;
@@ -109,8 +122,10 @@ pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     order(&mut sessions, change).await?;
     if change.to == change.from {
         println!("The cluster serves this model already.");
-        let Some(draft) = &flags.draft_model else { return Ok(()) };
-        return install_draft(&mut sessions, draft).await;
+        if flags.draft_model.is_empty() {
+            return Ok(());
+        }
+        return install_drafts(&mut sessions, &flags.draft_model).await;
     }
     println!(
         "New requests are refused until the change is complete. It goes on if you interrupt this."
@@ -118,8 +133,8 @@ pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     let anchors = sessions.into_iter().map(|session| session.address).collect();
     await_model(&links(&flags.cluster.secrets)?, anchors, change.to).await?;
     println!("Every anchor serves {}.", model::name(Some(&flags.file)));
-    if !same_vocabulary && flags.draft_model.is_none() {
-        println!("Terminals can help only once you have run: draftmesh draft-model MODEL");
+    if !same_vocabulary && flags.draft_model.is_empty() {
+        println!("{NO_DRAFT_MODEL}");
     }
     Ok(())
 }
@@ -129,14 +144,14 @@ impl TargetFlags {
     /// the two models have the same vocabulary.
     async fn prepare(&self, sessions: &mut [Session]) -> Result<(ModelChange, bool)> {
         // Each trial compares the vocabularies. An unusable file is refused before it is sent.
-        self.draft_model.as_deref().map(draft_vocabulary).transpose()?;
-        let files = files(Some(&self.file), self.draft_model.as_deref())?;
+        self.draft_model.iter().try_for_each(|file| draft_vocabulary(file).map(drop))?;
+        let files = files(Some(&self.file), &self.draft_model)?;
         check_room(sessions, files.iter().map(|(file, _)| file.as_path())).await?;
-        let mut draft = None;
+        let mut drafts = Vec::new();
         for (file, name) in files {
             println!("Sending {} to every anchor.", file.display());
             let digest = upload(sessions, &file).await?;
-            draft = draft.or((name == DRAFT_MODEL).then_some(digest));
+            drafts.extend(DRAFT_MODELS.contains(&name.as_str()).then_some(digest));
             ask_all(sessions, Request::StageFile(name, digest)).await?;
         }
         println!("Each anchor is loading it, while the old model serves.");
@@ -147,8 +162,8 @@ impl TargetFlags {
             "the anchors compute different tokens with it; give them one release and the same settings"
         );
         let same_vocabulary = old.vocabulary == new.vocabulary;
-        // With the present model, the draft model is installed as `draft-model` would.
-        let draft = draft.filter(|_| new.model != old.model);
+        // With the present model, the draft models are installed as `draft-model` would.
+        let draft = ModelChange::digest_of(&drafts).filter(|_| new.model != old.model);
         Ok((ModelChange { from: old.model, to: new.model, draft }, same_vocabulary))
     }
 }
@@ -233,28 +248,14 @@ pub(crate) async fn outdated(links: &Links, address: &Address, sent: Fingerprint
     anyhow::anyhow!("the model was changed meanwhile; run this again, to send the new one")
 }
 
-/// Each file that belongs in a [`ModelFolder`] for these models, and its name there.
-pub(crate) fn files(target: Option<&Path>, draft: Option<&Path>) -> Result<Vec<(PathBuf, String)>> {
-    ensure!(
-        target.is_none_or(|target| name(target) != DRAFT_MODEL),
-        "rename the model: {DRAFT_MODEL} is the draft model's name"
-    );
+/// Each file that belongs in an [`anchor::ModelFolder`] for these models, and its name there.
+pub(crate) fn files(target: Option<&Path>, drafts: &[PathBuf]) -> Result<Vec<(PathBuf, String)>> {
+    if let Some(name) = target.map(name).filter(|name| DRAFT_MODELS.contains(&name.as_str())) {
+        bail!("rename the model: {name} is a draft model's name");
+    }
     let parts = target.map(parts).transpose()?.unwrap_or_default();
     let named = parts.into_iter().map(|file| (file.clone(), name(&file)));
-    Ok(named.chain(draft.map(|file| (file.into(), DRAFT_MODEL.into()))).collect())
-}
-
-/// All the files of the model whose first or only file is `first`.
-fn parts(first: &Path) -> Result<Vec<PathBuf>> {
-    let first_name = name(first);
-    let Some((stem, rest)) = first_name.split_once("-00001-of-") else {
-        return Ok(vec![first.into()]);
-    };
-    let is_part =
-        |it: String| it.starts_with(stem) && it.len() == first_name.len() && it.ends_with(rest);
-    let mut files = ModelFolder::files(&first.with_file_name("."))?;
-    files.retain(|it| is_part(name(it)));
-    Ok(files)
+    Ok(named.chain(drafts.iter().cloned().zip(DRAFT_MODELS.map(String::from))).collect())
 }
 
 fn name(file: &Path) -> String {

@@ -1,12 +1,14 @@
 //! Gives an anchor the draft model that it runs for itself.
 //!
-//! With a real target that is the file which the anchor offers to peers, and the anchor follows when
-//! the file is replaced. The stand-in has a draft model of its own.
+//! With a real target that is the smallest of the operator's draft models, since the anchor pays for
+//! every step itself. It follows when the files are replaced.
+//! The stand-in has a draft model of its own.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anchor::peers::DraftModelFile;
+use anchor::DraftModels;
 use anyhow::{Result, ensure};
 use cli::models::Choice;
 use cost::{ChargedDraft, Cost, Pacing};
@@ -20,7 +22,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub(crate) struct Source {
     pub choice: Choice,
-    pub file: Option<Arc<DraftModelFile>>,
+    pub files: Option<Arc<DraftModels>>,
     /// The target's vocabulary, which the draft model must share.
     pub vocabulary: Fingerprint,
     pub cost: Cost,
@@ -32,23 +34,23 @@ impl Source {
     /// used is logged, and leaves the anchor with the model that it had.
     pub(crate) async fn follow(self, anchor: mpsc::Sender<Box<dyn BatchDraftModel>>) {
         if self.choice.model.is_none() {
-            return self.send(&anchor).await;
+            return self.send(None, &anchor).await;
         }
-        let Some(file) = &self.file else { return };
+        let Some(files) = &self.files else { return };
         let mut tried = None;
         while !anchor.is_closed() {
-            if let Some(digest) = file.digest().await
+            if let Some((path, digest)) = files.smallest().await
                 && tried.replace(digest) != Some(digest)
             {
-                self.send(&anchor).await;
+                self.send(Some(path), &anchor).await;
             }
             tokio::time::sleep(CHECK_EVERY).await;
         }
     }
 
-    async fn send(&self, anchor: &mpsc::Sender<Box<dyn BatchDraftModel>>) {
+    async fn send(&self, path: Option<PathBuf>, anchor: &mpsc::Sender<Box<dyn BatchDraftModel>>) {
         let source = self.clone();
-        match tokio::task::spawn_blocking(move || source.load()).await {
+        match tokio::task::spawn_blocking(move || source.load(path.as_deref())).await {
             Ok(Ok(model)) => {
                 tracing::info!(
                     "this anchor has a draft model, and drafts for itself when that pays"
@@ -60,10 +62,8 @@ impl Source {
         }
     }
 
-    fn load(&self) -> Result<Box<dyn BatchDraftModel>> {
-        let file = self.file.as_ref();
-        let (model, vocabulary) =
-            self.choice.load_draft_model(file.map(|it| it.path().as_path()))?;
+    fn load(&self, path: Option<&Path>) -> Result<Box<dyn BatchDraftModel>> {
+        let (model, vocabulary) = self.choice.load_draft_model(path)?;
         ensure!(vocabulary == self.vocabulary, "its vocabulary is not that of --model");
         Ok(Box::new(ChargedDraft::new(model, self.cost, self.pacing.clone())))
     }

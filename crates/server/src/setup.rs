@@ -74,6 +74,7 @@ pub(crate) struct Join {
 /// before that, it can be run again.
 pub(crate) async fn init(mut flags: Init) -> Result<()> {
     flags.cluster.resolve_models()?;
+    flags.cluster.share_model.get_or_insert_default();
     let (cluster, here) = (&flags.cluster, &flags.cluster.inviting.installation);
     let (anchors, secrets) = (addresses(&cluster.servers, LINK_PORT), here.secrets());
     // A pilot records its cluster before its settings, and may have been interrupted in between.
@@ -156,8 +157,8 @@ impl Init {
             authority = here.secrets_path().join("authority.pem").display(),
             authority_key = here.secrets().authority_path().display(),
         );
-        if self.cluster.model.is_some() && self.cluster.draft_model.is_none() {
-            println!("Terminals can help only once you have run: draftmesh draft-model MODEL");
+        if self.cluster.model.is_some() && self.cluster.draft_model.is_empty() {
+            println!("{}", models::NO_DRAFT_MODEL);
         }
         Ok(())
     }

@@ -1,158 +1,147 @@
-//! Sends peers the draft model, at a rate that leaves the network and the processor to streams.
+//! Sends peers the draft models, at a rate that leaves the anchor's network to streams and a
+//! branch's link to its patrons.
 
-use std::fs::{File, Metadata};
-use std::io;
-use std::num::NonZeroU32;
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
-use protocol::download::{Answer, Offer};
+use protocol::download::Answer;
 use secrets::Kind;
-use tokio::sync::{Mutex, Semaphore};
+use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
-use super::{CloseReason, JoinRules, Socket};
+use super::throttle::UnparsedBytes;
+use super::{CloseReason, JoinRules, Socket, WRONG_TOKEN};
+use crate::draft_models::{CHUNK_BYTES, DraftModels, Listing, OpenFile};
 
-const CHUNK_BYTES: u64 = 64 * 1024;
-/// The most downloads at once. It is small so that the first terminals get a whole model, and can
-/// start drafting, while the rest wait.
-const CONCURRENT_DOWNLOADS: usize = 8;
-/// A download that has had a slot for this long gives it up, so that slow readers block no one.
+/// A download gives up its turn after this long, so that slow readers block no one.
 const TURN: Duration = Duration::from_secs(60);
+/// Each chunk lengthens the turn by this much. So a download that keeps up 4 Mbit/s runs to its end,
+/// and terminals finish a large model one after another instead of all at the very end.
+const TURN_PER_CHUNK: Duration = Duration::from_micros(2 * CHUNK_BYTES);
+/// After each chunk, a download rests for this many times as long as the chunk occupied or waited
+/// for the slowest link on its way. One download then takes at most a quarter of that link. Many
+/// can fill it, but queue only one chunk each, and slow down as soon as other traffic queues there.
+const REST_FACTOR: u32 = 3;
+/// Any part of a round trip beyond this is taken to be spent in a queue.
+const LONGEST_IDLE_ROUND_TRIP: Duration = Duration::from_millis(100);
 const KEEPALIVE_EVERY: Duration = Duration::from_secs(2);
 const IO_TIMEOUT: Duration = Duration::from_secs(10);
-/// A file that has changed more lately than this may still be being copied.
-const SETTLING_TIME: Duration = Duration::from_secs(1);
 
-/// The draft model that an anchor offers. The file may appear, or be replaced, at any time.
-pub struct DraftModelFile {
-    path: PathBuf,
-    hashed: Mutex<Option<(Offer, Arc<File>)>>,
-    slots: Semaphore,
-    /// One tick for each chunk, of all downloads together.
-    pace: Mutex<Interval>,
+/// A connection on which a peer asks what is offered, and may fetch one file.
+pub(super) struct Download {
+    pub(super) socket: Socket,
+    pub(super) unparsed: UnparsedBytes,
 }
 
-impl DraftModelFile {
-    /// Offers the file at `path`, at no more than `mbit_per_s` to all peers together.
-    pub fn new(path: PathBuf, mbit_per_s: NonZeroU32) -> Self {
-        let mut pace = interval(Duration::from_micros(CHUNK_BYTES * 8) / mbit_per_s.get());
-        pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let slots = Semaphore::new(CONCURRENT_DOWNLOADS);
-        Self { path, hashed: Mutex::default(), slots, pace: Mutex::new(pace) }
-    }
+impl Download {
+    /// Answers the peer's `first` message, and sends a file if it asks for one.
+    pub(super) async fn serve(
+        mut self,
+        first: &[u8],
+        rules: &JoinRules,
+    ) -> Result<(), CloseReason> {
+        let (join_token, version) = decode_parts::<String, u32>(first)?;
+        let Some(grant) = rules.keyring.find(Kind::JoinToken, &join_token) else {
+            let refusal = Answer::Err(WRONG_TOKEN.into());
+            self.write(Message::binary(protocol::encode(&refusal))).await?;
+            return Err(CloseReason::Refused);
+        };
+        let (given, all) = match &rules.draft_models {
+            Some(models) => (models.given().await, models.all().await),
+            None => (Listing::EMPTY, Listing::EMPTY),
+        };
+        // A peer of version 2 has no limit on its memory, so it is never offered the target.
+        let smallest = given.smallest().map(|open| open.offer);
+        let mut answer = protocol::encode(&Answer::Ok(smallest));
+        if version.is_some() {
+            answer.extend(protocol::encode(&all.catalog(rules.vocabulary)));
+        } else if !given.is_complete {
+            return Err(CloseReason::Dismissed);
+        }
+        self.write(Message::binary(answer)).await?;
 
-    /// Where the file is.
-    pub fn path(&self) -> &PathBuf {
-        &self.path
-    }
-
-    /// The digest of the file, unless it is missing, unreadable or still being written.
-    pub async fn digest(&self) -> Option<[u8; 32]> {
-        Some(self.current().await.ok()??.0.digest)
-    }
-
-    /// The file as it is now, which is hashed again only if it has changed.
-    pub(crate) async fn current(&self) -> io::Result<Option<(Offer, Arc<File>)>> {
-        let mut hashed = self.hashed.lock().await;
-        let (path, known) = (self.path.clone(), hashed.clone());
-        *hashed = spawn_blocking(move || {
-            let file = match File::open(path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-                opened => opened?,
-            };
-            let metadata = file.metadata()?;
-            let (bytes, changed) = (metadata.len(), changed_at(&metadata));
-            let installed_ms = changed.as_millis() as u64;
-            if known.as_ref().is_some_and(|(offer, _)| offer.installed_ms == installed_ms) {
-                return Ok(known);
-            }
-            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-            if now.abs_diff(changed) < SETTLING_TIME {
-                return Err(io::ErrorKind::ResourceBusy.into());
-            }
-            let digest = blake3::Hasher::new().update_reader(&file)?.finalize().into();
-            io::Result::Ok(Some((Offer { digest, bytes, installed_ms }, Arc::new(file))))
-        })
-        .await??;
-        Ok(hashed.clone())
+        let Some(models) = &rules.draft_models else { return Ok(()) };
+        let Ok(Message::Binary(request)) = self.read().await else { return Ok(()) };
+        let (offset, digest) = decode_parts::<u64, [u8; 32]>(&request)?;
+        let digest = digest.or(smallest.map(|offer| offer.file.digest));
+        let wanted = all.files.into_iter().find(|open| Some(open.offer.file.digest) == digest);
+        tokio::select! {
+            sent = self.send(models, wanted.ok_or(CloseReason::Dismissed)?, offset) => sent,
+            () = rules.keyring.until_revoked(&grant) => Err(CloseReason::Revoked),
+        }
     }
 
     async fn send(
-        &self,
-        socket: &mut Socket,
-        file: Arc<File>,
-        range: std::ops::Range<u64>,
+        &mut self,
+        models: &DraftModels,
+        open: Arc<OpenFile>,
+        from: u64,
     ) -> Result<(), CloseReason> {
-        let mut queued = std::pin::pin!(self.slots.acquire());
-        let _slot = loop {
+        let mut queued = std::pin::pin!(open.turns.acquire());
+        let _turn = loop {
             tokio::select! {
-                slot = &mut queued => break slot,
+                turn = &mut queued => break turn,
                 // Keep the waiting connection alive with a pong, which unlike a ping needs no
                 // answer.
-                () = sleep(KEEPALIVE_EVERY) => write(socket, Message::Pong(<_>::default())).await?,
+                () = sleep(KEEPALIVE_EVERY) => self.write(Message::Pong(<_>::default())).await?,
             }
         };
-        let turn_ends = Instant::now() + TURN;
-        for offset in range.clone().step_by(CHUNK_BYTES as usize) {
+        let (bytes, mut turn_ends) = (open.offer.file.bytes, Instant::now() + TURN);
+        let idle_round_trip = self.round_trip(None).await?.min(LONGEST_IDLE_ROUND_TRIP);
+        for offset in (from..bytes).step_by(CHUNK_BYTES as usize) {
             if Instant::now() > turn_ends {
                 break;
             }
-            self.pace.lock().await.tick().await;
-            let (file, length) = (file.clone(), CHUNK_BYTES.min(range.end - offset));
+            models.pace().await;
+            let open = open.clone();
             let chunk = spawn_blocking(move || {
-                let mut chunk = vec![0; length as usize];
-                file.read_exact_at(&mut chunk, offset).map(|()| chunk)
+                let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
+                open.file.read_exact_at(&mut chunk, offset).map(|()| chunk)
             });
             let Ok(Ok(chunk)) = chunk.await else { break };
-            write(socket, Message::binary(chunk)).await?;
+            let round_trip = self.round_trip(Some(chunk)).await?;
+            sleep(round_trip.saturating_sub(idle_round_trip) * REST_FACTOR).await;
+            turn_ends += TURN_PER_CHUNK;
         }
         Ok(())
     }
-}
 
-/// When the file last changed. This is its ctime, which unlike the modification time is not
-/// preserved by `mv` and `cp -p`.
-fn changed_at(metadata: &Metadata) -> Duration {
-    Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32)
-}
-
-/// Answers a peer whose first message was `join_token`, and sends the file if it asks for it.
-pub(super) async fn serve(
-    mut socket: Socket,
-    join_token: &[u8],
-    rules: &JoinRules,
-) -> Result<(), CloseReason> {
-    let join_token: String = protocol::decode(join_token).map_err(|_| CloseReason::Malformed)?;
-    let answer = |answer: Answer| Message::binary(protocol::encode(&answer));
-    let Some(grant) = rules.keyring.find(Kind::JoinToken, &join_token) else {
-        write(&mut socket, answer(Err(super::handshake::WRONG_TOKEN.into()))).await?;
-        return Err(CloseReason::Refused);
-    };
-    let Some(model) = &rules.draft_model else { return write(&mut socket, answer(Ok(None))).await };
-    let current = model.current().await.map_err(|error| {
-        if error.kind() != io::ErrorKind::ResourceBusy {
-            tracing::warn!(%error, "cannot read --draft-model {}", model.path.display());
+    /// Sends any `chunk` and then a ping, and returns how long the peer took to answer.
+    async fn round_trip(&mut self, chunk: Option<Vec<u8>>) -> Result<Duration, CloseReason> {
+        let began = Instant::now();
+        if let Some(chunk) = chunk {
+            self.write(Message::binary(chunk)).await?;
         }
-        CloseReason::Dismissed
-    })?;
-    write(&mut socket, answer(Ok(current.as_ref().map(|(offer, _)| *offer)))).await?;
-    let Some((offer, file)) = current else { return Ok(()) };
-    let Ok(Some(Ok(Message::Binary(offset)))) = timeout(IO_TIMEOUT, socket.next()).await else {
-        return Ok(());
-    };
-    let offset = protocol::decode(&offset).map_err(|_| CloseReason::Malformed)?;
-    tokio::select! {
-        sent = model.send(&mut socket, file, offset..offer.bytes) => sent,
-        () = rules.keyring.until_revoked(&grant) => Err(CloseReason::Revoked),
+        self.write(Message::Ping(<_>::default())).await?;
+        let answered = async {
+            while !self.read().await?.is_pong() {}
+            Ok(began.elapsed())
+        };
+        timeout(IO_TIMEOUT, answered).await.map_err(|_| CloseReason::Unresponsive)?
+    }
+
+    async fn read(&mut self) -> Result<Message, CloseReason> {
+        let next = timeout(IO_TIMEOUT, self.socket.next()).await;
+        let message = next.map_err(|_| CloseReason::Unresponsive)?.ok_or(CloseReason::Closed)??;
+        self.unparsed.parsed(message.len());
+        Ok(message)
+    }
+
+    async fn write(&mut self, message: Message) -> Result<(), CloseReason> {
+        let sent = timeout(IO_TIMEOUT, self.socket.send(message)).await;
+        Ok(sent.map_err(|_| CloseReason::Unresponsive)??)
     }
 }
 
-async fn write(socket: &mut Socket, message: Message) -> Result<(), CloseReason> {
-    Ok(timeout(IO_TIMEOUT, socket.send(message)).await.map_err(|_| CloseReason::Unresponsive)??)
+/// Decodes a message whose second part a peer of version 2 leaves out.
+fn decode_parts<First: DeserializeOwned, Second: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(First, Option<Second>), CloseReason> {
+    let both = protocol::decode(bytes).map(|(first, second)| (first, Some(second)));
+    let parts = both.or_else(|_| protocol::decode(bytes).map(|first| (first, None)));
+    parts.map_err(|_| CloseReason::Malformed)
 }

@@ -15,8 +15,9 @@ use tokio_tungstenite::tungstenite::handshake::server::Request;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Bytes, Message};
 
+use super::download::Download;
 use super::throttle::{Throttled, UnparsedBytes};
-use super::{CloseReason, JoinRules, Socket};
+use super::{CloseReason, JoinRules, Socket, WRONG_TOKEN};
 
 /// The size of a WebSocket's buffers. The library's default is 128 KiB, which would add up over
 /// thousands of peers.
@@ -28,14 +29,11 @@ const MAX_NAME_CHARACTERS: usize = 64;
 /// The largest ticket that a peer may present. It is several times the size of a real one.
 const MAX_TICKET_BYTES: usize = 512;
 
-pub(super) const WRONG_TOKEN: &str =
-    "the join token is wrong, or has been revoked; ask the operator for one";
-
 /// What a connection is for.
 pub(super) enum Accepted {
     Peer(Admitted),
-    /// It asks for the draft model, with this first message.
-    Download(Socket, Bytes),
+    /// It asks for the draft models, with this first message.
+    Download(Download, Bytes),
 }
 
 pub(super) struct Admitted {
@@ -71,7 +69,7 @@ pub(super) async fn admit(
         return Err(CloseReason::Malformed);
     };
     if is_download {
-        return Ok(Accepted::Download(socket, first));
+        return Ok(Accepted::Download(Download { socket, unparsed }, first));
     }
     let refusal = match (judge(&first, rules)?, slots.clone().try_acquire_owned()) {
         (Ok((Hello { name, ticket, ready, .. }, grant)), Ok(slot)) => {

@@ -189,7 +189,7 @@ fn settings(id: u32, seed: u64, clock: SimulatedClock) -> Settings {
         max_peers: 1,
         secrets: None,
         model_changes: None,
-        draft_model: None,
+        draft_models: None,
         model_name: "stand-in".into(),
         instructions: None,
         kv_cache: KvCacheSettings::new(cost.cache_tokens, link_rate(25.0)),

@@ -2,10 +2,12 @@
 
 use std::num::NonZero;
 use std::path::Path;
+use std::sync::Arc;
 
 use draftmesh_cpu::{CpuDraft, Hardware};
 use model::{
-    BatchDraftModel, DraftModel, DraftSegment, DraftToken, Gap, Sampling, SequenceId, Token, noise,
+    BatchDraftModel, DraftLimits, DraftModel, DraftSegment, DraftToken, Gap, Sampling, SequenceId,
+    Token, noise,
 };
 
 use crate::files::{FORMATS, Recipe};
@@ -63,6 +65,40 @@ fn it_drafts_nothing_for_a_text_that_it_cannot_run() {
     draft_model.prefill(3, &[]);
     assert_eq!(draft_model.draft(&[vec![Token(u32::MAX)]], &mut SAMPLING.into()), [[]]);
     assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len(), 4);
+}
+
+fn load_limited(path: &Path) -> (CpuDraft, Arc<DraftLimits>) {
+    let (hardware, limits) = (Hardware::new(NonZero::<u16>::MIN), Arc::<DraftLimits>::default());
+    assert!(CpuDraft::load_within(path, hardware, limits.clone(), || true).is_err());
+    (CpuDraft::load_within(path, hardware, limits.clone(), || false).unwrap(), limits)
+}
+
+#[test]
+fn an_interrupted_pass_drafts_nothing_and_spoils_no_later_one() {
+    let file = Recipe::new("llama", &FORMATS).write();
+    let (mut steady, (mut interrupted, limits)) =
+        (load_draft(file.path()), load_limited(file.path()));
+    let (text, paths) = (random_text(1, 70), [vec![], vec![Token(50), Token(51)]]);
+    steady.prefill(0, &text);
+    interrupted.prefill(0, &text[..20]);
+    limits.set_interrupted(true);
+    interrupted.prefill(20, &text[20..]);
+    assert_eq!(interrupted.draft(&paths, &mut SAMPLING.into()), [[], []]);
+    limits.set_interrupted(false);
+    let [expected, found] =
+        [steady, interrupted].map(|mut it| it.draft(&paths, &mut SAMPLING.into()));
+    assert_eq!(found, expected);
+}
+
+#[test]
+fn it_drafts_only_while_the_text_fits_the_memory_for_its_cache() {
+    let file = Recipe::new("llama", &FORMATS).write();
+    let (mut draft_model, limits) = load_limited(file.path());
+    limits.set_cache_bytes(64 * load(file.path()).bytes_per_token() as u64);
+    for (tokens, choices) in [(64, 4), (65, 0)] {
+        draft_model.prefill(0, &random_text(1, tokens));
+        assert_eq!(draft_model.draft(&[Vec::new()], &mut SAMPLING.into())[0].len(), choices);
+    }
 }
 
 #[test]

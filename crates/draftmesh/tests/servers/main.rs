@@ -8,6 +8,7 @@ mod held_reply;
 mod interrupted;
 mod keys;
 mod models;
+mod offers;
 mod replacing;
 mod restored_pilots;
 mod rig;
@@ -37,7 +38,8 @@ const PEERS: &str = "draftmesh_peers";
 #[tokio::test(flavor = "multi_thread")]
 async fn bare_servers_give_real_answers_and_terminals_follow_the_draft_model() {
     let model = small_model();
-    let servers = cluster(&format!("--model {model} --draft-model {model}")).await;
+    let servers =
+        cluster(&format!("--model {model} --draft-model {model} --share-model none")).await;
     let key = servers[1].run("secrets add DIR api-key catalogue").await;
     until(async || servers[2].answers(&key).await == 200).await;
     let question = json!({"model": "default", "temperature": 0, "max_tokens": 16,

@@ -40,8 +40,8 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
 
     let corpus = settings.corpus.as_deref().map(|path| absolute("--corpus", path)).transpose()?;
     let model = settings.model.as_deref().map(|path| absolute("--model", path)).transpose()?;
-    let draft_model = settings.draft_model.as_deref();
-    let draft_model = draft_model.map(|path| absolute("--draft-model", path)).transpose()?;
+    let mut models = repeated("--model", settings.model.as_slice())?;
+    models.extend(repeated("--draft-model", &settings.draft_models)?);
     let mut plan = Plan {
         settings,
         program: absolute("the program", &settings.program)?,
@@ -52,10 +52,10 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         ports,
         nodes: Vec::new(),
     };
-    plan.add_anchors(&[("--model", &model), ("--draft-model", &draft_model)])?;
+    plan.add_anchors(&models)?;
     let urls = plan.add_gateways()?;
     let peers = settings.fleet.as_deref().map_or(Ok(0), |fleet| plan.add_fleet(fleet))?;
-    draft_model.map_or(Ok(()), |path| plan.add_real_peers(&path))?;
+    plan.add_real_peers()?;
 
     let manifest = Manifest {
         url: urls[0].clone(),
@@ -91,7 +91,7 @@ struct Plan<'a> {
 }
 
 impl Plan<'_> {
-    fn add_anchors(&mut self, models: &[(&str, &Option<String>)]) -> Result<()> {
+    fn add_anchors(&mut self, models: &[String]) -> Result<()> {
         let Settings { anchors, cost, pacing, anchor_flags, .. } = self.settings;
         let cost = match Cost::named(cost) {
             Some(_) => cost.clone(),
@@ -110,10 +110,7 @@ impl Plan<'_> {
                 ("--cost", cost.clone()),
                 ("--pacing", if *pacing == Pacing::Spin { "spin" } else { "sleep" }.into()),
             ]);
-            flags.extend(self.corpus.iter().chain(anchor_flags).cloned());
-            for &(flag, path) in models {
-                flags.extend(path.iter().flat_map(|path| [flag.into(), path.clone()]));
-            }
+            flags.extend(self.corpus.iter().chain(anchor_flags).chain(models).cloned());
             flags.extend((*anchors == 1).then(|| "--no-standby".into()));
             self.add(Role::Anchor, id, flags)?.data = Some(data.into());
         }
@@ -172,15 +169,15 @@ impl Plan<'_> {
         Ok(peers)
     }
 
-    fn add_real_peers(&mut self, draft_model: &str) -> Result<()> {
+    fn add_real_peers(&mut self) -> Result<()> {
         for number in 0..self.settings.real_peers {
-            let flags = flags([
+            let mut flags = flags([
                 ("--join", self.peer_addresses.join(",")),
                 ("--join-token-file", format!("{}/issued/join-token", self.data)),
-                ("--model", draft_model.into()),
                 ("--threads", self.settings.peer_threads.to_string()),
                 ("--name", format!("peer-{number}")),
             ]);
+            flags.extend(repeated("--model", &self.settings.peer_models)?);
             self.add(Role::Peer, number, flags)?;
         }
         Ok(())
@@ -247,6 +244,12 @@ pub(super) fn joining_anchor(
 
 fn flags<const N: usize>(pairs: [(&str, String); N]) -> Vec<String> {
     pairs.into_iter().flat_map(|(flag, value)| [flag.into(), value]).collect()
+}
+
+/// `flag`, once for each of `files`.
+fn repeated(flag: &str, files: &[PathBuf]) -> Result<Vec<String>> {
+    let pairs = files.iter().map(|file| Ok([flag.into(), absolute(flag, file)?]));
+    Ok(pairs.collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// A node's command may be run from any folder, so it holds no relative path.

@@ -46,10 +46,12 @@ pub struct Settings {
     pub corpus: Option<PathBuf>,
     /// The real model that the anchors run, if any.
     pub model: Option<PathBuf>,
-    /// A real draft model for it, which the anchors and the real peers run.
-    pub draft_model: Option<PathBuf>,
-    /// How many real peers to start with that.
+    /// Real draft models for it, which the anchors offer.
+    pub draft_models: Vec<PathBuf>,
+    /// How many real peers to start.
     pub real_peers: usize,
+    /// The files that each drafts with. They are read in place, so that nothing is downloaded.
+    pub peer_models: Vec<PathBuf>,
     /// The threads of each.
     pub peer_threads: NonZero<u16>,
     /// More flags for every anchor, such as `["--retention", "2s"]`.
@@ -71,8 +73,9 @@ impl Settings {
             pacing: Pacing::Sleep,
             corpus: None,
             model: None,
-            draft_model: None,
+            draft_models: Vec::new(),
             real_peers: 0,
+            peer_models: Vec::new(),
             peer_threads: NonZero::<u16>::MIN,
             anchor_flags: Vec::new(),
         }

@@ -17,9 +17,9 @@ const TOKENS: u32 = 256;
 pub(crate) struct Flags {
     #[command(flatten)]
     joining: JoinFlags,
-    /// A draft model, of which only the vocabulary is used
-    #[arg(long, value_name = "FILE.gguf")]
-    model: PathBuf,
+    /// Draft models. Only the vocabulary of the first is used
+    #[arg(long, required = true, value_name = "FILE.gguf")]
+    model: Vec<PathBuf>,
     /// The threads that load it
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<u16>>,
@@ -29,7 +29,7 @@ pub(crate) struct Flags {
 }
 
 pub(crate) async fn run(Flags { joining, model, threads, name }: Flags) -> anyhow::Result<()> {
-    let (model, vocabulary) = cli::models::drafter(&model, threads)?;
+    let (model, vocabulary) = cli::models::drafter(&model[0], threads)?;
     let join_token = joining.token()?;
     let hello = Hello {
         version: VERSION,

@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use crate::cluster::{Cluster, Manifest, Pacing, Role, SMALL_FLEET, Settings};
 use crate::demo::Demo;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
+use cli::drafters::{Memory, Share, count_within, memory_needed, model_bytes, smaller_copy};
 use cli::models::{CacheSize, Choice, threads_each};
 
 #[derive(clap::Args)]
@@ -28,14 +29,18 @@ pub(crate) struct Flags {
     cost: Option<String>,
     #[command(flatten)]
     choice: Choice,
-    /// A smaller model with the vocabulary of --model. Real peers are started to draft with it.
+    /// A smaller model with the vocabulary of --model. Give up to four. Real peers are started to
+    /// draft with them.
     #[arg(long, value_name = "MODEL", requires = "model")]
-    draft_model: Option<PathBuf>,
-    /// How many real peers [default: one for each anchor; with --fleet none, none].
-    #[arg(long, value_name = "N", requires = "draft_model", conflicts_with = "fleet")]
+    draft_model: Vec<PathBuf>,
+    /// What peers may also draft with, of --model itself, if there is memory for it [default: all].
+    #[arg(long, value_name = "WHAT", requires = "model")]
+    share_model: Option<Share>,
+    /// How many real peers [default: with --draft-model, one for each anchor; with --fleet none, none].
+    #[arg(long, value_name = "N", requires = "model", conflicts_with = "fleet")]
     peers: Option<usize>,
-    /// The threads of each real peer [default: by the size of its model].
-    #[arg(long, value_name = "N", requires = "draft_model")]
+    /// The threads of each real peer [default: by the size of its largest model].
+    #[arg(long, value_name = "N", requires = "model")]
     peer_threads: Option<NonZero<u16>>,
     #[command(flatten)]
     cache: CacheSize,
@@ -80,18 +85,28 @@ impl Flags {
                 text_file::read(path).with_context(|| format!("--fleet: cannot read {path}"))?,
             ),
         };
-        let has_real_peers = self.draft_model.is_some() && self.fleet.is_none();
-        let real_peers = if has_real_peers { self.peers.unwrap_or(self.anchors) } else { 0 };
+        let has_real_peers = !self.draft_model.is_empty() && self.fleet.is_none();
+        let real_peers = self.peers.unwrap_or(if has_real_peers { self.anchors } else { 0 });
+        let peer_models = match model.as_deref().filter(|_| real_peers > 0) {
+            Some(target) => {
+                let share = self.share_model.unwrap_or_default();
+                let shared = share.files(target, || smaller_copy(target, None));
+                fitting_models([&self.draft_model[..], &shared].concat(), real_peers)?
+            }
+            None => Vec::new(),
+        };
         // The peers together get as many cores as one anchor.
         let sharers = self.anchors + usize::from(real_peers > 0);
         let threads = threads.unwrap_or_else(|| usual_threads(model.as_deref(), sharers));
-        let peer_threads = usual_threads(self.draft_model.as_deref(), sharers + real_peers);
+        let largest = peer_models.last().map(PathBuf::as_path);
+        let peer_threads = usual_threads(largest, sharers + real_peers);
         let chat_template = chat_template.map(std::path::absolute).transpose()?;
         let passed_on = [
             ("--retention", self.retention),
             ("--cancel-replies-of", self.cancel_replies_of),
             ("--privacy", self.privacy),
             ("--policy", self.policy),
+            ("--share-model", self.share_model.map(|share| share.to_string())),
             ("--slots", self.cache.slots.map(|slots| slots.to_string())),
             ("--cache-mib", if_real(self.cache.cache_mib.to_string())),
             ("--context-tokens", context_tokens.map(|tokens| tokens.to_string())),
@@ -109,8 +124,9 @@ impl Flags {
             pacing: self.pacing,
             corpus,
             model,
-            draft_model: self.draft_model,
+            draft_models: self.draft_model,
             real_peers,
+            peer_models,
             peer_threads: self.peer_threads.unwrap_or(peer_threads),
             anchor_flags: given.flatten().collect(),
             ..Settings::new(cli::sibling("draftmesh")?, self.data)
@@ -118,18 +134,31 @@ impl Flags {
     }
 }
 
+/// As many of the smallest of `models` as each of `peers` can hold, if together they take a third of
+/// this machine's memory. Each gets at least one.
+fn fitting_models(mut models: Vec<PathBuf>, peers: usize) -> Result<Vec<PathBuf>> {
+    ensure!(!models.is_empty(), "--peers: they have nothing to draft with; give --draft-model");
+    models.sort_by_cached_key(|model| model_bytes(model));
+    models.dedup();
+    let needs = models.iter().map(|model| memory_needed(model_bytes(model)));
+    models.truncate(count_within(needs, Memory::measure().total / 3 / peers as u64).max(1));
+    let names = Vec::from_iter(models.iter().map(|file| model::name(Some(file))));
+    eprintln!("Each peer drafts with {}.", names.join(", "));
+    Ok(models)
+}
+
 /// A share of the cores, but only as many as the model needs. With six each, the smallest model had
 /// not started after two minutes on a busy machine.
 fn usual_threads(model: Option<&Path>, sharers: usize) -> NonZero<u16> {
     const BYTES_FOR_A_THREAD: u64 = 128 << 20;
-    let bytes = model.and_then(|file| file.metadata().ok()).map_or(0, |file| file.len());
+    let bytes = model.map_or(0, model_bytes);
     let needed = u16::try_from(bytes / BYTES_FOR_A_THREAD).unwrap_or(u16::MAX);
     NonZero::<u16>::MIN.saturating_add(needed).min(threads_each(sharers))
 }
 
 pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     flags.choice.resolve()?;
-    cli::models::resolve("--draft-model", &mut flags.draft_model)?;
+    cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
     let settings = flags.settings()?;
     let mut stop = std::pin::pin!(cli::stop::signal()?);
     eprintln!("Starting the cluster...");

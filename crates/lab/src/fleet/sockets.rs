@@ -262,7 +262,8 @@ async fn converse(
         tokio::select! {
             biased;
             job = connection.next_job() => {
-                peer.receive(ToPeer::Job(job?), Instant::now().into_std());
+                let (slot, job) = job?;
+                peer.receive(ToPeer::job(slot, job), Instant::now().into_std());
             }
             () = &mut alarm => {}
             _ = next_frame.tick(), if firehose.is_some() => {

@@ -124,7 +124,7 @@ fn anchor_settings(
         max_peers: 64,
         secrets: None,
         model_changes: None,
-        draft_model: None,
+        draft_models: None,
         model_name: "stand-in".into(),
         instructions: None,
         kv_cache,

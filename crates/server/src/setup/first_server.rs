@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use cli::drafters::Share;
 use futures::future::join_all;
 use link::Links;
 use protocol::maintenance::{Inspection, Request};
@@ -44,9 +45,13 @@ pub(super) struct FirstServer {
     /// Run the stand-in model instead, whose answers are nonsense
     #[arg(long, conflicts_with_all = ["model", "draft_model"])]
     stand_in: bool,
-    /// A smaller model of the same family, for terminals to draft with
+    /// A smaller model of the same family, for terminals to draft with. Give up to four
     #[arg(long, value_name = "MODEL")]
-    pub draft_model: Option<PathBuf>,
+    pub draft_model: Vec<PathBuf>,
+    /// What terminals may fetch of --model itself, to draft with. Anyone who uses a terminal can then
+    /// copy it [default: all; for `restore`, what the backup says]
+    #[arg(long, value_name = "WHAT")]
+    pub share_model: Option<Share>,
     #[command(flatten)]
     pub inviting: Inviting,
 }
@@ -64,7 +69,7 @@ impl FirstServer {
     /// Downloads or converts the models that need it. The other servers get the files from this one.
     pub(super) fn resolve_models(&mut self) -> Result<()> {
         cli::models::resolve("--model", &mut self.model)?;
-        cli::models::resolve("--draft-model", &mut self.draft_model)
+        cli::drafters::resolve("--draft-model", &mut self.draft_model)
     }
 
     /// Checks the models before anything is written, since a bad model would otherwise show only in
@@ -87,11 +92,13 @@ impl FirstServer {
         check_resolves(&self.servers[0])?;
         let load = |file: &PathBuf| anyhow::Ok(cli::models::drafter(file, None)?.1);
         let vocabulary = self.model.as_ref().map(load).transpose()?;
-        let drafts = self.draft_model.as_deref().map(models::draft_vocabulary).transpose()?;
-        ensure!(
-            drafts.is_none() || drafts == vocabulary,
-            "--draft-model has another vocabulary than --model; choose one of the same family"
-        );
+        for draft in &self.draft_model {
+            ensure!(
+                Some(models::draft_vocabulary(draft)?) == vocabulary,
+                "--draft-model {} has another vocabulary than --model; choose one of the same family",
+                draft.display()
+            );
+        }
         Ok(())
     }
 
@@ -99,8 +106,23 @@ impl FirstServer {
     pub(super) fn prepare(&self) -> Result<()> {
         let here = &self.inviting.installation;
         here.prepare()?;
-        here.add_models(&models::files(self.model.as_deref(), self.draft_model.as_deref())?)?;
+        here.add_models(&models::files(self.model.as_deref(), &self.draft_model)?)?;
         here.prepare_secrets()
+    }
+
+    /// Records --share-model in `settings`, and tells the operator if that gives out the weights.
+    fn with_sharing(&self, mut settings: Table) -> Table {
+        let anchor = settings.get_mut("anchor").and_then(toml::Value::as_table_mut);
+        if let Some((anchor, share)) = anchor.zip(self.share_model) {
+            anchor.insert("share-model".into(), share.to_string().into());
+            if share != Share::None && self.model.is_some() {
+                println!(
+                    "Terminals may fetch the model's weights, to draft with. To keep them on the \
+                     servers, set `share-model = \"none\"` on each before you install any terminal.\n"
+                );
+            }
+        }
+        settings
     }
 
     /// Starts this server with `settings` and the secrets that it has by now, waits for the others to
@@ -114,6 +136,7 @@ impl FirstServer {
         let (servers, secrets) = (&self.servers, here.secrets());
         let anchors = addresses(servers, LINK_PORT);
         secrets.set_anchors(&anchors)?;
+        let settings = &self.with_sharing(settings.clone());
         let passed_on = environment::settings_to_pass_on(here, settings)?;
         if self.no_standby {
             println!("Warning: {NO_STANDBY}.\n");

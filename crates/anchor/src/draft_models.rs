@@ -1,0 +1,180 @@
+//! The draft models that an anchor offers to peers. Any file may appear, be replaced or go at any time.
+
+use std::fs::{File, Metadata};
+use std::io;
+use std::num::NonZeroU32;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use model::Fingerprint;
+use protocol::download::{Catalog, ModelFile, Offer};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::task::spawn_blocking;
+use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
+
+/// A file is sent in messages of this size.
+pub(crate) const CHUNK_BYTES: u64 = 64 * 1024;
+/// The most downloads of one file at once. It is small so that the first terminals get a whole
+/// model, and can start drafting, while the rest wait.
+const CONCURRENT_DOWNLOADS: usize = 8;
+/// A file that has changed more lately than this may still be being copied.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+/// The files that peers may fetch.
+pub struct DraftModels {
+    /// Those that the operator gave as draft models.
+    given: Vec<WatchedPath>,
+    /// Those that hold the target's own weights. It is unset while they are being prepared.
+    shared: OnceLock<Vec<WatchedPath>>,
+    /// One tick for each chunk, of all downloads together.
+    pace: Mutex<Interval>,
+}
+
+struct WatchedPath {
+    path: PathBuf,
+    hashed: Mutex<Option<Arc<OpenFile>>>,
+}
+
+/// A file as it was when it was hashed.
+pub(crate) struct OpenFile {
+    path: PathBuf,
+    pub(crate) offer: Offer,
+    pub(crate) file: File,
+    /// Each file has a queue of its own, so that a terminal with no model yet does not wait behind
+    /// those that are fetching a large one.
+    pub(crate) turns: Semaphore,
+}
+
+/// The files that are at some paths now.
+pub(crate) struct Listing {
+    pub(crate) files: Vec<Arc<OpenFile>>,
+    /// False if any was left out because it is unreadable, or is still being written.
+    pub(crate) is_complete: bool,
+}
+
+impl DraftModels {
+    /// Offers the files at `paths`, at no more than `mbit_per_s` to all peers together.
+    pub fn new(paths: Vec<PathBuf>, mbit_per_s: NonZeroU32) -> Self {
+        let mut pace = interval(Duration::from_micros(CHUNK_BYTES * 8) / mbit_per_s.get());
+        pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let given = paths.into_iter().map(WatchedPath::new).collect();
+        Self { given, shared: Vec::new().into(), pace: Mutex::new(pace) }
+    }
+
+    /// Has peers told that more may follow, until [`Self::share`] is called.
+    pub fn awaiting_target(self) -> Self {
+        Self { shared: OnceLock::new(), ..self }
+    }
+
+    /// Completes the offer with the target's own file, a smaller copy of it, both or neither.
+    pub async fn share(&self, paths: Vec<PathBuf>) {
+        let paths = Vec::from_iter(paths.into_iter().map(WatchedPath::new));
+        // Hashing a large file takes seconds, for which no peer should have to wait.
+        if !Listing::of(&paths).await.is_complete {
+            sleep(SETTLING_TIME).await;
+            Listing::of(&paths).await;
+        }
+        self.shared.get_or_init(|| paths);
+    }
+
+    /// The path and the digest of the smallest file that the operator gave as a draft model.
+    pub async fn smallest(&self) -> Option<(PathBuf, [u8; 32])> {
+        let given = self.given().await;
+        let smallest = given.smallest().filter(|_| given.is_complete)?;
+        Some((smallest.path.clone(), smallest.offer.file.digest))
+    }
+
+    pub(crate) fn given_paths(&self) -> Vec<&Path> {
+        self.given.iter().map(|watched| watched.path.as_path()).collect()
+    }
+
+    pub(crate) async fn given(&self) -> Listing {
+        Listing::of(&self.given).await
+    }
+
+    pub(crate) async fn all(&self) -> Listing {
+        let mut all = self.given().await;
+        let Some(shared) = self.shared.get() else { return Listing { is_complete: false, ..all } };
+        let shared = Listing::of(shared).await;
+        all.files.extend(shared.files);
+        all.is_complete &= shared.is_complete;
+        all
+    }
+
+    /// Waits until the rate allows one more chunk to be sent.
+    pub(crate) async fn pace(&self) {
+        self.pace.lock().await.tick().await;
+    }
+}
+
+impl Listing {
+    pub(crate) const EMPTY: Self = Self { files: Vec::new(), is_complete: true };
+
+    async fn of(paths: &[WatchedPath]) -> Self {
+        let mut listing = Self::EMPTY;
+        for watched in paths {
+            match watched.current().await {
+                Ok(file) => listing.files.extend(file),
+                Err(error) => {
+                    listing.is_complete = false;
+                    if error.kind() != io::ErrorKind::ResourceBusy {
+                        tracing::warn!(%error, "cannot offer {} to peers", watched.path.display());
+                    }
+                }
+            }
+        }
+        listing
+    }
+
+    pub(crate) fn smallest(&self) -> Option<&Arc<OpenFile>> {
+        self.files.iter().min_by_key(|open| open.offer.file.bytes)
+    }
+
+    pub(crate) fn catalog(&self, vocabulary: Fingerprint) -> Catalog {
+        let mut catalog = Catalog { vocabulary, files: Vec::new(), is_complete: self.is_complete };
+        catalog.add(self.files.iter().map(|open| open.offer.file));
+        catalog
+    }
+}
+
+impl WatchedPath {
+    fn new(path: PathBuf) -> Self {
+        Self { path, hashed: Mutex::default() }
+    }
+
+    /// The file as it is now, which is hashed again only if it has changed.
+    async fn current(&self) -> io::Result<Option<Arc<OpenFile>>> {
+        let mut hashed = self.hashed.lock().await;
+        let (path, known) = (self.path.clone(), hashed.clone());
+        *hashed = spawn_blocking(move || {
+            let file = match File::open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                opened => opened?,
+            };
+            let metadata = file.metadata()?;
+            let (bytes, changed) = (metadata.len(), changed_at(&metadata));
+            let installed_ms = changed.as_millis() as u64;
+            if known.as_ref().is_some_and(|known| known.offer.installed_ms == installed_ms) {
+                return Ok(known);
+            }
+            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            if now.abs_diff(changed) < SETTLING_TIME {
+                return Err(io::ErrorKind::ResourceBusy.into());
+            }
+            let digest = blake3::Hasher::new().update_reader(&file)?.finalize().into();
+            let offer = Offer { file: ModelFile { digest, bytes }, installed_ms };
+            let turns = Semaphore::new(CONCURRENT_DOWNLOADS);
+            io::Result::Ok(Some(Arc::new(OpenFile { path, offer, file, turns })))
+        })
+        .await??;
+        Ok(hashed.clone())
+    }
+}
+
+/// When the file last changed. This is its ctime, which unlike the modification time is not
+/// preserved by `mv` and `cp -p`.
+fn changed_at(metadata: &Metadata) -> Duration {
+    Duration::new(metadata.ctime() as u64, metadata.ctime_nsec() as u32)
+}

@@ -1,0 +1,149 @@
+//! Which models terminals are offered, and how many of them fit a machine.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+
+/// The most draft models that an operator may give. The target and its copy come on top of these.
+pub const MAX_DRAFT_MODELS: usize = 4;
+/// A larger target is not shared. No desktop could draft with it, or with its copy, fast enough.
+const MAX_SHARED_GIB: u64 = 16;
+
+/// What terminals may fetch of the target's own weights.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Share {
+    /// The model itself, and a 4-bit copy of it
+    #[default]
+    All,
+    /// Only the 4-bit copy
+    Copy,
+    /// Nothing, so that its weights stay on the servers
+    None,
+}
+
+impl std::fmt::Display for Share {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no value is skipped").get_name())
+    }
+}
+
+impl Share {
+    /// The files to offer for the model whose first or only file is `target`. `copy` gives its
+    /// [`smaller_copy`]. Drafts are never needed, so whatever cannot be offered is only logged.
+    pub fn files(
+        self,
+        target: &Path,
+        copy: impl FnOnce() -> Result<Option<PathBuf>>,
+    ) -> Vec<PathBuf> {
+        if self == Self::None {
+            return Vec::new();
+        }
+        if model_bytes(target) > MAX_SHARED_GIB << 30 {
+            tracing::info!(
+                "terminals are not offered the model, which is over {MAX_SHARED_GIB} GiB"
+            );
+            return Vec::new();
+        }
+        let copy = copy().inspect_err(|error| {
+            tracing::warn!("cannot make a smaller copy of the model for terminals: {error:#}");
+        });
+        let is_one_file = parts(target).is_ok_and(|parts| parts.len() == 1);
+        let itself = (self == Self::All && is_one_file).then(|| target.into());
+        copy.ok().flatten().into_iter().chain(itself).collect()
+    }
+}
+
+/// A 4-bit copy of the target. None can be made yet.
+pub fn smaller_copy(_: &Path, _: Option<PathBuf>) -> Result<Option<PathBuf>> {
+    Ok(None)
+}
+
+/// Checks the number of an operator's draft models, and [resolves](crate::models::resolve) each.
+pub fn resolve(flag: &str, models: &mut [PathBuf]) -> Result<()> {
+    ensure!(models.len() <= MAX_DRAFT_MODELS, "give at most {MAX_DRAFT_MODELS} draft models");
+    crate::models::resolve(flag, models)
+}
+
+/// All the files of the model whose first or only file is `first`.
+pub fn parts(first: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let first_name = first.file_name().unwrap_or_default().to_string_lossy();
+    let Some((stem, rest)) = first_name.split_once("-00001-of-") else {
+        return Ok(vec![first.into()]);
+    };
+    let mut parts = Vec::new();
+    for entry in first.with_file_name(".").read_dir()? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(stem) && name.len() == first_name.len() && name.ends_with(rest) {
+            parts.push(first.with_file_name(name));
+        }
+    }
+    parts.sort();
+    Ok(parts)
+}
+
+/// The size of all of a model's files that can be read.
+pub fn model_bytes(first: &Path) -> u64 {
+    let parts = parts(first).unwrap_or_default();
+    parts.iter().flat_map(|part| part.metadata()).map(|part| part.len()).sum()
+}
+
+/// The memory that a draft model needs if its file has `bytes`: a quarter more, for its KV caches.
+pub fn memory_needed(bytes: u64) -> u64 {
+    bytes.saturating_add(bytes / 4)
+}
+
+/// How many of the first of `sizes` fit in `limit` together.
+pub fn count_within(sizes: impl IntoIterator<Item = u64>, limit: u64) -> usize {
+    let take = |left: &mut u64, size| left.checked_sub(size).map(|rest| *left = rest);
+    sizes.into_iter().scan(limit, take).count()
+}
+
+/// This machine's memory, or its container's, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Memory {
+    /// All of it.
+    pub total: u64,
+    /// What could be taken now without swapping.
+    pub available: u64,
+}
+
+impl Memory {
+    /// Asks the system.
+    pub fn measure() -> Self {
+        let mut system = sysinfo::System::new();
+        system.refresh_memory();
+        let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+        Self { total: system.total_memory().min(limit), available: system.available_memory() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use super::*;
+
+    #[test]
+    fn a_target_is_shared_as_far_as_its_operator_and_its_files_allow() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = |name: &str, gib: u64| {
+            File::create(folder.path().join(name)).unwrap().set_len(gib << 30).unwrap();
+            folder.path().join(name)
+        };
+        let (plain, small) = (file("plain.gguf", 2), file("small.gguf", 1));
+        let copy = || Ok(Some(small.clone()));
+        assert_eq!(Share::All.files(&plain, copy), [&*small, &*plain]);
+        assert_eq!(Share::Copy.files(&plain, copy), [&*small]);
+        assert!(Share::None.files(&plain, || panic!("a copy is made")).is_empty());
+        assert_eq!(Share::All.files(&plain, || Ok(None)), [&*plain]);
+        assert!(Share::Copy.files(&plain, || Ok(None)).is_empty());
+        assert_eq!(Share::All.files(&plain, || anyhow::bail!("no room")), [&*plain]);
+
+        let split = file("split-00001-of-00002.gguf", 9);
+        file("split-00002-of-00002.gguf", 1);
+        assert_eq!(Share::All.files(&split, copy), [&*small]);
+        file("split-00002-of-00002.gguf", 9);
+        assert!(Share::All.files(&split, || panic!("a copy is made")).is_empty());
+    }
+}

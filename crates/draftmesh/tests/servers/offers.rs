@@ -1,0 +1,56 @@
+//! What servers offer to terminals.
+
+use std::fs;
+
+use crate::rig::{PROGRAM, Server, cluster, small_model, until};
+
+/// A copy of the small model that has this many megabytes. Bytes after the last tensor are never read.
+fn padded(server: &Server, megabytes: u64) -> String {
+    let file = server.path(&format!("/{megabytes}.gguf"));
+    fs::copy(small_model(), &file).unwrap();
+    fs::File::options().write(true).open(&file).unwrap().set_len(megabytes * 1_000_000).unwrap();
+    file.display().to_string()
+}
+
+/// Waits until `draftmesh doctor` says `finding`, whether or not it finds a fault.
+async fn until_doctor_says(server: &Server, finding: &str) {
+    let report = async || String::from_utf8(server.try_run("doctor").await.stdout).unwrap();
+    until(async || report().await.contains(finding)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_server_offers_the_draft_models_that_were_last_given_and_the_target() {
+    let scratch = Server::bare();
+    let [a, b, c, target, next] = [101, 102, 103, 110, 111].map(|size| padded(&scratch, size));
+    let servers = cluster(&format!("--model {target} --draft-model {b} --draft-model {a}")).await;
+    until_doctor_says(&servers[2], "offered models of 101, 102, 110 MB").await;
+
+    let refusal = servers[1].refusal(&format!("draft-model {a} {b} {c} {a} {b}")).await;
+    assert!(refusal.contains("at most 4"), "{refusal}");
+    let refusal = servers[1].refusal(&format!("draft-model {c} {PROGRAM}")).await;
+    assert!(refusal.contains("not a GGUF file"), "{refusal}");
+    servers[1].run(&format!("draft-model {c}")).await;
+    until_doctor_says(&servers[2], "offered models of 103, 110 MB").await;
+
+    servers[0].run(&format!("model {next} --draft-model {a} --draft-model {c}")).await;
+    until_doctor_says(&servers[2], "offered models of 101, 103, 111 MB").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_settings_are_from_an_earlier_release_does_not_share_its_target() {
+    let scratch = Server::bare();
+    let [draft, target] = [101, 110].map(|size| padded(&scratch, size));
+    let mut servers = cluster(&format!("--model {target} --draft-model {draft}")).await;
+    for index in 0..servers.len() {
+        let file = servers[index].path("/here.toml");
+        let settings = fs::read_to_string(&file).unwrap();
+        fs::write(&file, settings.replace("share-model = \"all\"\n", "")).unwrap();
+        servers[index].anchor.take().unwrap().kill().await.unwrap();
+        servers[index].anchor = servers[index].command("anchor").spawn().ok();
+        until(async || servers[index].metric("draftmesh_serving").await == 1.0).await;
+        if index == 0 {
+            until_doctor_says(&servers[1], "the anchors offer different draft models").await;
+        }
+    }
+    until_doctor_says(&servers[1], "offered models of 101 MB").await;
+}
