@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 use arbitrary::Arbitrary;
 use cost::Cost;
 use model::{Chat, Clock, Message, Model, Request, Role, Token};
-use protocol::drafting::{Draft, FromPeer, Job};
+use protocol::drafting::{Draft, DrafterId, Ready, Slot, FromPeer, Job};
 use protocol::{OwnedStream, AccountId, CacheScope, Epoch, JobId, Position, Privacy, StreamId};
-use speculation::{Credentials, Drafter, Engine, KvCache, PeerId, PassPlan, Policy, ProbeText};
+use speculation::{Credentials, Engine, KvCache, PeerId, PassPlan, Policy, ProbeText, Slots};
 use stand_in::{StandInDraft, Target, Weights};
 
 const STREAMS: usize = 3;
@@ -58,11 +58,17 @@ enum Event {
         peer: u8,
         damage: Vec<(u8, u8)>,
     },
+    /// A peer names other drafters, though it goes on using the same model.
+    Ready {
+        peer: u8,
+        drafters: Vec<u8>,
+        jobs: u8,
+    },
 }
 
 struct Peer {
     id: PeerId,
-    drafting: Drafter,
+    drafting: Slots,
     job: JobId,
     version: Position,
 }
@@ -117,6 +123,12 @@ impl Anchor {
                 self.engine.release(StreamId(u128::from(stream) % STREAMS as u128), self.now)
             }
             Event::Reconnect { peer } => self.reconnect(usize::from(peer) % PEERS),
+            Event::Ready { peer, drafters, jobs } => {
+                let drafters = drafters.into_iter().map(|id| DrafterId((id % 8).into())).collect();
+                if let Some(peer) = self.peers.get(&(usize::from(peer) % PEERS)) {
+                    self.engine.peer_ready(peer.id, Ready { drafters, jobs: jobs % 4 }, self.now);
+                }
+            }
             Event::Honest { peer, steps } => {
                 self.send(peer, |peer, now| peer.draft(steps % 8, now))
             }
@@ -133,9 +145,9 @@ impl Anchor {
             }),
         }
         self.engine.tidy(self.now);
-        while let Some((id, job)) = self.engine.poll_job() {
+        while let Some((id, slot, job)) = self.engine.poll_job() {
             if let Some(peer) = self.peers.values_mut().find(|peer| peer.id == id) {
-                peer.hear(job, self.now);
+                peer.hear(slot, job, self.now);
             }
         }
     }
@@ -181,12 +193,13 @@ impl Anchor {
     fn reconnect(&mut self, place: usize) {
         self.joined += 1;
         let id = PeerId(self.joined);
-        let drafting = Drafter::new(Box::new(StandInDraft::new(Weights::built_in(), 0.9)));
+        let drafting = Slots::new(Box::new(StandInDraft::new(Weights::built_in(), 0.9)));
+        let ready = drafting.ready();
         let peer = Peer { id, drafting, job: JobId(0), version: Position(0) };
         if let Some(old) = self.peers.insert(place, peer) {
             self.engine.peer_left(old.id);
         }
-        self.engine.peer_joined(id, Credentials::default(), None, self.now);
+        self.engine.peer_joined(id, Credentials::default(), ready, None, self.now);
     }
 
     fn send(&mut self, place: u8, write: impl FnOnce(&mut Peer, Instant) -> Option<Draft>) {
@@ -199,19 +212,19 @@ impl Anchor {
 }
 
 impl Peer {
-    fn hear(&mut self, job: Job, now: Instant) {
+    fn hear(&mut self, slot: Slot, job: Job, now: Instant) {
         match &job {
             Job::Start { id, text, .. } => (self.job, self.version) = (*id, Position::after(text)),
             Job::Renew { version, .. } => self.version = *version,
             Job::Stop => {}
         }
-        self.drafting.handle(job, now);
+        self.drafting.handle(Slot { lane: slot.lane, ..Slot::default() }, job, now);
     }
 
     fn draft(&mut self, steps: u8, now: Instant) -> Option<Draft> {
         for _ in 0..steps {
-            self.drafting.begin_step();
-            self.drafting.end_step();
+            self.drafting.begin_step(now);
+            self.drafting.end_step(now);
         }
         self.drafting.poll_draft(self.drafting.due().unwrap_or(now))
     }

@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 use arbitrary::Arbitrary;
 use model::{LogitProcessors, Sampling, Token};
 use protocol::drafting::{
-    Draft, FromPeer, Job, MAX_CHOICES, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Processing,
-    Shape, ToPeer,
+    Draft, DrafterId, FromPeer, Job, MAX_CHOICES, MAX_DEPTH, MAX_MESSAGE_BYTES, MAX_STEPS, Orders, Processing,
+    Shape, Slot, ToPeer,
 };
 use protocol::{JobId, Position};
-use speculation::Drafter;
+use speculation::Slots;
 use stand_in::{StandInDraft, Weights};
 
 #[derive(Arbitrary, Debug)]
@@ -39,6 +39,11 @@ enum Event {
         tree: bool,
         steps: u16,
     },
+    /// Chooses the slot of the later `Start`s and `Renew`s. It may be one that the peer lacks.
+    Address {
+        drafter: u8,
+        lane: u8,
+    },
     BeginStep,
     EndStep,
     Steps(u8),
@@ -48,13 +53,15 @@ enum Event {
 }
 
 libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<model::GrammarService>()]), |events: Vec<Event>| {
-    let mut drafting = Drafter::new(Box::new(StandInDraft::new(Weights::built_in(), 0.8)));
+    let mut drafting = Slots::new(Box::new(StandInDraft::new(Weights::built_in(), 0.8)));
+    drafting.insert(DrafterId(1), Box::new(StandInDraft::new(Weights::built_in(), 1.0)));
+    let mut slot = Slot::default();
     let (mut now, mut version, mut path) = (Instant::now(), Position(0), Vec::new());
     for event in events.into_iter().take(40) {
         match event {
             Event::Bytes(bytes) => {
-                if let Ok(ToPeer::Job(job)) = protocol::decode(&bytes) {
-                    drafting.handle(job, now);
+                if let Some((slot, job)) = protocol::decode(&bytes).ok().and_then(ToPeer::into_job) {
+                    drafting.handle(slot, job, now);
                 }
             }
             Event::Start { text, reuse, window, prompt_tokens, tree, steps } => {
@@ -70,20 +77,23 @@ libfuzzer_sys::fuzz_target!(init: sandbox::init(&[sandbox::Entry::of::<model::Gr
                     Box::new(Processing { prompt_tokens: prompt_tokens.into(), processors })
                 });
                 let job = Job::Start { id, sampling, text, reuse, window, orders, processing };
-                drafting.handle(job, now);
+                drafting.handle(slot, job, now);
             }
             Event::Renew { confirmed, tokens, branch, tree, steps } => {
                 let confirmed = path.drain(..path.len().min(confirmed.into()));
                 let tokens: Vec<_> = confirmed.chain(to_tokens(tokens)).collect();
                 version = version + tokens.len();
                 let orders = orders(to_tokens(branch), tree, steps);
-                drafting.handle(Job::Renew { version, tokens, orders }, now);
+                drafting.handle(slot, Job::Renew { version, tokens, orders }, now);
             }
-            Event::BeginStep => _ = drafting.begin_step(),
-            Event::EndStep => drafting.end_step(),
+            Event::Address { drafter, lane } => {
+                slot = Slot { drafter: DrafterId((drafter % 3).into()), lane: lane % 3 };
+            }
+            Event::BeginStep => _ = drafting.begin_step(now),
+            Event::EndStep => drafting.end_step(now),
             Event::Steps(steps) => (0..steps % 40).for_each(|_| {
-                drafting.begin_step();
-                drafting.end_step();
+                drafting.begin_step(now);
+                drafting.end_step(now);
             }),
             Event::Poll { milliseconds } => {
                 now += Duration::from_millis(milliseconds.into());

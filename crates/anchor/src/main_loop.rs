@@ -254,8 +254,8 @@ impl MainLoop {
     }
 
     fn send_jobs(&mut self) {
-        while let Some((peer, job)) = self.engine.poll_job() {
-            self.send(peer, ToPeer::Job(job));
+        while let Some((peer, slot, job)) = self.engine.poll_job() {
+            self.send(peer, ToPeer::job(slot, job));
         }
     }
 
@@ -298,18 +298,18 @@ impl MainLoop {
 
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::Joined { peer, clearance, name, outbox, token, ticket, .. } => {
+            PeerEvent::Joined { peer, clearance, name, outbox, token, ticket, ready } => {
                 let welcome = ToPeer::Welcome { anchors: self.redirects.welcome() };
                 let has_room = ticket.is_some() || !self.redirects.is_crowded();
                 if outbox.try_send(welcome).is_ok() && has_room {
                     self.status.peer_joined(peer, name);
                     self.outboxes.insert(peer, outbox);
                     let credentials = Credentials { clearance, join_token: token };
-                    self.engine.peer_joined(peer, credentials, ticket, now());
+                    self.engine.peer_joined(peer, credentials, ready, ticket, now());
                 }
             }
             PeerEvent::Drafted { peer, draft } => self.engine.peer_drafted(peer, &draft, now()),
-            PeerEvent::Ready { .. } => {}
+            PeerEvent::Ready { peer, ready } => self.engine.peer_ready(peer, ready, now()),
             PeerEvent::Left { peer } => self.hang_up(peer),
         }
     }

@@ -12,6 +12,6 @@ mod sockets;
 mod wire;
 
 pub use cohort::Cohort;
-pub use file::{Behaviour, Class, Cover, Fleet};
+pub use file::{Behaviour, Class, Cover, Drafter, Fleet};
 pub use simulated::{Output, SimulatedPeer};
 pub use sockets::{Settings, Shard, run};

@@ -73,6 +73,8 @@ mod tests {
             prefill_tokens_per_s: 2000.0,
             round_trip_ms: 2.0,
             behaviour: Behaviour::Honest,
+            windows_keep: None,
+            larger_drafters: Vec::new(),
             turn_at_s: None,
             cover: None,
         };

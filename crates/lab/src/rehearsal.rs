@@ -16,7 +16,7 @@ use cost::Cost;
 use ledger::Unreplicated;
 use model::Model;
 use protocol::AnchorId;
-use protocol::drafting::TicketKey;
+use protocol::drafting::{TicketKey, ToPeer};
 use speculation::{Policy, TokenCounts};
 use stand_in::{Target, Weights};
 
@@ -157,8 +157,8 @@ impl Run {
             Event::Maintenance => self.maintain(now),
         }
         for anchor in &mut self.anchors {
-            while let Some((peer, job)) = anchor.engine.poll_job() {
-                self.peers.deliver(peer, job, &mut self.events, now);
+            while let Some((peer, slot, job)) = anchor.engine.poll_job() {
+                self.peers.deliver(peer, ToPeer::job(slot, job), &mut self.events, now);
             }
         }
     }

@@ -58,6 +58,8 @@ impl Mesh {
             prefill_tokens_per_s: 1000.0,
             round_trip_ms: 10.0,
             behaviour,
+            windows_keep: None,
+            larger_drafters: Vec::new(),
             turn_at_s: None,
             cover: None,
         };

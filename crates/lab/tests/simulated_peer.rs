@@ -25,6 +25,8 @@ fn class(behaviour: Behaviour) -> Class {
         prefill_tokens_per_s: 1000.0,
         round_trip_ms: 2.0,
         behaviour,
+        windows_keep: None,
+        larger_drafters: Vec::new(),
         turn_at_s: None,
         cover: None,
     }
@@ -178,7 +180,8 @@ fn a_fleet_that_cannot_be_simulated_is_refused_with_the_class_and_the_setting() 
 
 #[test]
 fn each_further_node_adds_its_share_of_a_step() {
-    let price = class(Behaviour::Honest).price(StepWork { prefilled: 10, extended: 3 });
+    let drafter = class(Behaviour::Honest).drafters().next().unwrap();
+    let price = drafter.price(StepWork { prefilled: 10, extended: 3 });
     assert!((price.as_secs_f64() - (0.010 + 2.1 * 0.005)).abs() < 1e-9);
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{SinkExt, StreamExt};
 use link::{Io, Network};
 use protocol::Address;
-use protocol::drafting::{Draft, FromPeer, Hello, Job, Ticket, ToPeer};
+use protocol::drafting::{Draft, FromPeer, Hello, Job, Slot, Ticket, ToPeer};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
@@ -130,7 +130,7 @@ impl Connection {
 
     /// The next change of work. Pings are answered only while this is being awaited.
     /// Cancelling it loses nothing.
-    pub async fn next_job(&mut self) -> Result<Job, Disconnect> {
+    pub async fn next_job(&mut self) -> Result<(Slot, Job), Disconnect> {
         loop {
             if let Some(job) = self.read().await? {
                 return Ok(job);
@@ -149,7 +149,7 @@ impl Connection {
     }
 
     /// The next message: a job, or `None` for any other news.
-    async fn read(&mut self) -> Result<Option<Job>, Disconnect> {
+    async fn read(&mut self) -> Result<Option<(Slot, Job)>, Disconnect> {
         let bytes = loop {
             let message = tokio::select! {
                 biased;
@@ -165,9 +165,10 @@ impl Connection {
             }
         };
         match protocol::decode(&bytes).map_err(|_| Disconnect::ProtocolViolation)? {
-            ToPeer::Job(job) | ToPeer::SlotJob(_, job) => {
-                self.standby.take_if(|_| !matches!(job, Job::Renew { .. }));
-                Ok(Some(job))
+            message @ (ToPeer::Job(_) | ToPeer::SlotJob(..)) => {
+                let job = message.into_job();
+                self.standby.take_if(|_| !matches!(job, Some((_, Job::Renew { .. }))));
+                Ok(job)
             }
             ToPeer::Standby { anchor, ticket } => {
                 self.standby = Some((anchor, ticket));

@@ -10,8 +10,8 @@ use model::DraftModel;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Draft, Job};
-use speculation::Drafter;
+use protocol::drafting::{Draft, Job, Slot};
+use speculation::Slots;
 use tokio::sync::mpsc;
 
 use crate::connection::JOIN_TIMEOUT;
@@ -60,7 +60,7 @@ pub(crate) async fn work(
     availability: Availability,
     metrics: Metrics,
 ) -> Result<Infallible, Refused> {
-    let mut drafting = Drafter::new(drafter);
+    let mut drafting = Slots::new(drafter);
     loop {
         if let Some(reason) = availability.reason_to_pause() {
             drafting.forget();
@@ -112,7 +112,7 @@ pub(crate) async fn work(
 /// however long a step takes.
 async fn relay(
     connection: &mut Connection,
-    jobs: blocking::SyncSender<Job>,
+    jobs: blocking::SyncSender<(Slot, Job)>,
     mut drafts: mpsc::Receiver<Draft>,
     metrics: &Metrics,
 ) -> Result<Infallible, Disconnect> {
@@ -120,7 +120,7 @@ async fn relay(
         tokio::select! {
             job = connection.next_job() => {
                 let job = job?;
-                metrics.jobs.inc_by(matches!(job, Job::Start { .. }).into());
+                metrics.jobs.inc_by(matches!(job.1, Job::Start { .. }).into());
                 jobs.try_send(job).map_err(|_| Disconnect::Behind)?;
             }
             draft = drafts.recv() => {
@@ -133,17 +133,17 @@ async fn relay(
 
 /// The loop on the model's thread. Returns `drafting`, with no job, once the connection is over.
 fn draft(
-    mut drafting: Drafter,
-    jobs: &blocking::Receiver<Job>,
+    mut drafting: Slots,
+    jobs: &blocking::Receiver<(Slot, Job)>,
     drafts: &mpsc::Sender<Draft>,
-) -> Drafter {
+) -> Slots {
     let mut rest = Duration::ZERO;
     loop {
         match jobs.recv_timeout(rest) {
-            Ok(job) => {
+            Ok((slot, job)) => {
                 // Handle every waiting message before the next step, so that the step does not
                 // extend a text that has since grown.
-                drafting.handle(job, Instant::now());
+                drafting.handle(slot, job, Instant::now());
                 rest = Duration::ZERO;
                 continue;
             }
@@ -151,15 +151,15 @@ fn draft(
             Err(RecvTimeoutError::Disconnected) => break,
         }
         let began = Instant::now();
-        let worked = drafting.begin_step().is_some();
+        let worked = drafting.begin_step(began).is_some();
         if worked {
-            drafting.end_step();
+            drafting.end_step(Instant::now());
         }
         let now = Instant::now();
         // If a draft would fall due during the next step, send it now: that step would not finish
         // in time to be part of it.
-        let draft = drafting.poll_draft(now + (now - began));
-        if draft.is_some_and(|draft| drafts.blocking_send(draft).is_err()) {
+        let mut due = std::iter::from_fn(|| drafting.poll_draft(now + (now - began)));
+        if due.any(|draft| drafts.blocking_send(draft).is_err()) {
             break;
         }
         rest = match drafting.due() {
@@ -168,6 +168,6 @@ fn draft(
             _ => Duration::MAX,
         };
     }
-    drafting.handle(Job::Stop, Instant::now());
+    drafting.stop_all();
     drafting
 }

@@ -1,7 +1,7 @@
 //! Everything that an anchor or a peer decides, with no I/O and no clock.
 //!
 //! The [`Engine`] is an anchor's side: it takes in streams, peers and drafts, and gives out plans
-//! for passes and jobs for peers. [`Drafter`] is a peer's side. Both take the time as an argument,
+//! for passes and jobs for peers. [`Slots`] is a peer's side. Both take the time as an argument,
 //! so the same code runs in a server, in a unit test and in a simulation of hours of traffic.
 
 mod constants;
@@ -22,7 +22,7 @@ mod tree;
 mod verify;
 mod window;
 
-pub use drafting::{Drafter, StepWork};
+pub use drafting::{Slots, StepWork};
 pub use engine::{Engine, Progress};
 pub use kv_cache::{BlockStore, CacheWork, CopiedTokens, KvCache, Mirror, Offload, Offloaded};
 pub use own_drafts::{DraftOutput, DraftPlan};

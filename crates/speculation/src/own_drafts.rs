@@ -95,11 +95,7 @@ pub(crate) struct OwnDrafts {
 impl OwnDrafts {
     /// No drafts yet, for a draft model that may cache up to `room` tokens.
     pub(crate) fn new(room: usize) -> Self {
-        Self {
-            sequences: BTreeMap::new(),
-            room,
-            reputation: Reputation::referred(GOOD_ACCURACY, 0),
-        }
+        Self { sequences: BTreeMap::new(), room, reputation: Reputation::referred(GOOD_ACCURACY) }
     }
 
     pub(crate) fn sequence(&self, stream: &Stream) -> Option<&Sequence> {

@@ -1,6 +1,6 @@
 //! An anchor's peers: who they are, what each is worth, and which stream each drafts for.
 //!
-//! A new peer takes a [probe], then drafts on [trial](trials), and is then given jobs by the
+//! A new peer takes a [probe] with each of its [drafters](models), then drafts on [trial](trials), and is then given jobs by the
 //! [assignment]. Its [reputation](crate::reputation) decides how far its drafts are believed, and the [pool] quarantines
 //! it if it fails. This module reads streams, and never changes one.
 
@@ -12,6 +12,7 @@ mod drafters;
 mod id;
 mod index;
 mod job;
+mod models;
 mod newcomers;
 mod outbox;
 mod peer;
@@ -24,13 +25,14 @@ mod referral;
 pub(crate) mod scene;
 mod team;
 mod trials;
+mod window_costs;
 mod yields;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use model::Token;
-use protocol::drafting::{Draft, Job, Ticket, TicketKey};
+use protocol::drafting::{Draft, Job, Ready, Slot, Ticket, TicketKey};
 use protocol::report::{JoinTokenUse, PeerStats};
 use protocol::{AnchorId, Epoch, JoinTokenId, PeerShare, PeerSupply, Privacy, StreamId};
 
@@ -88,8 +90,8 @@ impl Peers {
     }
 
     pub(crate) fn stream_ended(&mut self, stream: &Stream) {
+        self.score_stream(stream.id);
         let mut drafters = self.drafters.remove(&stream.id).expect("every stream has drafters");
-        drafters.score(self.scored_under, &mut self.pool);
         for index in (0..drafters.jobs.len()).rev() {
             drafters.end_job(stream, index, &mut self.pool);
         }
@@ -113,8 +115,8 @@ impl Peers {
         conditions: Conditions,
         now: Instant,
     ) {
+        self.score_stream(stream.id);
         let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
-        drafters.score(self.scored_under, &mut self.pool);
         drafters.verified(stream, tokens, now);
         self.scored_under = conditions;
     }
@@ -122,6 +124,27 @@ impl Peers {
     /// Scores all the drafters against what the latest pass verified, unless that has been done.
     pub(crate) fn score(&mut self) {
         self.drafters.values_mut().for_each(|it| it.score(self.scored_under, &mut self.pool));
+        self.drop_lost_jobs();
+    }
+
+    fn score_stream(&mut self, stream: StreamId) {
+        let drafters = self.drafters.get_mut(&stream).expect("every stream has drafters");
+        drafters.score(self.scored_under, &mut self.pool);
+        self.drop_lost_jobs();
+    }
+
+    /// A peer that loses its reputation through one job loses its other job too.
+    fn drop_lost_jobs(&mut self) {
+        for (stream, peer) in self.pool.lost_jobs.drain(..) {
+            self.drafters.get_mut(&stream).expect("a job ends with its stream").disown(peer);
+        }
+    }
+
+    /// Drops the jobs of a peer that is leaving.
+    fn drop_jobs_of(&mut self, id: PeerId) {
+        for stream in self.pool.get(id).into_iter().flat_map(Peer::streams) {
+            self.drafters.get_mut(&stream).expect("a job ends with its stream").remove(id);
+        }
     }
 
     /// Begins, moves and ends jobs. `demands` has an entry for each of `streams`, which is `None` if
@@ -169,23 +192,35 @@ impl Peers {
         &mut self,
         id: PeerId,
         credentials: Credentials,
+        ready: Ready,
         ticket: Option<Ticket>,
         now: Instant,
     ) {
         let standing = ticket.as_ref().and_then(|ticket| self.balancer.redeem(ticket));
         let ticket = ticket.filter(|_| standing.is_none());
         let probe_from = ticket.map_or(now, |ticket| self.followers.peer_came(id, ticket, now));
-        self.pool.join(id, Peer::new(credentials, probe_from));
+        let ready = if ready.is_valid() { ready } else { Ready::default() };
+        self.pool.join(id, Peer::new(credentials, ready, probe_from));
         if let Some(standing) = standing {
             standing.vouch_for(id, Privacy::Open, &mut self.pool);
         }
         self.prober.begin(&mut self.pool, now);
     }
 
-    pub(crate) fn leave(&mut self, id: PeerId) {
-        if let Some(stream) = self.pool.get(id).and_then(Peer::stream) {
-            self.drafters.get_mut(&stream).expect("a job ends with its stream").remove(id);
+    /// A peer says that its drafters have changed. It may add to them freely. If it takes anything
+    /// back it is a newcomer again, so it cannot drop a drafter's bad record and keep its own good one.
+    pub(crate) fn set_ready(&mut self, id: PeerId, ready: Ready, now: Instant) {
+        let Some(peer) = self.pool.get(id).filter(|_| ready.is_valid()) else { return };
+        if ready.jobs < peer.max_jobs || peer.models.are_withdrawn_by(&ready.drafters) {
+            self.prober.cancel(id).inspect(|&slot| self.pool.outbox.send(id, slot, Job::Stop));
+            self.pool.start_afresh(id, now);
+            self.drop_lost_jobs();
         }
+        self.pool.name_drafters(id, ready, now);
+    }
+
+    pub(crate) fn leave(&mut self, id: PeerId) {
+        self.drop_jobs_of(id);
         self.prober.cancel(id);
         self.pool.leave(id);
     }
@@ -199,22 +234,24 @@ impl Peers {
         vocabulary_size: u32,
         now: Instant,
     ) {
-        let Some(stream) = self.pool.get(id).and_then(Peer::stream) else {
+        let held = self.pool.get(id).into_iter().flat_map(Peer::streams);
+        let Some(stream) = held.max_by_key(|it| self.drafters[it].has_job(draft.job)) else {
             return self.prober.hear(id, draft, &mut self.pool, now);
         };
+        self.score_stream(stream);
         let drafters = self.drafters.get_mut(&stream).expect("a job ends with its stream");
-        drafters.score(self.scored_under, &mut self.pool);
         self.steps +=
             drafters.hear(&streams[&stream], (id, draft), vocabulary_size, &mut self.pool, now);
     }
 
     /// Fails the probes that have run out of time, and begins those for which there is room.
     pub(crate) fn run_probes(&mut self, shortest_pass: Duration, now: Instant) {
+        self.pool.shortest_pass = shortest_pass.into();
         self.prober.end_overdue(shortest_pass, &mut self.pool, now);
         self.prober.begin(&mut self.pool, now);
     }
 
-    pub(crate) fn poll_job(&mut self) -> Option<(PeerId, Job)> {
+    pub(crate) fn poll_job(&mut self) -> Option<(PeerId, Slot, Job)> {
         self.pool.outbox.poll()
     }
 }
@@ -232,16 +269,18 @@ impl Peers {
         referral::refer(stream, drafters, anchor, &self.pool)
     }
 
-    /// Removes all the proven drafters of a stream, which are to follow it to `anchor`.
+    /// Removes all the proven drafters of a stream, which are to follow it to `anchor`. One that also
+    /// drafts for another stream stays.
     pub(crate) fn send_drafters(
         &mut self,
         stream: &Stream,
         anchor: AnchorId,
     ) -> Vec<(PeerId, Ticket)> {
+        self.score_stream(stream.id);
         let drafters = self.drafters.get_mut(&stream.id).expect("every stream has drafters");
-        drafters.score(self.scored_under, &mut self.pool);
         drafters.jobs.iter_mut().for_each(|job| job.referred_to = None);
-        let tickets = referral::refer(stream, drafters, anchor, &self.pool);
+        let mut tickets = referral::refer(stream, drafters, anchor, &self.pool);
+        tickets.retain(|&(peer, _)| self.pool.peer(peer).streams().all(|it| it == stream.id));
         for &(peer, _) in &tickets {
             drafters.remove(peer);
             self.pool.remove(peer);
@@ -275,9 +314,7 @@ impl Peers {
         while let Some(id) = self.least_missed()
             && let Some(ticket) = gift.add(id, self.pool.peer(id))
         {
-            if let Some(stream) = self.pool.peer(id).stream() {
-                self.drafters.get_mut(&stream).expect("a job ends with its stream").remove(id);
-            }
+            self.drop_jobs_of(id);
             self.pool.remove(id);
             given.push((id, gift.to, ticket));
         }
@@ -290,7 +327,7 @@ impl Peers {
         let is_good = |&id: &PeerId| balancing::power_to_give(self.pool.peer(id)).is_some();
         let idle = self.pool.index().best_idle(Privacy::Open).max().map(|(_, id)| id);
         idle.filter(is_good).or_else(|| {
-            let teams = self.drafters.values().map(|it| it.jobs.iter().map(|job| job.peer));
+            let teams = self.drafters.values().map(|it| it.jobs.iter().map(|job| job.author.peer));
             teams
                 .map(|team| team.filter(is_good))
                 .max_by_key(|team| team.clone().count())?

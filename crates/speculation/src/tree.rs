@@ -67,6 +67,11 @@ impl<T: Default> Tree<T> {
         path.iter().try_fold(NodeId::ROOT, |node, &token| self.child(node, token))
     }
 
+    /// The length of its path.
+    pub(crate) fn depth(&self, node: NodeId) -> usize {
+        successors(self.edge(node), |&(parent, _)| self.edge(parent)).count()
+    }
+
     pub(crate) fn path(&self, node: NodeId) -> Vec<Token> {
         let edges = successors(self.edge(node), |&(parent, _)| self.edge(parent));
         let mut path: Vec<Token> = edges.map(|(_, token)| token).collect();

@@ -4,7 +4,7 @@
 use protocol::drafting::WINDOW_HEAD;
 use serde::{Deserialize, Serialize};
 
-use crate::peers::constants::assignment::WINDOWS;
+use crate::peers::constants::windows::WINDOWS;
 
 /// How much of a text a draft model prefills: its first few tokens, and this many at its end.
 /// `None` means the whole text.
@@ -28,7 +28,13 @@ impl Window {
         self.0.map_or(unread, |tokens| WINDOW_HEAD + tokens as usize)
     }
 
+    /// Its place among the windows, narrowest first. `None` for the whole text.
+    pub(crate) fn index(self) -> Option<usize> {
+        WINDOWS.iter().position(|&(tokens, _)| Some(tokens) == self.0)
+    }
+
+    /// The share of its accuracy that a draft model keeps with this window, at best.
     pub(crate) fn accuracy_kept(self) -> f32 {
-        WINDOWS.iter().find(|&&(tokens, _)| Some(tokens) == self.0).map_or(1.0, |&(_, kept)| kept)
+        self.index().map_or(1.0, |index| WINDOWS[index].1)
     }
 }

@@ -16,9 +16,10 @@ const CONFIDENCE_SCALE: f32 = 0.88;
 /// of disagreement.
 const FALLOFF: f32 = 1.6;
 
-/// Sizes of window, each with the factor by which the benchmark reduces agreement for a window of
-/// at least that size.
-const WINDOWS: [(usize, f32); 4] = [(512, 0.94), (256, 0.90), (128, 0.88), (64, 0.84)];
+/// Sizes of window, narrowest first.
+const WINDOWS: [usize; 4] = [64, 128, 256, 512];
+/// The factor by which the benchmark reduces agreement for a window of at least each of those sizes.
+const WINDOWS_KEEP: [f32; 4] = [0.84, 0.88, 0.90, 0.94];
 
 /// A draft model: the target's logits with errors added, put through the target's sampler.
 ///
@@ -28,6 +29,7 @@ pub struct StandInDraft {
     weights: Arc<Weights>,
     /// Its agreement when it has the whole text.
     full_agreement: f32,
+    windows_keep: [f32; 4],
     /// The selected lane, its number, and the other lane.
     lane: Lane,
     selected: u8,
@@ -53,7 +55,21 @@ impl StandInDraft {
         let handicap = weights.calibration().handicap(agreement);
         let lane = Lane { agreement, handicap, context: Vec::new(), skipped: 0 };
         let (other_lane, logits) = (lane.clone(), Logits::new());
-        Self { weights, full_agreement: agreement, lane, selected: 0, other_lane, logits }
+        Self {
+            weights,
+            full_agreement: agreement,
+            windows_keep: WINDOWS_KEEP,
+            lane,
+            selected: 0,
+            other_lane,
+            logits,
+        }
+    }
+
+    /// If they are given, these are the shares of its agreement that it keeps with windows of 64, 128,
+    /// 256 and 512 tokens, in place of the benchmark's.
+    pub fn with_windows_that_keep(self, shares: Option<[f32; 4]>) -> Self {
+        Self { windows_keep: shares.unwrap_or(WINDOWS_KEEP), ..self }
     }
 
     fn set_window(&mut self, skipped: usize, agreement_kept: f32) {
@@ -120,9 +136,8 @@ impl DraftModel for StandInDraft {
     }
 
     fn skip(&mut self, tokens: &[Token], window: usize) {
-        let kept = WINDOWS.iter().find(|&&(least, _)| window >= least);
-        self.set_window(tokens.len(), kept.map_or(0.0, |&(_, kept)| kept));
-        self.weights.extend(&mut self.lane.context, tokens);
+        let size = WINDOWS.iter().rposition(|&least| window >= least);
+        self.set_window(tokens.len(), size.map_or(0.0, |size| self.windows_keep[size]));
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {

@@ -156,6 +156,8 @@ impl Flags {
             prefill_tokens_per_s: tokens_per_s * step_s * shape.prompt_tokens as f64 / prompt_s,
             round_trip_ms: self.round_trip_ms.into(),
             behaviour: Behaviour::Honest,
+            windows_keep: None,
+            larger_drafters: Vec::new(),
             turn_at_s: None,
             cover: None,
         })

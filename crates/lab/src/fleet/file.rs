@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use protocol::drafting::MAX_DRAFTERS;
 use serde::{Deserialize, Serialize};
 use speculation::StepWork;
 
@@ -34,6 +35,13 @@ pub struct Class {
     pub tokens_per_s: f64,
     /// How fast it prefills.
     pub prefill_tokens_per_s: f64,
+    /// The shares of its agreement that it keeps with windows of 64, 128, 256 and 512 tokens, if they
+    /// are not the benchmark's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub windows_keep: Option<[f32; 4]>,
+    /// The other draft models that such a peer has ready, smallest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub larger_drafters: Vec<Drafter>,
     /// Half of this delays each direction.
     pub round_trip_ms: f64,
     /// What it does.
@@ -44,6 +52,21 @@ pub struct Class {
     /// When a hostile peer behaves honestly, if ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cover: Option<Cover>,
+}
+
+/// One of a peer's draft models. Its fields mean what those of a [`Class`] do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Drafter {
+    /// How often its first choice is right.
+    pub agreement: f32,
+    /// Its steps a second.
+    pub tokens_per_s: f64,
+    /// How fast it prefills.
+    pub prefill_tokens_per_s: f64,
+    /// What it keeps of its agreement with each window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub windows_keep: Option<[f32; 4]>,
 }
 
 /// What a peer does.
@@ -100,6 +123,11 @@ pub enum Behaviour {
     /// Drafts perfectly, but begins each job as late as the anchor allows. That raises the anchor's
     /// estimate of its prefill time, so it can be later still the next time.
     Dawdler,
+    /// Names as many drafters as it may. It takes all their probes with the last model that it really
+    /// has, and drafts every chat with the first, claiming certainty.
+    Impostor,
+    /// An impostor that begins with one name, and makes up another whenever its job on a chat ends.
+    Switcher,
 }
 
 /// When a hostile peer is honest, to earn the trust that it means to abuse.
@@ -161,14 +189,11 @@ impl Class {
         (spies || self.cover == Some(Cover::Probes)) && self.count <= 150
     }
 
-    /// How long `work` keeps such a peer busy.
-    pub fn price(&self, work: StepWork) -> Duration {
-        let steps = match work.extended {
-            0 => 0.0,
-            nodes => 1.0 + FURTHER_NODE * (nodes - 1) as f64,
-        };
-        let reading = work.prefilled as f64 / self.prefill_tokens_per_s;
-        Duration::from_secs_f64(reading + steps / self.tokens_per_s)
+    /// All the draft models of such a peer, smallest first.
+    pub fn drafters(&self) -> impl Iterator<Item = Drafter> {
+        let Self { agreement, tokens_per_s, prefill_tokens_per_s, windows_keep, .. } = *self;
+        let smallest = Drafter { agreement, tokens_per_s, prefill_tokens_per_s, windows_keep };
+        std::iter::once(smallest).chain(self.larger_drafters.iter().copied())
     }
 
     /// How long a message takes, in either direction.
@@ -177,9 +202,11 @@ impl Class {
     }
 
     fn check(&self) -> anyhow::Result<()> {
-        ensure!((0.0..=1.0).contains(&self.agreement), "agreement must be from 0 to 1");
-        ensure!(self.tokens_per_s >= 0.01, "tokens_per_s must be at least 0.01");
-        ensure!(self.prefill_tokens_per_s >= 0.01, "prefill_tokens_per_s must be at least 0.01");
+        self.drafters().try_for_each(|drafter| drafter.check())?;
+        ensure!(
+            self.larger_drafters.len() < MAX_DRAFTERS,
+            "larger_drafters must be fewer than {MAX_DRAFTERS}"
+        );
         ensure!((0.0..=60e3).contains(&self.round_trip_ms), "round_trip_ms must be 0 to 60000");
         ensure!(
             self.turn_at_s.is_some() == (self.behaviour == Behaviour::Turncoat),
@@ -189,6 +216,27 @@ impl Class {
             self.cover.is_none() || !self.behaviour.is_beneath_messages(),
             "this behaviour never drafts, so it cannot have a cover"
         );
+        Ok(())
+    }
+}
+
+impl Drafter {
+    /// How long `work` keeps its peer busy.
+    pub fn price(&self, work: StepWork) -> Duration {
+        let steps = match work.extended {
+            0 => 0.0,
+            nodes => 1.0 + FURTHER_NODE * (nodes - 1) as f64,
+        };
+        let reading = work.prefilled as f64 / self.prefill_tokens_per_s;
+        Duration::from_secs_f64(reading + steps / self.tokens_per_s)
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        ensure!((0.0..=1.0).contains(&self.agreement), "agreement must be from 0 to 1");
+        ensure!(self.tokens_per_s >= 0.01, "tokens_per_s must be at least 0.01");
+        ensure!(self.prefill_tokens_per_s >= 0.01, "prefill_tokens_per_s must be at least 0.01");
+        let mut shares = self.windows_keep.iter().flatten();
+        ensure!(shares.all(|it| (0.0..=1.0).contains(it)), "windows_keep must be from 0 to 1");
         Ok(())
     }
 }

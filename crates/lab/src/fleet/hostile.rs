@@ -1,12 +1,13 @@
 //! What a simulated peer does beyond drafting honestly, or in place of it.
 //!
-//! An [`Adversary`] sits between an honest peer and its connection. It sees each job on its way in
+//! An [`Adversary`] sits between one lane of an honest peer and its connection. It sees each job on its way in
 //! and each draft on its way out, and may send things of its own. For an honest class it changes
 //! nothing.
 
 mod dawdling;
 mod foresight;
 mod forgery;
+mod imposture;
 mod view;
 
 use std::collections::VecDeque;
@@ -14,12 +15,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use model::{Token, Tokenizer};
+use protocol::JobId;
 use protocol::drafting::{Draft, Job, MAX_DEPTH};
 use stand_in::Weights;
 
 use self::dawdling::Dawdling;
 use self::foresight::Foresight;
 pub(super) use self::forgery::Forger;
+pub(super) use self::imposture::Imposture;
 use self::view::{JobView, chain};
 use super::{Behaviour, Class, Cohort, Cover, Output};
 
@@ -72,6 +75,23 @@ impl Adversary {
         }
     }
 
+    /// The same peer's adversary for another lane. It sends nothing unprompted.
+    pub(super) fn for_another_lane(&self, weights: &Arc<Weights>) -> Self {
+        let mut other = Self::new(&self.class, &self.cohort, weights, self.view.id.0, self.started);
+        (other.timer, other.view.jobs_taken) = (None, self.view.jobs_taken);
+        other
+    }
+
+    /// Its lane's present or last job.
+    pub(super) fn job(&self) -> JobId {
+        self.view.id
+    }
+
+    /// Whether that is for a patron's chat.
+    pub(super) fn is_chat(&self) -> bool {
+        self.view.is_chat
+    }
+
     /// It is on a new connection, with no job.
     pub(super) fn reconnect(&mut self, now: Instant) {
         self.held.clear();
@@ -87,7 +107,8 @@ impl Adversary {
     /// Whether the honest peer behind it is to draft at this moment.
     pub(super) fn runs_a_model(&self, now: Instant) -> bool {
         use Behaviour::{DeepLiar, Honest, Late, Overconfident};
-        matches!(self.behaviour(now), Honest | Overconfident | DeepLiar | Late)
+        self.view.orders.is_some()
+            && matches!(self.behaviour(now), Honest | Overconfident | DeepLiar | Late)
     }
 
     /// Sees a job that has arrived, and may change what the honest peer is told.
@@ -167,6 +188,7 @@ impl Adversary {
             RunningPass | Selective | Reader | Debtor | Understater if !self.view.is_chat => {
                 Behaviour::Honest
             }
+            Behaviour::Impostor | Behaviour::Switcher => Behaviour::Overconfident,
             Behaviour::Turncoat => Behaviour::Garbage,
             behaviour => behaviour,
         }

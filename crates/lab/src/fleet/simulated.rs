@@ -8,18 +8,20 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Draft, Job, ToPeer};
-use speculation::Drafter;
+use protocol::drafting::{Draft, DrafterId, Job, Ready, Slot, ToPeer};
+use speculation::Slots;
 use stand_in::{StandInDraft, Weights};
 
-use super::hostile::Adversary;
-use super::{Class, Cohort};
+use super::hostile::{Adversary, Imposture};
+use super::{Class, Cohort, Drafter};
 
 /// What reaches the anchor.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Output {
     /// A well-formed draft, though its tokens or its position may be wrong.
     Draft(Draft),
+    /// The drafters that it now says it has.
+    Ready(Ready),
     /// Bytes to put straight on the socket. They are no sound message, so the anchor will hang up.
     Bytes(Vec<u8>),
     /// The peer hangs up. A new one of its class should take its place.
@@ -32,20 +34,24 @@ enum Event {
     Arrival,
     StepEnd,
     DraftDue,
-    AdversaryTimer,
+    AdversaryTimer { lane: usize },
 }
 
 /// A peer of some class, and the network between it and its anchor.
 pub struct SimulatedPeer {
-    class: Class,
+    /// Its models, in the order of their ids.
+    drafters: Vec<Drafter>,
+    weights: Arc<Weights>,
     one_way: Duration,
-    drafting: Drafter,
-    adversary: Adversary,
+    drafting: Slots,
+    /// One for each lane that has had a job.
+    adversaries: Vec<Adversary>,
+    imposture: Option<Imposture>,
     /// The time of the last event.
     clock: Instant,
     busy_until: Option<Instant>,
     /// In flight to the peer, with their times of arrival.
-    inbound: VecDeque<(Instant, Job)>,
+    inbound: VecDeque<(Instant, Slot, Job)>,
     /// In flight to the anchor, likewise.
     outbound: VecDeque<(Instant, Output)>,
 }
@@ -59,11 +65,18 @@ impl SimulatedPeer {
         seed: u64,
         now: Instant,
     ) -> Self {
+        let (drafters, mut drafting) = (Vec::from_iter(class.drafters()), Slots::default());
+        for (id, drafter) in (0..).map(DrafterId).zip(&drafters) {
+            let model = StandInDraft::new(weights.clone(), drafter.agreement);
+            drafting.insert(id, Box::new(model.with_windows_that_keep(drafter.windows_keep)));
+        }
         Self {
-            class: class.clone(),
+            drafters,
+            weights: weights.clone(),
             one_way: class.one_way(),
-            drafting: Drafter::new(Box::new(StandInDraft::new(weights.clone(), class.agreement))),
-            adversary: Adversary::new(class, cohort, weights, seed, now),
+            imposture: Imposture::of(class.behaviour, drafting.ready()),
+            drafting,
+            adversaries: vec![Adversary::new(class, cohort, weights, seed, now)],
             clock: now,
             busy_until: None,
             inbound: VecDeque::new(),
@@ -71,28 +84,29 @@ impl SimulatedPeer {
         }
     }
 
-    /// Takes a message that the anchor sent at `now`. If it tells the peer to move to another
-    /// anchor, the peer only stops its job, and the caller must make the new connection.
-    pub fn receive(&mut self, message: ToPeer, now: Instant) {
-        let job = match message {
-            ToPeer::Job(job) => job,
-            ToPeer::Move { .. } | ToPeer::Refused { .. } => Job::Stop,
-            ToPeer::Welcome { .. } | ToPeer::Standby { .. } | ToPeer::SlotJob(..) => return,
-        };
-        self.inbound.push_back((now + self.one_way, job));
+    /// What it tells an anchor that it has, when it joins.
+    pub fn ready(&self) -> Ready {
+        self.imposture.as_ref().map_or_else(|| self.drafting.ready(), Imposture::claims)
     }
 
-    /// The same peer is on a new connection: its job, and whatever was in flight, are lost.
+    /// Takes a message that the anchor sent at `now`. Any but a job's is left to the caller, who makes
+    /// the connections.
+    pub fn receive(&mut self, message: ToPeer, now: Instant) {
+        self.inbound.extend(message.into_job().map(|(slot, job)| (now + self.one_way, slot, job)));
+    }
+
+    /// The same peer is on a new connection: its jobs, and whatever was in flight, are lost.
     pub fn reconnect(&mut self, now: Instant) {
         self.inbound.clear();
         self.outbound.clear();
-        self.adversary.reconnect(now);
-        self.drafting.handle(Job::Stop, now);
+        self.adversaries.truncate(1);
+        self.adversaries[0].reconnect(now);
+        self.drafting.stop_all();
     }
 
-    /// From now on it behaves as `garbage`, on the same connection and with the same job.
+    /// From now on it behaves as `garbage`, on the same connection and with the same jobs.
     pub fn start_lying(&mut self) {
-        self.adversary.start_lying();
+        self.adversaries.iter_mut().for_each(Adversary::start_lying);
     }
 
     /// The next thing that has reached the anchor by `now`. Call it until it returns `None`.
@@ -116,39 +130,54 @@ impl SimulatedPeer {
         // A deadline in the past is ignored: every event ends by polling for a draft, so whatever
         // was due then has been sent.
         let due = self.drafting.due().filter(|&due| due > self.clock);
+        let timers = self.adversaries.iter().enumerate();
         [
-            (self.inbound.front().map(|&(arrival, _)| arrival), Event::Arrival),
+            (self.inbound.front().map(|&(arrival, ..)| arrival), Event::Arrival),
             (self.busy_until, Event::StepEnd),
             (due, Event::DraftDue),
-            (self.adversary.timer, Event::AdversaryTimer),
         ]
         .into_iter()
+        .chain(timers.map(|(lane, adversary)| (adversary.timer, Event::AdversaryTimer { lane })))
         .filter_map(|(time, event)| Some((time?, event)))
         .min()
     }
 
     fn happen(&mut self, event: Event) {
+        let now = self.clock;
         match event {
-            Event::Arrival => {
-                let (_, mut job) = self.inbound.pop_front().expect("it was the next event");
-                self.adversary.on_job(&mut job, self.clock);
-                self.drafting.handle(job, self.clock);
-            }
+            Event::Arrival => self.take_job(),
             Event::StepEnd => {
                 self.busy_until = None;
-                self.drafting.end_step();
+                self.drafting.end_step(now);
             }
             Event::DraftDue => {}
-            Event::AdversaryTimer => self.adversary.on_timer(self.clock),
+            Event::AdversaryTimer { lane } => self.adversaries[lane].on_timer(now),
         }
-        if let Some(draft) = self.drafting.poll_draft(self.clock) {
-            self.adversary.on_draft(draft, self.clock);
+        while let Some(draft) = self.drafting.poll_draft(now) {
+            let adversary = self.adversaries.iter_mut().find(|it| it.job() == draft.job);
+            adversary.expect("it has seen the job").on_draft(draft, now);
         }
-        let arrival = self.clock + self.one_way;
-        self.outbound.extend(self.adversary.outbox.drain(..).map(|output| (arrival, output)));
-        if self.busy_until.is_none() && self.adversary.runs_a_model(self.clock) {
-            let work = self.drafting.begin_step();
-            self.busy_until = work.map(|work| self.clock + self.class.price(work));
+        let outputs = self.adversaries.iter_mut().flat_map(|it| it.outbox.drain(..));
+        self.outbound.extend(outputs.map(|output| (now + self.one_way, output)));
+        if self.busy_until.is_none() && self.adversaries.iter().any(|it| it.runs_a_model(now)) {
+            let step = self.drafting.begin_step(now);
+            self.busy_until = step.map(|(id, work)| now + self.drafters[id.0 as usize].price(work));
         }
+    }
+
+    fn take_job(&mut self) {
+        let (_, mut slot, mut job) = self.inbound.pop_front().expect("it was the next event");
+        while self.adversaries.len() <= slot.lane.into() {
+            self.adversaries.push(self.adversaries[0].for_another_lane(&self.weights));
+        }
+        let adversary = &mut self.adversaries[usize::from(slot.lane)];
+        adversary.on_job(&mut job, self.clock);
+        if let Some(imposture) = &mut self.imposture {
+            slot.drafter = imposture.drafter(adversary.is_chat());
+            if adversary.is_chat() && job == Job::Stop {
+                adversary.outbox.extend(imposture.rename().map(Output::Ready));
+            }
+        }
+        self.drafting.handle(slot, job, self.clock);
     }
 }

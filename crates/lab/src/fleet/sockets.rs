@@ -12,7 +12,7 @@ use peer::{Connection, Dialer, Disconnect, Refused};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::Address;
-use protocol::drafting::{FromPeer, Hello, ToPeer, VERSION};
+use protocol::drafting::{FromPeer, Hello, Ready, ToPeer, VERSION};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -87,7 +87,7 @@ struct Shared {
 }
 
 /// One place in the fleet, held by one peer after another.
-struct Slot {
+struct Place {
     shared: Arc<Shared>,
     class: Class,
     cohort: Cohort,
@@ -125,22 +125,22 @@ pub fn run(
             .zip(cohorts)
             .flat_map(|it| std::iter::repeat_n(it.clone(), it.0.count));
         let peers: Vec<_> = peers.map(|class| (class, SmallRng::from_rng(&mut seeds))).collect();
-        let mut slots = JoinSet::new();
+        let mut places = JoinSet::new();
         for (number, ((class, cohort), random)) in peers.into_iter().enumerate() {
             if shard.index != if class.stays_together() { 0 } else { number % shard.of } {
                 continue;
             }
             let (shared, class, ghosts) = (shared.clone(), class.clone(), JoinSet::new());
-            slots.spawn(Slot { shared, class, cohort, random, has_joined: false, ghosts }.fill());
+            places.spawn(Place { shared, class, cohort, random, has_joined: false, ghosts }.fill());
         }
-        match slots.join_next().await {
+        match places.join_next().await {
             Some(ended) => ended.expect("a simulated peer does not panic"),
             None => std::future::pending().await,
         }
     }
 }
 
-impl Slot {
+impl Place {
     async fn fill(mut self) -> Result<Infallible, Refused> {
         loop {
             match self.class.behaviour {
@@ -162,7 +162,7 @@ impl Slot {
             seed,
             now.into_std(),
         );
-        let mut dialer = self.dialer();
+        let mut dialer = self.dialer(peer.ready());
         let mut churned = pin!(sleep(self.lifetime()));
         loop {
             sleep(class.one_way() * ONE_WAYS_TO_JOIN).await;
@@ -183,7 +183,7 @@ impl Slot {
         Ok(())
     }
 
-    fn dialer(&mut self) -> Dialer {
+    fn dialer(&mut self, ready: Ready) -> Dialer {
         let Shared { settings, network, .. } = &*self.shared;
         let hello = Hello {
             version: VERSION,
@@ -191,7 +191,7 @@ impl Slot {
             vocabulary: settings.weights.tokenizer().fingerprint(),
             name: format!("terminal-{:08x}", self.random.random::<u32>()),
             ticket: None,
-            ready: Default::default(),
+            ready,
         };
         Dialer::new(network.clone(), settings.anchors.clone(), hello, self.random.random())
     }
@@ -262,7 +262,8 @@ async fn converse(
         tokio::select! {
             biased;
             job = connection.next_job() => {
-                peer.receive(ToPeer::Job(job?), Instant::now().into_std());
+                let (slot, job) = job?;
+                peer.receive(ToPeer::job(slot, job), Instant::now().into_std());
             }
             () = &mut alarm => {}
             _ = next_frame.tick(), if firehose.is_some() => {
@@ -276,6 +277,10 @@ async fn converse(
         while let Some(output) = peer.poll(now.into_std()) {
             match output {
                 Output::Draft(draft) => connection.send(draft).await?,
+                Output::Ready(ready) => {
+                    let message = protocol::encode(&FromPeer::Ready(ready));
+                    connection.io().write_all(&wire::frame(wire::BINARY, &message)).await?;
+                }
                 Output::Bytes(bytes) => connection.io().write_all(&bytes).await?,
                 Output::HangUp => return Ok(()),
             }

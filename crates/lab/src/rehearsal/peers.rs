@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Job, Ticket, ToPeer};
+use protocol::drafting::{Ticket, ToPeer};
 use protocol::{AnchorId, PeerShare};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -109,7 +109,8 @@ impl Peers {
     ) {
         self.connections += 1;
         let id = PeerId(self.connections);
-        anchors[member.anchor].engine.peer_joined(id, Credentials::default(), ticket, now);
+        let (credentials, ready) = (Credentials::default(), member.peer.ready());
+        anchors[member.anchor].engine.peer_joined(id, credentials, ready, ticket, now);
         self.members.insert(id, member);
         self.set_alarm(id, events, now);
         let minutes = -self.rng.random::<f64>().ln() / self.churn_per_minute;
@@ -154,18 +155,28 @@ impl Peers {
         };
         member.wakes = None;
         while let Some(output) = member.peer.poll(now - LATENESS) {
-            let Output::Draft(draft) = output else {
-                return self.replace(id, now, now + RECONNECT, events);
-            };
-            anchors[member.anchor].engine.peer_drafted(id, &draft, now);
+            let engine = &mut anchors[member.anchor].engine;
+            match output {
+                Output::Draft(draft) => engine.peer_drafted(id, &draft, now),
+                Output::Ready(ready) => engine.peer_ready(id, ready, now),
+                Output::Bytes(_) | Output::HangUp => {
+                    return self.replace(id, now, now + RECONNECT, events);
+                }
+            }
             self.messages += 1;
         }
         self.set_alarm(id, events, now);
     }
 
-    pub(super) fn deliver(&mut self, id: PeerId, job: Job, events: &mut EventQueue, now: Instant) {
+    pub(super) fn deliver(
+        &mut self,
+        id: PeerId,
+        job: ToPeer,
+        events: &mut EventQueue,
+        now: Instant,
+    ) {
         let Some(member) = self.members.get_mut(&id) else { return };
-        member.peer.receive(ToPeer::Job(job), now);
+        member.peer.receive(job, now);
         self.messages += 1;
         self.set_alarm(id, events, now);
     }

@@ -208,6 +208,8 @@ pub(super) fn peers(setup: Setup, random: &mut StdRng) -> impl Future<Output = (
         prefill_tokens_per_s: 5_000.0,
         round_trip_ms: 0.0,
         behaviour,
+        windows_keep: None,
+        larger_drafters: Vec::new(),
         turn_at_s: None,
         cover,
     };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Draft, Job, Ticket, TicketKey};
+use protocol::drafting::{Draft, Job, Ready, Slot, Ticket, TicketKey};
 use protocol::report::{JoinTokenUse, PeerStats};
 use protocol::{AnchorId, JoinTokenId, PeerShare, PeerSupply, StreamId};
 
@@ -17,10 +17,16 @@ impl Engine {
         &mut self,
         peer: PeerId,
         credentials: Credentials,
+        ready: Ready,
         ticket: Option<Ticket>,
         now: Instant,
     ) {
-        self.peers.join(peer, credentials, ticket, now);
+        self.peers.join(peer, credentials, ready, ticket, now);
+    }
+
+    /// A peer says that it now has these drafters.
+    pub fn peer_ready(&mut self, peer: PeerId, ready: Ready, now: Instant) {
+        self.peers.set_ready(peer, ready, now);
     }
 
     /// Says which anchor would take a stream over, for its drafters to follow it there.
@@ -80,8 +86,8 @@ impl Engine {
         self.pass_ends.map_or(Duration::ZERO, |end| end.saturating_duration_since(now))
     }
 
-    /// The next message for a peer.
-    pub fn poll_job(&mut self) -> Option<(PeerId, Job)> {
+    /// The next message for a peer, and the slot that it is for.
+    pub fn poll_job(&mut self) -> Option<(PeerId, Slot, Job)> {
         self.peers.poll_job()
     }
 

@@ -1,68 +1,33 @@
-//! Which peers draft for which stream, and how much of its text each prefills.
+//! Which peers draft for which stream, with which drafter, and how much of its text each prefills.
 //!
-//! One rule decides all of it. The *value* of a stream's jobs is the speed-up that they are
-//! expected to give it, from when each peer is ready until the reply ends, multiplied by the
-//! stream's weight. A job begins, moves or ends when that raises the total value by more than the
-//! cost of its messages. Several behaviours follow from this. A new stream starts with a peer that
-//! prefills a narrow window, while other peers prefill the whole text. A stream that is behind
-//! takes a peer from one that is ahead. Teams form only while peers are plentiful and passes are
-//! short.
+//! One rule decides all of it. The [value] of a stream's jobs is the speed-up that they are expected
+//! to give it, from when each is ready until the reply ends, multiplied by the stream's weight. A job
+//! begins, moves or ends when that raises the total value by more than the cost of its messages.
+//! Several behaviours follow from this:
+//!
+//! - The longer the passes, the larger the drafter that a job gets.
+//! - A new stream starts with a small drafter or a narrow window, while a better job prefills.
+//! - A stream that is behind takes a peer from one that is ahead.
+//! - A fast peer drafts for two streams while the idle peers are much worse.
+//! - Teams form only while peers are plentiful and passes are short.
+
+mod bids;
+mod value;
 
 use std::time::Instant;
 
+use self::bids::{Bid, Effect};
+pub(crate) use self::value::Demand;
+use self::value::Offer;
+use super::constants::assignment::{HYSTERESIS, MAX_BIDS, MESSAGE_PRICE, MIN_YIELD};
+use super::constants::sharing::IN_ONE_STEP;
+use super::constants::trials;
 use super::drafters::Drafters;
-use super::id::PeerId;
+use super::id::Author;
 use super::pool::Pool;
-use super::yields::{self, Conditions, Yield};
-use crate::peers::constants::assignment::{
-    HYSTERESIS, MAX_BIDS, MAX_DONORS, MESSAGE_PRICE, MIN_YIELD,
-};
-use crate::peers::constants::trials;
+use super::yields::{self, Conditions};
 use crate::seconds::Seconds;
 use crate::stream::Stream;
-use crate::window::Window;
-
-/// What the scheduler says of a stream's need for drafts.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Demand {
-    /// Its share of all streams' weight.
-    pub(crate) weight: f32,
-    /// The time until the stream's first token. A peer can prefill during that time at no loss.
-    pub(crate) starts_in: Seconds,
-    /// The median time that the reply is expected to last after its first token.
-    pub(crate) horizon: Seconds,
-}
-
-/// What one job is expected to add, and how soon.
-#[derive(Clone, Copy)]
-struct Offer {
-    ready_in: Seconds,
-    tokens: Yield,
-}
-
-impl Demand {
-    /// The chance that the reply is still running when a peer is ready.
-    fn outlasts(self, ready_in: Seconds) -> f32 {
-        self.horizon / (self.horizon + (ready_in - self.starts_in).max(Seconds::ZERO))
-    }
-
-    /// The logarithm of the speed-up that `offers` give, over the rest of the reply, weighted.
-    fn value(self, offers: impl Iterator<Item = Offer>) -> f32 {
-        let mut offers: Vec<Offer> = offers.collect();
-        offers.sort_unstable_by(|a, b| b.tokens.team.total_cmp(&a.tokens.team));
-        let (mut value, mut earlier, mut time) = (0.0, 0.0, self.starts_in);
-        while time < Seconds::FOREVER {
-            let ready = || offers.iter().filter(|it| it.ready_in <= time).map(|it| it.tokens);
-            let team = yields::of_team(ready().map(|tokens| tokens.team));
-            let speed_up =
-                yields::time_saved(ready().map(|tokens| tokens.alone).fold(team, f32::max));
-            value += (speed_up - std::mem::replace(&mut earlier, speed_up)) * self.outlasts(time);
-            let later = offers.iter().map(|offer| offer.ready_in).filter(|&it| it > time);
-            time = later.fold(Seconds::FOREVER, Seconds::min);
-        }
-        self.weight * value
-    }
-}
 
 struct Bidder<'a> {
     stream: &'a Stream,
@@ -73,16 +38,6 @@ struct Bidder<'a> {
     margins: Vec<f32>,
     /// No change to its jobs would be worth its cost.
     satisfied: bool,
-}
-
-/// A job that could begin, and what that would gain.
-#[derive(Clone, Copy)]
-struct Bid {
-    peer: PeerId,
-    window: Window,
-    gain: f32,
-    /// If the peer has a job now, the indexes of that stream and of that job.
-    from: Option<(usize, usize)>,
 }
 
 struct Round<'a> {
@@ -110,13 +65,13 @@ pub(crate) fn assign<'a>(
     };
     let mut round = Round { bidders: streams.map(bidder).collect(), pool, conditions, now };
     (0..round.bidders.len()).for_each(|index| round.prune(index));
-    let mut donors = round.donors();
+    let mut working = round.working_peers();
     for _ in 0..MAX_BIDS {
         let Some(index) = round.neediest() else { break };
-        match round.best_bid(index, &donors) {
+        match round.best_bid(index, &working) {
             Some(bid) => {
                 round.accept(index, bid);
-                donors = round.donors();
+                working = round.working_peers();
             }
             None => round.bidders[index].satisfied = true,
         }
@@ -132,19 +87,29 @@ impl Round<'_> {
     }
 
     /// What the messages of a job beyond a stream's first cost, in the units of [`Demand::value`].
-    fn price(&self, peer: PeerId, demand: Demand, ready_in: Seconds) -> f32 {
+    fn price(&self, author: Author, demand: Demand, ready_in: Seconds) -> f32 {
         let Conditions { pass, break_even } = self.conditions;
-        let step = self.pool.peer(peer).speed.step;
+        let step = self.pool.peer(author.peer).model(author.slot).speed.step;
         let messages_a_second = pass.0.recip() + demand.outlasts(ready_in) / step.0;
         MESSAGE_PRICE.0 * messages_a_second / (1.0 - break_even).max(f32::EPSILON)
     }
 
     /// Recomputes the value of a stream's jobs. A peer on trial counts for nothing.
     fn appraise(&mut self, index: usize) {
+        let stream = self.bidders[index].stream;
         for job in &mut self.bidders[index].drafters.jobs {
-            let is_proven = f32::from(!self.pool.peer(job.peer).is_on_trial());
-            let worth = self.pool.worth(job.peer, job.window, self.conditions);
+            let peer = self.pool.peer(job.author.peer);
+            let is_proven = f32::from(!peer.is_on_trial());
+            let slowdown = peer.slowdown(job.author.slot, stream.id);
+            let worth = self.pool.worth(job.author, slowdown, self.conditions);
             job.worth = worth.times(is_proven * (1.0 - job.lateness(self.conditions)).powi(2));
+            let may_share = job.is_ready()
+                && job.own.is_some()
+                && job.lateness(self.conditions) == 0.0
+                && stream.request.processors.grammar.is_none()
+                && peer.has_room();
+            let shared = || self.pool.worth(job.author, Some(IN_ONE_STEP), self.conditions);
+            job.if_shared = if may_share { shared().alone } else { 0.0 };
         }
         let demand = self.bidders[index].demand;
         let value = demand.value(self.offers(index, None));
@@ -159,18 +124,18 @@ impl Round<'_> {
             let Bidder { drafters, demand, margins, .. } = &self.bidders[index];
             let jobs = &drafters.jobs;
             let surplus = jobs.iter().zip(margins).map(|(job, margin)| {
-                let potential = self.pool.peer(job.peer).predict(job.window, self.conditions);
+                let potential = self.pool.predict(job.author, None, self.conditions);
                 // Keep the job of a peer that has gone quiet, until it answers or is quarantined.
                 if job.lateness(self.conditions) > 0.0 {
                     0.0
                 } else if potential.net(self.conditions) < MIN_YIELD / HYSTERESIS {
                     -1.0
-                } else if self.pool.peer(job.peer).is_on_trial() {
+                } else if self.pool.peer(job.author.peer).is_on_trial() {
                     trials::MAX_PASSES as f32 - job.passes as f32
                 } else if jobs.iter().filter(|job| job.worth.best() > 0.0).count() <= 1 {
                     0.0
                 } else {
-                    margin - self.price(job.peer, *demand, job.ready_in(self.now)) / HYSTERESIS
+                    margin - self.price(job.author, *demand, job.ready_in(self.now)) / HYSTERESIS
                 }
             });
             let worst = surplus.enumerate().min_by(|a, b| a.1.total_cmp(&b.1));
@@ -190,91 +155,19 @@ impl Round<'_> {
         needs.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
     }
 
-    /// The jobs whose peers could be taken for another stream at least loss, each with that loss.
-    fn donors(&self) -> Vec<((usize, usize), f32)> {
-        let open = self.bidders.iter().enumerate().filter(|(_, it)| !it.drafters.is_closed());
-        let jobs = open.flat_map(|(index, bidder)| {
-            let jobs = bidder.drafters.jobs.iter().zip(&bidder.margins).enumerate();
-            jobs.filter(|(_, (job, _))| job.worth.best() > 0.0 && job.passes > 0)
-                .map(move |(at, (job, margin))| ((index, at), margin / job.worth.best().powi(2)))
-        });
-        let mut jobs: Vec<_> = jobs.collect();
-        jobs.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
-        let loss = |((index, job), _): ((usize, usize), f32)| {
-            let replacement = self.best_idle(index, Some(job)).map_or(0.0, |bid| bid.gain);
-            let margin = self.bidders[index].margins[job];
-            ((index, job), HYSTERESIS * margin - replacement.max(0.0).min(margin))
-        };
-        jobs.into_iter().take(MAX_DONORS).map(loss).collect()
-    }
-
-    /// What a peer would add to a stream's jobs, leaving out the job `except`, if it used the
-    /// window that suits it best.
-    fn bid(&self, index: usize, except: Option<usize>, peer: PeerId) -> Option<Bid> {
-        let Bidder { stream, drafters, demand, value, margins, .. } = &self.bidders[index];
-        if !drafters.may_show(peer) {
-            return None;
-        }
-        let others = self.offers(index, except);
-        let without = value - except.map_or(0.0, |job| margins[job]);
-        let is_first = others.clone().all(|offer| offer.tokens.best() == 0.0);
-        let unread = drafters.unread_by(stream, peer, self.pool);
-        let bids = Window::choices(unread).filter_map(|window| {
-            let tokens = self.pool.worth(peer, window, self.conditions);
-            let ready_in = self.pool.peer(peer).speed.latency(window.tokens(unread)).into();
-            let with = demand.value(others.clone().chain([Offer { ready_in, tokens }]));
-            let price = if is_first { 0.0 } else { self.price(peer, *demand, ready_in) };
-            let bid = Bid { peer, window, gain: with - without - price, from: None };
-            (tokens.net(self.conditions) >= MIN_YIELD).then_some(bid)
-        });
-        best(bids)
-    }
-
-    /// The best bid of an idle peer. It considers the best peer of each clearance, and the best of those
-    /// that already hold the start of the text.
-    fn best_idle(&self, index: usize, except: Option<usize>) -> Option<Bid> {
-        let Bidder { stream, drafters, .. } = &self.bidders[index];
-        let holder = self.pool.index().holder(&drafters.prefixes);
-        let holder = holder.filter(|&peer| self.pool.peer(peer).may_see(stream.privacy));
-        let peers = self.pool.index().best_idle(stream.privacy).map(|(_, peer)| peer).chain(holder);
-        best(peers.filter_map(|peer| self.bid(index, except, peer)))
-    }
-
-    /// The best change for a stream: to add an idle peer, to take a peer from another stream, or to
-    /// restart one of its own peers with another window.
-    fn best_bid(&self, index: usize, donors: &[((usize, usize), f32)]) -> Option<Bid> {
-        let Bidder { stream, drafters, margins, .. } = &self.bidders[index];
-        let jobs = drafters.jobs.iter().enumerate();
-        let narrow = jobs.filter(|(_, job)| job.window != Window::WHOLE && job.is_ready());
-        let own = narrow.min_by(|a, b| margins[a.0].total_cmp(&margins[b.0]));
-        let own = own.map(|(job, _)| ((index, job), margins[job]));
-        let others = donors.iter().copied().filter(|&((donor, _), _)| donor != index);
-        let taken = others.chain(own).filter_map(|((donor, job), loss)| {
-            let peer = self.bidders[donor].drafters.jobs[job].peer;
-            let may_move =
-                self.pool.peer(peer).may_see(stream.privacy) && !self.pool.peer(peer).is_on_trial();
-            let bid =
-                self.bid(index, (donor == index).then_some(job), may_move.then_some(peer)?)?;
-            Some(Bid { gain: bid.gain - loss, from: Some((donor, job)), ..bid })
-        });
-        best(taken.chain(self.best_idle(index, None))).filter(|bid| bid.gain > 0.0)
-    }
-
     fn accept(&mut self, index: usize, bid: Bid) {
-        if let Some((donor, job)) = bid.from {
-            self.bidders[donor].drafters.jobs.remove(job);
-            self.bidders[donor].satisfied = false;
-            self.appraise(donor);
+        if let Effect::Ends(job) = bid.effect {
+            self.bidders[job.bidder].drafters.jobs.remove(job.index);
         }
         let Bidder { stream, drafters, .. } = &mut self.bidders[index];
-        let context = drafters.context(stream, bid.peer, bid.window, self.pool);
-        drafters.begin_job(stream, bid.peer, context, self.pool, self.now);
+        let context = drafters.context(stream, bid.author, self.pool);
+        drafters.begin_job(stream, context, self.pool, self.now);
         self.appraise(index);
+        if let Effect::Ends(job) | Effect::Slows(job) = bid.effect {
+            self.bidders[job.bidder].satisfied = false;
+            self.appraise(job.bidder);
+        }
     }
-}
-
-fn best(bids: impl Iterator<Item = Bid>) -> Option<Bid> {
-    bids.max_by(|a, b| a.gain.total_cmp(&b.gain))
 }
 
 #[cfg(test)]

@@ -36,9 +36,9 @@ pub(super) fn drafting_power(pool: &Pool) -> f32 {
 
 /// A peer's drafting power, if it is proven, under no suspicion, and good enough to be of use.
 pub(super) fn power_to_give(peer: &Peer) -> Option<f32> {
-    let (Stage::Idle(rank) | Stage::Drafting(_, rank)) = peer.stage else { return None };
+    let (Stage::Idle(rank) | Stage::Drafting(rank)) = peer.stage else { return None };
     let power = rank as f32 / RANKS_A_TOKEN;
-    (power >= MIN_YIELD && peer.reputation.soundness() > 0.5).then_some(power)
+    (power >= MIN_YIELD && peer.conduct.soundness() > 0.5).then_some(power)
 }
 
 #[derive(Default)]

@@ -8,7 +8,7 @@ use model::Token;
 use protocol::drafting::{Draft, MAX_CHOICES, MAX_DEPTH, Step};
 use protocol::serving::DraftSource;
 
-use super::id::PeerId;
+use super::id::{Author, PeerId};
 use crate::peers::constants::jobs::{MAX_TREE_NODES, MIN_LEAF_CHANCE};
 use crate::reputation::{Claim, Reputation};
 use crate::tree::{NodeId, Tree};
@@ -37,15 +37,15 @@ impl AddAssign for StepCounts {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Node {
     /// Who drafted it, and how sure they said they were.
-    by: Option<(PeerId, Claim)>,
+    by: Option<(Author, Claim)>,
     /// The chance that it is right if its parent is, by that peer's reputation.
     pub(crate) chance: f32,
     /// The member of a team that is to extend this leaf, and since when.
-    pub(crate) holder: Option<(PeerId, Instant)>,
+    pub(crate) holder: Option<(Author, Instant)>,
     /// The holder that extended it, and how long that took.
-    extended_by: Option<(PeerId, Duration)>,
+    extended_by: Option<(Author, Duration)>,
     /// A holder that failed to extend it, and how long the anchor waited.
-    stalled_by: Option<(PeerId, Duration)>,
+    stalled_by: Option<(Author, Duration)>,
 }
 
 impl Node {
@@ -62,8 +62,8 @@ pub(crate) struct DraftTree {
 }
 
 /// Who sent a draft, and what they may add.
-pub(crate) struct Author<'a> {
-    pub(crate) peer: PeerId,
+pub(crate) struct Sender<'a> {
+    pub(crate) author: Author,
     pub(crate) reputation: &'a Reputation,
     /// How many more of this peer's steps the anchor will look at.
     pub(crate) allowance: &'a mut usize,
@@ -97,15 +97,15 @@ impl DraftTree {
 
     /// Adds whatever in `draft` still continues `text`. A late draft keeps the tail that follows
     /// the tokens verified since its version; the rest is dropped here, by comparison alone.
-    pub(crate) fn merge(&mut self, text: &[Token], draft: &Draft, author: Author) -> StepCounts {
-        let allowed = draft.steps.len().min(*author.allowance);
-        *author.allowance -= allowed;
+    pub(crate) fn merge(&mut self, text: &[Token], draft: &Draft, sender: Sender) -> StepCounts {
+        let allowed = draft.steps.len().min(*sender.allowance);
+        *sender.allowance -= allowed;
         let mut counts = StepCounts::default();
         counts.unwanted += (draft.steps.len() - allowed) as u64;
         let verified_since = text.get(draft.version.index()..);
         for step in &draft.steps[..allowed] {
             match verified_since.map(|tokens| step.path.strip_prefix(tokens)) {
-                Some(Some(path)) if self.graft(path, step, &author) => counts.merged += 1,
+                Some(Some(path)) if self.graft(path, step, &sender) => counts.merged += 1,
                 Some(None) => counts.late += 1,
                 _ => counts.unwanted += 1,
             }
@@ -116,32 +116,32 @@ impl DraftTree {
     /// Adds one step to the tree. If some peer has already drafted at that position, the new step
     /// is dropped, since peers with the same model draft alike. If the author is the leaf's holder,
     /// it becomes the holder of its first choice.
-    fn graft(&mut self, path: &[Token], step: &Step, author: &Author) -> bool {
+    fn graft(&mut self, path: &[Token], step: &Step, sender: &Sender) -> bool {
         let Some(place) = self.tree.find(path) else { return false };
         let possible = (1..=MAX_CHOICES).contains(&step.choices.len())
-            && step.choices.iter().all(|choice| choice.token.0 < author.vocabulary_size);
+            && step.choices.iter().all(|choice| choice.token.0 < sender.vocabulary_size);
         let room = path.len() <= MAX_DEPTH && self.tree.len() + MAX_CHOICES <= MAX_TREE_NODES;
         if !possible || !room || self.is_extended(place) {
             return false;
         }
-        let mut unclaimed = 1.0_f32;
+        let (mut unclaimed, has_window) = (1.0_f32, sender.author.window.0.is_some());
         for (rank, choice) in step.choices.iter().enumerate() {
             let node = self.tree.grow(place, choice.token);
             if self.tree[node].by.is_none() {
-                let claim = Claim::new(rank, choice.confidence);
-                let chance = author.reputation.chance(claim).min(unclaimed);
+                let claim = Claim::new(rank, choice.confidence).with_window(has_window);
+                let chance = sender.reputation.chance(claim).min(unclaimed);
                 unclaimed -= chance;
                 self.tree[node] =
-                    Node { by: Some((author.peer, claim)), chance, ..Node::default() };
+                    Node { by: Some((sender.author, claim)), chance, ..Node::default() };
             }
         }
-        if let Some((peer, since)) = self.tree[place].holder.take()
-            && peer == author.peer
+        if let Some((author, since)) = self.tree[place].holder.take()
+            && author == sender.author
         {
-            self.tree[place].extended_by = Some((peer, author.now - since));
+            self.tree[place].extended_by = Some((author, sender.now - since));
             let first_choice = self.tree.grow(place, step.choices[0].token);
             let goes_on = path.len() < MAX_DEPTH;
-            self.tree[first_choice].holder = goes_on.then_some((peer, author.now));
+            self.tree[first_choice].holder = goes_on.then_some((author, sender.now));
         }
         true
     }
@@ -165,7 +165,7 @@ impl DraftTree {
         }
     }
 
-    pub(crate) fn set_holder(&mut self, leaf: NodeId, holder: Option<(PeerId, Instant)>) {
+    pub(crate) fn set_holder(&mut self, leaf: NodeId, holder: Option<(Author, Instant)>) {
         self.tree[leaf].holder = holder;
     }
 
@@ -173,7 +173,7 @@ impl DraftTree {
     /// against that peer.
     pub(crate) fn give_up_on(&mut self, leaf: NodeId, now: Instant) {
         let node = &mut self.tree[leaf];
-        node.stalled_by = node.holder.take().map(|(peer, since)| (peer, now - since));
+        node.stalled_by = node.holder.take().map(|(author, since)| (author, now - since));
     }
 
     /// A pass is being planned, from the tree as it is now.
@@ -189,25 +189,25 @@ impl DraftTree {
     /// Who drafted each token of `path`.
     pub(crate) fn authors(&self, path: &[Token]) -> impl Iterator<Item = PeerId> {
         let nodes = successors(self.tree.find(path), |&node| Some(self.tree.edge(node)?.0));
-        nodes.take(path.len()).filter_map(|node| Some(self.tree[node].by?.0))
+        nodes.take(path.len()).filter_map(|node| Some(self.tree[node].by?.0.peer))
     }
 
     /// Called when the text has grown by `tokens`. Reports every draft token that they show to be
     /// right or wrong, whether or not it was in a pass, and then moves the root past them. No peer
     /// has been told these tokens yet, so no draft can have been copied from them.
-    pub(crate) fn reveal(&mut self, tokens: &[Token], mut report: impl FnMut(PeerId, Outcome)) {
+    pub(crate) fn reveal(&mut self, tokens: &[Token], mut report: impl FnMut(Author, Outcome)) {
         let (mut place, mut overtaken) = (NodeId::ROOT, None);
         for (depth, &truth) in tokens.iter().enumerate() {
             for (node, token) in self.tree.children(place) {
-                if let Some((peer, claim)) = self.tree[node].by {
+                if let Some((author, claim)) = self.tree[node].by {
                     let (right, in_time) = (token == truth, node.index() < self.planned);
-                    report(peer, Outcome::Token { claim, right, in_time, depth });
+                    report(author, Outcome::Token { claim, right, in_time, depth });
                 }
             }
             let (next, node) = (self.tree.child(place, truth), &self.tree[place]);
             for (held, delivered) in [(node.stalled_by, false), (node.extended_by, next.is_some())]
             {
-                held.inspect(|&(peer, time)| report(peer, Outcome::Held { time, delivered }));
+                held.inspect(|&(author, time)| report(author, Outcome::Held { time, delivered }));
             }
             overtaken = node.holder;
             let Some(next) = next else { break };
@@ -224,7 +224,7 @@ impl DraftTree {
 
     /// Drops a peer's draft tokens, and all that follows them.
     pub(crate) fn forget(&mut self, peer: PeerId) {
-        self.tree.keep(NodeId::ROOT, |node| node.by.is_none_or(|(author, _)| author != peer));
+        self.tree.keep(NodeId::ROOT, |node| node.by.is_none_or(|(author, _)| author.peer != peer));
         self.planned = 0;
     }
 }
@@ -256,14 +256,15 @@ mod tests {
             version: Position(version),
             steps: steps.iter().map(step).collect(),
         };
-        let author = Author {
-            peer: PeerId(0),
-            reputation: &Reputation::referred(0.8, 0),
+        let (slot, window) = Default::default();
+        let sender = Sender {
+            author: Author { peer: PeerId(0), slot, window },
+            reputation: &Reputation::referred(0.8),
             now: Instant::now(),
             allowance: &mut 8,
             vocabulary_size: 123,
         };
-        drafts.merge(&tokens(text), &draft, author)
+        drafts.merge(&tokens(text), &draft, sender)
     }
 
     fn paths(drafts: &DraftTree) -> Vec<String> {

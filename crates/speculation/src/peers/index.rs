@@ -38,7 +38,7 @@ pub(super) struct PeerIndex {
     awaiting_trial: [BTreeSet<(u64, PeerId)>; 2],
     /// For each clearance, the idle peers, ordered by rank.
     idle: [BTreeSet<(u32, PeerId)>; 2],
-    /// The idle peers again, by the texts that they hold.
+    /// The proven peers, by the texts that their idle slots hold.
     holders: PrefixIndex,
     pub(super) counts: PeerCounts,
     pub(super) on_trial: usize,
@@ -54,7 +54,7 @@ impl PeerIndex {
     }
 
     /// Takes a peer out of the index. Call it before changing the peer's stage, its strikes or the
-    /// text that it holds while idle.
+    /// text that its idle slot holds.
     pub(super) fn remove(&mut self, id: PeerId, peer: &Peer) {
         self.update(id, peer, false);
     }
@@ -72,20 +72,18 @@ impl PeerIndex {
             Stage::AwaitingTrial(number) => {
                 set(&mut self.awaiting_trial[clearance], (number, id), is_insert);
             }
-            Stage::Idle(rank) => {
-                set(&mut self.idle[clearance], (rank, id), is_insert);
-                let update = if is_insert { PrefixIndex::insert } else { PrefixIndex::remove };
-                update(&mut self.holders, &peer.cached, rank, id);
-            }
-            Stage::OnTrial(_) => self.on_trial = self.on_trial.strict_add_signed(change),
-            Stage::Probing | Stage::Drafting(..) => {}
+            Stage::Idle(rank) => set(&mut self.idle[clearance], (rank, id), is_insert),
+            Stage::OnTrial => self.on_trial = self.on_trial.strict_add_signed(change),
+            Stage::Probing | Stage::Drafting(_) => {}
         }
-        if let Stage::Idle(rank) | Stage::Drafting(_, rank) = peer.stage {
+        if let Stage::Idle(rank) | Stage::Drafting(rank) = peer.stage {
+            let update = if is_insert { PrefixIndex::insert } else { PrefixIndex::remove };
+            update(&mut self.holders, &peer.cached.1, rank, id);
             self.total_rank = self.total_rank.strict_add_signed(change as i64 * i64::from(rank));
         }
         let count = match peer.stage {
             Stage::InReserve(_) | Stage::AwaitingTrial(_) | Stage::Idle(_) => &mut self.counts.idle,
-            Stage::OnTrial(_) | Stage::Drafting(..) => &mut self.counts.drafting,
+            Stage::OnTrial | Stage::Drafting(_) => &mut self.counts.drafting,
             _ if peer.strikes == 0 => &mut self.counts.probing,
             _ => &mut self.counts.quarantined,
         };
@@ -108,7 +106,7 @@ impl PeerIndex {
         cleared_for(privacy).filter_map(|index| self.idle[index].last().copied())
     }
 
-    /// The best of the idle peers that already hold the start of a text, whatever its clearance.
+    /// The best of the peers whose idle slot holds the start of a text, whatever its clearance.
     pub(super) fn holder(&self, text: &Prefixes) -> Option<PeerId> {
         self.holders.find(text)
     }

@@ -7,18 +7,18 @@ use protocol::drafting::{Job, Orders, Processing, Shape};
 use protocol::{AnchorId, JobId, Position};
 
 use super::draft_tree::DraftTree;
-use super::id::PeerId;
+use super::id::Author;
 use super::yields::{Conditions, Speed, Yield};
 use crate::peers::constants::jobs::{
     DRAFTS_FROM_AFAR, LONGEST_COMPILE, MIN_TIMEOUT, SEND_AHEAD, STEPS, TIMEOUT_PASSES,
 };
+use crate::peers::constants::sharing::IN_TURNS;
 use crate::seconds::Seconds;
 use crate::window::Window;
 
 pub(super) struct DraftJob {
-    pub(super) peer: PeerId,
+    pub(super) author: Author,
     pub(super) id: JobId,
-    pub(super) window: Window,
     /// Where in the text the window begins.
     pub(super) window_start: usize,
     pub(super) speed: Speed,
@@ -27,6 +27,8 @@ pub(super) struct DraftJob {
     pub(super) referred_to: Option<(AnchorId, usize)>,
     /// What the peer is expected to add once it is ready. Renewed for each pass.
     pub(super) worth: Yield,
+    /// What it would add if the peer also drafted for another stream, or zero if the peer may not.
+    pub(super) if_shared: f32,
     /// The tree that it drafts by itself. A member of a team has none, and adds to the team's.
     pub(super) own: Option<DraftTree>,
     /// Set until its first draft has come.
@@ -55,26 +57,52 @@ pub(super) struct Prefill {
     /// It must also compile the stream's grammar. The caller decides how long that takes, so the
     /// peer is not judged by it.
     pub(super) compiles: bool,
+    /// It takes turns with another of the peer's jobs.
+    pub(super) is_shared: bool,
+}
+
+impl Prefill {
+    /// The peer has begun another job, so what is left of this takes longer.
+    pub(super) fn share(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_shared, true) {
+            self.expected += self.expected.saturating_sub(now - self.began).mul_f32(IN_TURNS - 1.0);
+        }
+    }
+
+    /// Corrects what is believed of a drafter's `speed`, now that it has caught up with a text of
+    /// this `length`.
+    pub(super) fn time(self, length: usize, speed: &mut Speed, now: Instant) {
+        let tokens = length - self.spared;
+        // A prefill that is shorter than any window says too little about the peer's speed.
+        if self.compiles || tokens < Window::NARROWEST.tokens(usize::MAX) {
+            return;
+        }
+        let time = Seconds::from((now - self.began).saturating_sub(speed.latency(0)));
+        let each = time / tokens as f32;
+        // The other job may not have taken all its turns, so the time gives only bounds.
+        let each = if self.is_shared { speed.prefill.max(each / IN_TURNS).min(each) } else { each };
+        speed.prefill = (speed.prefill + each) / 2.0;
+    }
 }
 
 impl DraftJob {
     pub(super) fn new(
-        peer: PeerId,
+        author: Author,
         id: JobId,
-        (window, window_start): (Window, usize),
+        window_start: usize,
         speed: Speed,
         prefill: Prefill,
     ) -> Self {
         let (worth, allowance, passes, told, silence, stalled, referred_to) = Default::default();
         let (own, prefill) = (Some(DraftTree::default()), Some(prefill));
         Self {
-            peer,
+            author,
             id,
-            window,
             window_start,
             speed,
             referred_to,
             worth,
+            if_shared: 0.0,
             own,
             prefill,
             allowance,
@@ -90,7 +118,7 @@ impl DraftJob {
     pub(super) fn start(&mut self, text: &[Token], request: &Request, reuse: usize) -> Job {
         self.told = text.len();
         self.allowance = STEPS.into();
-        let window = self.window.0.map(|_| (text.len() - self.window_start) as u32);
+        let window = self.author.window.0.map(|_| (text.len() - self.window_start) as u32);
         let (text, orders) = (text.to_vec(), self.orders_alone(None, Conditions::default()));
         let processing = (request.processors != LogitProcessors::default()).then(|| {
             let prompt_tokens = request.prompt.len() as u32;

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 
 use protocol::JobId;
-use protocol::drafting::Job;
+use protocol::drafting::{Job, Slot};
 
 use super::id::PeerId;
 
-/// The anchor empties it after every event, so it holds at most a message or two for each peer.
+/// The anchor empties it after every event, so it holds at most a few messages for each peer.
 #[derive(Default)]
 pub(super) struct Outbox {
-    messages: VecDeque<(PeerId, Job)>,
+    messages: VecDeque<(PeerId, Slot, Job)>,
     jobs: u64,
 }
 
@@ -21,11 +21,11 @@ impl Outbox {
         JobId(self.jobs)
     }
 
-    pub(super) fn send(&mut self, peer: PeerId, job: Job) {
-        self.messages.push_back((peer, job));
+    pub(super) fn send(&mut self, peer: PeerId, slot: Slot, job: Job) {
+        self.messages.push_back((peer, slot, job));
     }
 
-    pub(super) fn poll(&mut self) -> Option<(PeerId, Job)> {
+    pub(super) fn poll(&mut self) -> Option<(PeerId, Slot, Job)> {
         self.messages.pop_front()
     }
 }

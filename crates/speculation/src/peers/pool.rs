@@ -1,40 +1,40 @@
 //! Every peer of one anchor, and the rules by which a peer is promoted.
 
 mod quarantine;
+mod worth;
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
-use protocol::drafting::Job;
+use protocol::drafting::{Job, Ready, Slot};
 use protocol::report::JoinTokenUse;
 use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
 pub use self::quarantine::Strike;
-use super::draft_tree::Outcome;
 use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
 use super::newcomers::Newcomers;
 use super::outbox::Outbox;
-use super::peer::{Peer, Stage};
+use super::peer::{BusySlot, Peer, Stage};
 use super::prefixes::Prefixes;
-use super::yields::{Conditions, Yield, time_saved};
-use crate::peers::constants::assignment::RANKING_REPLY;
+use super::window_costs::WindowCosts;
 use crate::seconds::Seconds;
-use crate::window::Window;
-
-/// The conditions under which peers' ranks are computed. They are fixed, so that ranks do not
-/// change with the load.
-const RANKING_CONDITIONS: Conditions = Conditions { pass: Seconds(0.04), break_even: 0.05 };
 
 #[derive(Default)]
 pub(super) struct Pool {
     peers: BTreeMap<PeerId, Peer>,
     index: PeerIndex,
     newcomers: Newcomers,
+    windows: WindowCosts,
+    /// How long the anchor's model takes over a single token.
+    pub(super) shortest_pass: Seconds,
     /// The last number that was given out to order a queue.
     queued: u64,
     pub(super) join_tokens: BTreeMap<JoinTokenId, JoinTokenUse>,
     /// Each peer's latest strike, until it is collected.
     pub(super) new_strikes: BTreeMap<PeerId, Strike>,
+    /// The jobs that were stopped here, and that their streams have yet to drop.
+    pub(super) lost_jobs: Vec<(StreamId, PeerId)>,
     pub(super) outbox: Outbox,
 }
 
@@ -60,23 +60,6 @@ impl Pool {
     pub(super) fn index(&self) -> &PeerIndex {
         &self.index
     }
-
-    /// What a peer is expected to deliver, allowing for the chance that it has failed or soon will.
-    pub(super) fn worth(&self, id: PeerId, window: Window, conditions: Conditions) -> Yield {
-        let peer = self.peer(id);
-        let trust = self.newcomers.trust(peer.reputation.served) * peer.reputation.soundness();
-        peer.predict(window, conditions).times(trust)
-    }
-
-    /// How good a peer is, for ordering the idle ones: the accepted tokens that it would add to each
-    /// pass, in hundredths. A peer that is slow to start counts for less.
-    pub(super) fn rank(&self, id: PeerId) -> u32 {
-        let start = self.peer(id).speed.latency(Window::NARROWEST.tokens(usize::MAX));
-        let running = RANKING_REPLY.div_duration_f32(RANKING_REPLY + start);
-        let worth = self.worth(id, Window::WHOLE, RANKING_CONDITIONS).best();
-        let saved = running * time_saved(worth);
-        (100.0 * saved / (1.0 - saved)) as u32
-    }
 }
 
 /// Moving peers from one [`Stage`] to another.
@@ -87,13 +70,51 @@ impl Pool {
         self.join_token(id).peers += 1;
     }
 
-    /// A peer has disconnected. Leaving in the middle of a job, or under suspicion, counts as failing.
+    /// A peer has disconnected.
     pub(super) fn leave(&mut self, id: PeerId) {
-        let Some(peer) = self.peers.get(&id) else { return };
-        if peer.stream().is_some() || peer.reputation.soundness() < 0.9 {
-            self.newcomers.failed(peer.reputation.served, peer.chats_read);
+        if self.peers.contains_key(&id) {
+            self.judge_leaving(id);
+            self.remove(id);
         }
-        self.remove(id);
+    }
+
+    /// Leaving in the middle of a job, or under suspicion, counts as failing.
+    fn judge_leaving(&mut self, id: PeerId) {
+        let peer = &self.peers[&id];
+        if !peer.busy.is_empty() || peer.conduct.soundness() < 0.9 {
+            self.newcomers.failed(peer.conduct.served, peer.chats_read);
+        }
+    }
+
+    /// Treats a peer as if it had left and joined again, except that any quarantine goes on.
+    pub(super) fn start_afresh(&mut self, id: PeerId, now: Instant) {
+        self.judge_leaving(id);
+        let from = if let Stage::AwaitingProbe(from) = self.peer(id).stage { from } else { now };
+        self.erase(id, from);
+    }
+
+    /// Stops a peer's jobs and forgets all that it has earned. It may be probed from this time on.
+    fn erase(&mut self, id: PeerId, probe_from: Instant) {
+        for BusySlot { slot, stream, .. } in std::mem::take(&mut self.peer_mut(id).busy) {
+            self.outbox.send(id, slot, Job::Stop);
+            self.lost_jobs.push((stream, id));
+        }
+        self.change(id, |peer| {
+            (peer.conduct, peer.cached, peer.chats_read) = Default::default();
+            peer.models.forget();
+            peer.stage = Stage::AwaitingProbe(probe_from);
+        });
+    }
+
+    /// Notes what a peer has ready. Any new drafter is probed as soon as the peer has no job.
+    pub(super) fn name_drafters(&mut self, id: PeerId, ready: Ready, now: Instant) {
+        let peer = self.peer_mut(id);
+        peer.models.name(ready.drafters);
+        (peer.max_jobs, peer.named_at) = (ready.jobs, now);
+        if peer.has_passed_probe() && peer.busy.is_empty() && peer.models.next_to_probe().is_some()
+        {
+            self.make_available(id);
+        }
     }
 
     /// Removes a peer without blaming it.
@@ -135,64 +156,60 @@ impl Pool {
         self.move_to(id, queue(self.queued));
     }
 
-    /// Records that a peer has been given a stream. Every peer that is shown a patron's text goes
-    /// through here.
-    pub(super) fn begin_job(&mut self, id: PeerId, stream: StreamId, privacy: Privacy) -> JobId {
+    /// Records that a peer has been given a stream, in place of any job in the same lane. Every peer
+    /// that is shown a patron's text goes through here.
+    pub(super) fn begin_job(
+        &mut self,
+        id: PeerId,
+        slot: Slot,
+        stream: StreamId,
+        privacy: Privacy,
+    ) -> JobId {
         assert!(self.peer(id).may_see(privacy), "a stream is only for peers cleared to see it");
         let stage = match self.peer(id).stage {
-            Stage::AwaitingTrial(_) => Stage::OnTrial(stream),
-            Stage::Idle(_) | Stage::Drafting(..) => Stage::Drafting(stream, self.rank(id)),
+            Stage::AwaitingTrial(_) => Stage::OnTrial,
+            Stage::Idle(_) | Stage::Drafting(_) => Stage::Drafting(self.rank(id)),
             stage => panic!("a peer that is {stage:?} may not be shown a patron's text"),
         };
-        if self.peer(id).stream() != Some(stream) {
-            self.peer_mut(id).chats_read += u32::from(stage != Stage::OnTrial(stream));
+        if !self.peer(id).drafts_for(stream) {
+            self.peer_mut(id).chats_read += u32::from(stage != Stage::OnTrial);
             self.join_token(id).chats_read += 1;
         }
-        self.move_to(id, stage);
+        let peer = self.peer_mut(id);
+        let replaced = peer.busy.extract_if(.., |busy| busy.slot.lane == slot.lane).next();
+        if peer.busy.is_empty() {
+            peer.conduct.gather_in(slot.lane);
+        }
+        peer.busy.push(BusySlot { slot, stream, is_prefilling: true });
+        peer.models.count_job();
+        if let Some(replaced) = replaced.filter(|replaced| replaced.slot != slot) {
+            self.outbox.send(id, replaced.slot, Job::Stop);
+        }
+        self.change(id, |peer| (peer.stage, peer.cached) = (stage, Default::default()));
         self.outbox.new_job_id()
     }
 
-    /// Ends a peer's job or probe without blaming it. Its KV cache now holds `cached`.
-    pub(super) fn end_job(&mut self, id: PeerId, cached: Prefixes) {
-        self.peer_mut(id).cached = cached;
-        if self.newcomers.is_proven(self.peer(id).reputation.served) {
+    /// Ends one of a peer's jobs without blaming it. That slot's KV cache now holds `cached`.
+    pub(super) fn end_job(&mut self, id: PeerId, slot: Slot, cached: Prefixes) {
+        self.change(id, |peer| {
+            peer.busy.retain(|busy| busy.slot != slot);
+            peer.cached = (slot, cached);
+        });
+        if self.peer(id).busy.is_empty() {
+            self.make_available(id);
+        }
+        self.outbox.send(id, slot, Job::Stop);
+    }
+
+    /// Lets a peer that has nothing to do wait for what comes next: a probe, a trial or a job.
+    pub(super) fn make_available(&mut self, id: PeerId) {
+        let peer = self.peer(id);
+        if peer.models.next_to_probe().is_some() {
+            self.move_to(id, Stage::AwaitingProbe(peer.named_at));
+        } else if self.newcomers.is_proven(peer.conduct.served) {
             self.move_to(id, Stage::Idle(self.rank(id)));
         } else {
             self.enqueue(id, Stage::InReserve);
-        }
-        self.outbox.send(id, Job::Stop);
-    }
-}
-
-/// Keeping score.
-impl Pool {
-    /// Credits or blames a peer for what verified tokens have shown, and ends its trial once it has
-    /// proved itself.
-    pub(super) fn score(&mut self, id: PeerId, outcome: Outcome, conditions: Conditions) {
-        // A draft token can outlast its author's job, so the author may have left or been quarantined.
-        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.has_passed_probe()) else {
-            return;
-        };
-        match outcome {
-            Outcome::Token { claim, right, in_time, depth } => {
-                peer.reputation.score(claim, right, in_time, peer.window.accuracy_kept());
-                if right && (in_time || depth > 0) {
-                    peer.reputation.served += 1;
-                    self.newcomers.served(peer.reputation.served);
-                }
-            }
-            Outcome::Held { time, delivered } => {
-                // If none of its choices was right, the stream needed a whole pass for that token.
-                let time = Seconds::from(time).min(conditions.pass).max(peer.speed.step)
-                    + if delivered { Seconds::ZERO } else { conditions.pass };
-                let predicted = time / peer.ability(peer.window).time_in_team(conditions);
-                peer.reputation.deliver(delivered.into(), true, predicted);
-            }
-        }
-        if let Stage::OnTrial(stream) = peer.stage
-            && self.newcomers.is_proven(peer.reputation.served)
-        {
-            self.move_to(id, Stage::Drafting(stream, self.rank(id)));
         }
     }
 

@@ -1,5 +1,5 @@
-//! A newcomer's first job, on a text that belongs to no patron. It shows the anchor how fast the peer
-//! drafts and whether it has a model at all, and costs the anchor's model nothing.
+//! A drafter's first job, on a text that belongs to no patron. It shows the anchor how fast the drafter
+//! is and whether it is a model at all, and costs the anchor's model nothing.
 //!
 //! The text is fixed, so the anchor computes its logits once and keeps them. Each probe has a fresh
 //! noise key, so each has different right answers. The answers are never revealed: the job
@@ -144,7 +144,7 @@ impl Probe {
             let is_answer = draft.version.index() == place && step.path.is_empty();
             for (rank, choice) in step.choices.iter().enumerate().filter(|_| is_answer) {
                 let right = choice.token == answer;
-                reputation.score(Claim::new(rank, choice.confidence), right, false, 1.0);
+                reputation.score_answer(Claim::new(rank, choice.confidence), right);
                 self.right += usize::from(right && rank == 0);
             }
             self.rounds.push((waited, waited));

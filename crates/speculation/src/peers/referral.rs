@@ -9,14 +9,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use protocol::drafting::{Ticket, TicketKey};
+use protocol::drafting::{DrafterId, Slot, Ticket, TicketKey};
 use protocol::{AnchorId, Epoch, JobId, JoinTokenId, Privacy, StreamId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::drafters::{Context, Drafters};
-use super::id::PeerId;
+use super::id::{Author, PeerId};
 use super::job::DraftJob;
+use super::models::Model;
 use super::peer::{Peer, Stage};
 use super::pool::Pool;
 use super::yields::Speed;
@@ -45,6 +46,7 @@ struct Referral {
     job: JobId,
     /// The length of the stream's text when the ticket was written.
     text_tokens: usize,
+    slot: Slot,
     window: Window,
     /// Where in the text the window begins.
     window_start: usize,
@@ -55,8 +57,8 @@ struct Referral {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Standing {
     join_token: JoinTokenId,
-    speed: Speed,
-    accuracy: f32,
+    /// The speed and the accuracy of each drafter that has passed its probe.
+    drafters: Vec<(DrafterId, Speed, f32)>,
     served: u32,
 }
 
@@ -78,17 +80,17 @@ pub(super) fn unseal<T: DeserializeOwned>(ticket: &Ticket, key: TicketKey) -> Op
 
 impl Standing {
     pub(super) fn of(peer: &Peer) -> Self {
+        let drafter = |model: &Model| (model.id, model.speed, peer.models.accuracy(model));
         Self {
             join_token: peer.credentials.join_token,
-            speed: peer.speed,
-            accuracy: peer.reputation.accuracy(),
-            served: peer.reputation.served,
+            drafters: peer.models.usable().iter().map(drafter).collect(),
+            served: peer.conduct.served,
         }
     }
 
     /// Treats a peer that awaits its first probe as proven, so that it skips the probe and the
-    /// trial. Returns false if the peer is not awaiting its first probe, or may not see a stream of
-    /// this `privacy`.
+    /// trial. Returns false if the peer is not awaiting its first probe, may not see a stream of
+    /// this `privacy`, or no longer has any of those drafters.
     pub(super) fn vouch_for(&self, id: PeerId, privacy: Privacy, pool: &mut Pool) -> bool {
         let is_new = pool.get(id).is_some_and(|peer| {
             matches!(peer.stage, Stage::AwaitingProbe(_))
@@ -96,13 +98,19 @@ impl Standing {
                 && peer.may_see(privacy)
                 && peer.credentials.join_token == self.join_token
         });
-        if is_new {
-            let (peer, served) = (pool.peer_mut(id), self.served.min(HALF_PROVEN_TOKENS as u32));
-            (peer.speed, peer.reputation) =
-                (self.speed, Reputation::referred(self.accuracy, served));
+        if !is_new {
+            return false;
+        }
+        let peer = pool.peer_mut(id);
+        for &(drafter, speed, accuracy) in &self.drafters {
+            peer.models.admit(Model::new(drafter, speed, Reputation::referred(accuracy)));
+        }
+        let has_drafter = !peer.models.usable().is_empty();
+        if has_drafter {
+            peer.conduct.served = self.served.min(HALF_PROVEN_TOKENS as u32);
             pool.move_to(id, Stage::Idle(pool.rank(id)));
         }
-        is_new
+        has_drafter
     }
 }
 
@@ -116,25 +124,35 @@ impl Referral {
     }
 
     /// The peer still holds the text that it knew, and lacks only what this anchor has added.
-    fn context(&self, stream: &Stream) -> Context {
-        let Self { window, window_start, .. } = *self;
-        Context { window, window_start, reuse: stream.text.len(), unread: stream.timing.tokens }
+    /// `None` if it no longer has that slot.
+    fn context(&self, stream: &Stream, peer: PeerId, pool: &Pool) -> Option<Context> {
+        let Self { slot, window, window_start, .. } = *self;
+        let Peer { models, max_jobs, .. } = pool.peer(peer);
+        models.get(slot.drafter).filter(|_| slot.lane < *max_jobs)?;
+        let (author, unread) = (Author { peer, slot, window }, stream.timing.tokens);
+        Some(Context { author, window_start, reuse: stream.text.len(), unread })
     }
 }
 
 fn ticket(stream: &Stream, job: &DraftJob, pool: &Pool) -> Ticket {
+    let Author { peer, slot, window } = job.author;
+    let mut standing = Standing::of(pool.peer(peer));
+    let used = standing.drafters.iter_mut().filter(|(drafter, ..)| *drafter == slot.drafter);
+    used.for_each(|(_, speed, _)| *speed = job.speed);
     let referral = Referral {
         epoch: stream.epoch,
         job: job.id,
         text_tokens: stream.text.len(),
-        window: job.window,
+        slot,
+        window,
         window_start: job.window_start,
-        standing: Standing { speed: job.speed, ..Standing::of(pool.peer(job.peer)) },
+        standing,
     };
     seal(&referral, stream.ticket_key)
 }
 
-/// Tickets to `anchor` for those of a stream's proven drafters that do not have a recent one.
+/// Tickets to `anchor` for those of a stream's proven drafters that do not have a recent one. A peer
+/// can follow only one stream, so it gets a ticket only for its oldest job.
 pub(super) fn refer(
     stream: &Stream,
     drafters: &mut Drafters,
@@ -142,12 +160,14 @@ pub(super) fn refer(
     pool: &Pool,
 ) -> Vec<(PeerId, Ticket)> {
     let tickets = drafters.jobs.iter_mut().filter_map(|job| {
-        let peer = pool.peer(job.peer);
-        let is_fit =
-            peer.reputation.soundness() > 0.5 && job.prefill.is_none() && !peer.is_on_trial();
+        let peer = pool.peer(job.author.peer);
+        let is_fit = peer.conduct.soundness() > 0.5
+            && job.prefill.is_none()
+            && !peer.is_on_trial()
+            && peer.busy[0].slot == job.author.slot;
         let edition = (anchor, stream.text.len() / RENEW_AFTER_TOKENS);
         let is_news = is_fit && job.referred_to.replace(edition) != Some(edition);
-        is_news.then(|| (job.peer, ticket(stream, job, pool)))
+        is_news.then(|| (job.author.peer, ticket(stream, job, pool)))
     });
     tickets.collect()
 }
@@ -202,7 +222,9 @@ impl Followers {
                 && referral.standing.vouch_for(*peer, stream.privacy, pool)
             {
                 arrival.honoured.push(referral.job);
-                drafters.begin_job(stream, *peer, referral.context(stream), pool, now);
+                if let Some(context) = referral.context(stream, *peer, pool) {
+                    drafters.begin_job(stream, context, pool, now);
+                }
             }
             false
         });
@@ -216,7 +238,6 @@ mod tests {
     use super::*;
     use crate::fixtures::owned;
     use crate::peers::scene::{FAST, Scene};
-    use crate::reputation::Claim;
 
     /// The stream's owner has a drafter, which is returned, and three others that have not earned a ticket.
     fn owner() -> (Scene, PeerId) {
@@ -225,8 +246,7 @@ mod tests {
         scene.assign(&[1.0]);
         let [good, suspect, _still_prefilling] = [(); 3].map(|()| scene.hire(0));
         [on_trial, good, suspect].iter().for_each(|&peer| scene.draft(peer, &[("", "a")]));
-        let reputation = &mut scene.peers.pool.peer_mut(suspect).reputation;
-        (0..15).for_each(|_| reputation.score(Claim::new(0, 0.8), false, true, 1.0));
+        (0..15).for_each(|_| scene.score(suspect, 0.8, false));
         (scene, good)
     }
 
@@ -242,7 +262,13 @@ mod tests {
                 scene.add_stream(OwnedStream { epoch: Epoch(1), ..owned(0, 20) });
             }
             if time == peer_comes {
-                scene.peers.join(peer, Default::default(), Some(ticket.clone()), scene.now);
+                scene.peers.join(
+                    peer,
+                    Default::default(),
+                    Default::default(),
+                    Some(ticket.clone()),
+                    scene.now,
+                );
             }
             scene.peers.reunite_followers(&scene.streams, scene.now);
         }
@@ -298,9 +324,9 @@ mod tests {
     #[test]
     fn a_ticket_carries_the_speed_that_the_peer_had_when_its_job_began() {
         let (mut scene, good) = owner();
-        scene.peers.pool.peer_mut(good).speed = Speed::default();
+        scene.model(good).speed = Speed::default();
         let (_, ticket) = tickets(&mut scene).remove(0);
         let referral: Referral = unseal(&ticket, scene.stream(0).ticket_key).unwrap();
-        assert_eq!(referral.standing.speed, FAST);
+        assert_eq!(referral.standing.drafters[0].1, FAST);
     }
 }

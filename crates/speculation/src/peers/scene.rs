@@ -6,16 +6,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use model::DraftToken;
-use protocol::drafting::{Draft, Job, Step};
-use protocol::{OwnedStream, Position, Privacy, StreamId};
+use protocol::drafting::{Draft, DrafterId, Job, Ready, Slot, Step};
+use protocol::{JobId, OwnedStream, Position, Privacy, StreamId};
 use stand_in::{Target, Weights};
 
+use super::id::Author;
 use super::job::DraftJob;
+use super::models::Model;
 use super::peer::Peer;
 use super::yields::Speed;
 use super::{Conditions, Credentials, Demand, PeerId, Peers, ProbeText};
 use crate::fixtures::{decoding, ms, owned, tokens};
-use crate::reputation::Reputation;
+use crate::reputation::{Claim, Reputation};
 use crate::seconds::Seconds;
 use crate::stream::{Stream, Streams};
 use crate::window::Window;
@@ -37,6 +39,11 @@ pub(super) fn probe_text() -> ProbeText {
     static TEXT: LazyLock<ProbeText> =
         LazyLock::new(|| ProbeText::new(&mut Target::new(Weights::built_in()), 0));
     TEXT.clone()
+}
+
+/// A peer's first slot, with the whole text.
+pub(super) fn author(peer: PeerId) -> Author {
+    Author { peer, slot: Slot::default(), window: Window::WHOLE }
 }
 
 pub(crate) struct Scene {
@@ -71,11 +78,28 @@ impl Scene {
 
     /// A peer that has passed its probe, and has drafted `served` right tokens since.
     pub(super) fn add_peer(&mut self, speed: Speed, served: u32, clearance: Privacy) -> PeerId {
-        let id = self.next_id();
-        let peer = Peer::new(Credentials { clearance, ..Credentials::default() }, self.now);
-        let reputation = Reputation::referred(0.8, served);
-        self.peers.pool.join(id, Peer { speed, reputation, ..peer });
-        self.peers.pool.end_job(id, Default::default());
+        self.add_terminal(&[(speed, 0.8)], 1, served, clearance)
+    }
+
+    /// The same, for a peer that takes so many `jobs` at once. Its drafters have these speeds and
+    /// accuracies, and are numbered from 0.
+    pub(super) fn add_terminal(
+        &mut self,
+        drafters: &[(Speed, f32)],
+        jobs: u8,
+        served: u32,
+        clearance: Privacy,
+    ) -> PeerId {
+        let (id, names) = (self.next_id(), (0..drafters.len() as u64).map(DrafterId));
+        let credentials = Credentials { clearance, ..Credentials::default() };
+        let ready = Ready { drafters: names.clone().collect(), jobs };
+        let mut peer = Peer::new(credentials, ready, self.now);
+        peer.conduct.served = served;
+        for (name, &(speed, accuracy)) in names.zip(drafters) {
+            peer.models.admit(Model::new(name, speed, Reputation::referred(accuracy)));
+        }
+        self.peers.pool.join(id, peer);
+        self.peers.pool.make_available(id);
         id
     }
 
@@ -97,14 +121,25 @@ impl Scene {
         self.peers.pool.peer(id)
     }
 
+    /// A peer's first drafter.
+    pub(super) fn model(&mut self, id: PeerId) -> &mut Model {
+        self.peers.pool.peer_mut(id).models.get_mut(DrafterId::default()).unwrap()
+    }
+
+    /// Scores one of that drafter's first choices, which was in time.
+    pub(super) fn score(&mut self, id: PeerId, confidence: f32, right: bool) {
+        let evidence = self.model(id).reputation.score(Claim::new(0, confidence), right, true, 1.0);
+        self.peers.pool.peer_mut(id).conduct.add(0, evidence);
+    }
+
     /// Gives a new, fast, proven peer a job on the stream's whole text, whatever the assignment thinks.
     pub(crate) fn hire(&mut self, stream: u128) -> PeerId {
         let (peer, stream) = (self.add_proven(FAST), &self.streams[&StreamId(stream)]);
         let Peers { pool, drafters, .. } = &mut self.peers;
         let drafters = drafters.get_mut(&stream.id).unwrap();
-        let context = drafters.context(stream, peer, Window::WHOLE, pool);
-        drafters.begin_job(stream, peer, context, pool, self.now);
-        drafters.jobs.last_mut().unwrap().worth = pool.worth(peer, Window::WHOLE, self.conditions);
+        let context = drafters.context(stream, author(peer), pool);
+        drafters.begin_job(stream, context, pool, self.now);
+        drafters.jobs.last_mut().unwrap().worth = pool.worth(author(peer), None, self.conditions);
         peer
     }
 
@@ -121,24 +156,34 @@ impl Scene {
 
     /// The peers that have jobs on a stream.
     pub(super) fn drafters(&self, stream: u128) -> Vec<PeerId> {
-        self.peers.drafters[&StreamId(stream)].jobs.iter().map(|job| job.peer).collect()
+        self.peers.drafters[&StreamId(stream)].jobs.iter().map(|job| job.author.peer).collect()
     }
 
+    pub(super) fn jobs(&self, stream: u128) -> &[DraftJob] {
+        &self.peers.drafters[&StreamId(stream)].jobs
+    }
+
+    /// A peer's oldest job.
     pub(super) fn job(&self, peer: PeerId) -> &DraftJob {
-        let drafters = &self.peers.drafters[&self.peer(peer).stream().unwrap()];
-        drafters.jobs.iter().find(|job| job.peer == peer).unwrap()
+        let stream = self.peer(peer).busy[0].stream;
+        self.jobs(stream.0).iter().find(|job| job.author.peer == peer).unwrap()
     }
 
     /// A peer sends steps for the present text, each a path and the choices after it, best first.
     pub(crate) fn draft(&mut self, peer: PeerId, steps: &[(&str, &str)]) {
+        self.draft_for(self.peer(peer).busy[0].stream.0, self.job(peer).id, steps);
+    }
+
+    /// The same, for one of a stream's jobs.
+    pub(super) fn draft_for(&mut self, stream: u128, job: JobId, steps: &[(&str, &str)]) {
+        let peer = self.jobs(stream).iter().find(|it| it.id == job).unwrap().author.peer;
         let step = |&(path, choices): &(&str, &str)| {
             let ranked = tokens(choices).into_iter().zip([0.8, 0.2, 0.1, 0.1]);
             let choices = ranked.map(|(token, confidence)| DraftToken { token, confidence });
             Step { path: tokens(path), choices: choices.collect() }
         };
-        let version = Position::after(&self.streams[&self.peer(peer).stream().unwrap()].text);
-        let draft =
-            Draft { job: self.job(peer).id, version, steps: steps.iter().map(step).collect() };
+        let version = Position::after(&self.streams[&StreamId(stream)].text);
+        let draft = Draft { job, version, steps: steps.iter().map(step).collect() };
         self.peers.hear(&self.streams, peer, &draft, 1_000, self.now);
     }
 
@@ -166,6 +211,6 @@ impl Scene {
     /// Empties the outbox, and returns the last message in it for this peer.
     pub(super) fn last_message(&mut self, peer: PeerId) -> Option<Job> {
         let messages = std::iter::from_fn(|| self.peers.poll_job());
-        messages.filter(|(to, _)| *to == peer).last().map(|(_, job)| job)
+        messages.filter(|(to, ..)| *to == peer).last().map(|(.., job)| job)
     }
 }

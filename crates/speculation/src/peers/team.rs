@@ -16,8 +16,9 @@ use crate::tree::NodeId;
 pub(super) fn leaves(jobs: &[DraftJob], team: &DraftTree) -> Vec<Option<NodeId>> {
     let mut leaves = vec![None; jobs.len()];
     for node in team.tree().nodes() {
-        if let Some((peer, _)) = team.tree()[node].holder
-            && let Some(index) = jobs.iter().position(|job| job.peer == peer && job.own.is_none())
+        if let Some((author, _)) = team.tree()[node].holder
+            && let Some(index) =
+                jobs.iter().position(|job| job.author == author && job.own.is_none())
         {
             leaves[index] = Some(node);
         }
@@ -76,7 +77,7 @@ pub(super) fn steer(
         if let Some(left) = leaves[index].replace(leaf) {
             team.set_holder(left, None);
         }
-        team.set_holder(leaf, Some((jobs[index].peer, now)));
+        team.set_holder(leaf, Some((jobs[index].author, now)));
         moved.push(index);
     }
     moved

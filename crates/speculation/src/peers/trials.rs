@@ -4,8 +4,10 @@
 
 use std::time::Instant;
 
+use protocol::drafting::Slot;
+
 use super::drafters::Drafters;
-use super::id::PeerId;
+use super::id::{Author, PeerId};
 use super::peer::Stage;
 use super::pool::Pool;
 use super::yields::Conditions;
@@ -24,7 +26,8 @@ pub(super) fn begin<'a>(
     let mut hosts: Vec<_> = streams.filter(|(_, drafters)| drafters.open_to_trials).collect();
     for _ in pool.index().on_trial..MAX_AT_ONCE {
         let offers = hosts.iter_mut().filter_map(|(stream, drafters)| {
-            let on_trial = drafters.jobs.iter().filter(|job| pool.peer(job.peer).is_on_trial());
+            let on_trial =
+                drafters.jobs.iter().filter(|job| pool.peer(job.author.peer).is_on_trial());
             let peer = pool.index().next_newcomer(stream.privacy)?;
             (on_trial.count() < MAX_ON_A_STREAM && drafters.may_show(peer))
                 .then_some((peer, *stream, drafters))
@@ -32,10 +35,10 @@ pub(super) fn begin<'a>(
         let Some((peer, stream, drafters)) = offers.min_by_key(|(.., it)| it.jobs.len()) else {
             return;
         };
-        if is_fast_enough(peer, pool, conditions) {
+        if let Some(slot) = quickest_useful_slot(peer, pool, conditions) {
             let window = Window::choices(stream.text.len()).take(2).last().unwrap_or_default();
-            let context = drafters.context(stream, peer, window, pool);
-            drafters.begin_job(stream, peer, context, pool, now);
+            let context = drafters.context(stream, Author { peer, slot, window }, pool);
+            drafters.begin_job(stream, context, pool, now);
         } else {
             pool.enqueue(peer, Stage::InReserve);
         }
@@ -47,13 +50,19 @@ pub(super) fn begin<'a>(
 pub(super) fn review_reserve(pool: &mut Pool, conditions: Conditions) {
     for _ in 0..pool.index().in_reserve.len().min(MAX_AT_ONCE) {
         let &(_, peer) = pool.index().in_reserve.first().expect("it was counted");
-        let is_fit = is_fast_enough(peer, pool, conditions);
+        let is_fit = quickest_useful_slot(peer, pool, conditions).is_some();
         pool.enqueue(peer, if is_fit { Stage::AwaitingTrial } else { Stage::InReserve });
     }
 }
 
-fn is_fast_enough(peer: PeerId, pool: &Pool, conditions: Conditions) -> bool {
-    pool.peer(peer).predict(Window::NARROWEST, conditions).net(conditions) >= MIN_YIELD
+/// The drafter that would end a peer's trial soonest, of those that are fast enough to help.
+fn quickest_useful_slot(peer: PeerId, pool: &Pool, conditions: Conditions) -> Option<Slot> {
+    let models = pool.peer(peer).models.usable().iter();
+    let useful = models.map(|it| (it.speed.step, Slot { drafter: it.id, lane: 0 })).filter(|it| {
+        let author = Author { peer, slot: it.1, window: Window::NARROWEST };
+        pool.predict(author, None, conditions).net(conditions) >= MIN_YIELD
+    });
+    useful.min_by(|(a, _), (b, _)| a.0.total_cmp(&b.0)).map(|(_, slot)| slot)
 }
 
 #[cfg(test)]
@@ -100,8 +109,8 @@ mod tests {
         scene.assign(&[1.0]);
         let passes = (0..2 * MAX_PASSES).take_while(|_| {
             scene.draft(peer, &[("", "a")]);
-            scene.peers.pool.peer_mut(peer).reputation =
-                crate::reputation::Reputation::referred(0.8, 0);
+            scene.model(peer).reputation = crate::reputation::Reputation::referred(0.8);
+            scene.peers.pool.peer_mut(peer).conduct = Default::default();
             scene.pass(0, "ab");
             scene.assign(&[1.0]);
             scene.peer(peer).is_on_trial()
@@ -127,7 +136,7 @@ mod tests {
         let (_, trusted) = (scene.add_newcomer(FAST), scene.add_peer(FAST, 0, Privacy::Trusted));
         scene.assign(&[1.0]);
         assert_eq!(scene.drafters(0), [trusted]);
-        assert!(scene.job(trusted).window.tokens(4_000) < 200);
+        assert!(scene.job(trusted).author.window.tokens(4_000) < 200);
     }
 
     #[test]
@@ -146,7 +155,7 @@ mod tests {
     fn newcomers_are_tried_in_the_order_in_which_they_passed_their_probes() {
         let mut scene = Scene::new(1);
         let [again, first] = [(); 2].map(|()| scene.add_newcomer(FAST));
-        scene.peers.pool.end_job(again, Default::default());
+        scene.peers.pool.make_available(again);
         scene.assign(&[1.0]);
         assert_eq!(scene.drafters(0), [first, again]);
         assert_eq!(scene.peers.pool.index().newcomers(), 2);

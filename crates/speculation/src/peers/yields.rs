@@ -79,12 +79,13 @@ impl Ability {
 
     /// The yield of a peer that drafts alone: the length of a run of right tokens, limited by the
     /// steps that it has time for. Its first step adds nothing, since it drafts the token that the
-    /// running pass is already making. About half of the other steps go to branches that turn out
-    /// wrong. A longer round trip means that more steps are spent catching up with the anchor
+    /// running pass is already making. Some of the other steps go to branches that turn out
+    /// wrong: about half if a quarter of its first choices are, and none if it is always right. A longer round trip means that more steps are spent catching up with the anchor
     /// before any count.
     pub(crate) fn alone(self, conditions: Conditions) -> f32 {
         let Self { speed, accuracy } = self;
-        let depth = ((conditions.pass / speed.step - 1.0) / 2.0).max(0.0);
+        let steps_a_token = 1.0 + 4.0 * (1.0 - accuracy);
+        let depth = ((conditions.pass / speed.step - 1.0) / steps_a_token).max(0.0);
         let run = accuracy * accuracy * (1.0 - accuracy.powf(depth)) / (1.0 - accuracy);
         let run = run.min(self.ceiling(conditions));
         let unseen = speed.round_trip * (1.0 + run) / conditions.pass.nonzero();

@@ -105,8 +105,9 @@ impl Anchor {
         let price =
             Box::new(move |plan: &PassPlan| cost.pass(plan.tokens(), plan.context_tokens()));
         let now = Instant::now();
-        (0..peers)
-            .for_each(|peer| engine.peer_joined(PeerId(peer), Credentials::default(), None, now));
+        (0..peers).for_each(|peer| {
+            engine.peer_joined(PeerId(peer), Credentials::default(), Default::default(), None, now)
+        });
         Self {
             engine,
             model,
@@ -150,7 +151,7 @@ impl Anchor {
     fn let_peers_answer(&mut self, rng: &mut TestRng, lies: f64) {
         self.engine.tidy(self.now);
         for _ in 0..200 {
-            let Some((peer, job)) = self.engine.poll_job() else { break };
+            let Some((peer, _, job)) = self.engine.poll_job() else { break };
             match job {
                 Job::Start { id, sampling, text, processing, .. } => {
                     self.shown.push((peer, text.clone()));
@@ -354,7 +355,7 @@ fn however_peers_are_shared_out_none_is_shown_a_text_beyond_its_clearance() {
         anchor.privacies = vec![Open, Trusted, Private];
         for peer in (0..peers).map(PeerId) {
             let credentials = Credentials { clearance: clearance(peer), ..Credentials::default() };
-            anchor.engine.peer_joined(peer, credentials, None, anchor.now);
+            anchor.engine.peer_joined(peer, credentials, Default::default(), None, anchor.now);
         }
         assert_eq!(serve(&requests, &mut anchor, runner.rng(), 0.1).0, oracle(&requests));
         for (peer, text) in &anchor.shown {

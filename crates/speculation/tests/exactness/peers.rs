@@ -50,12 +50,12 @@ fn followers(tickets: Vec<Ticket>, epoch: u32) -> usize {
 fn followers_of(moved: OwnedStream, tickets: Vec<Ticket>, credentials: Credentials) -> usize {
     let Anchor { mut engine, now, .. } = Anchor::new(Policy::default(), 10_000, 0);
     for (peer, ticket) in (0..).zip(tickets) {
-        engine.peer_joined(PeerId(peer), credentials, Some(ticket), now);
+        engine.peer_joined(PeerId(peer), credentials, Default::default(), Some(ticket), now);
     }
     let prompt = moved.request.prompt.clone();
     engine.take(moved, now);
     engine.dispatch(now);
-    let reads = |(_, job): &(PeerId, Job)| matches!(job, Job::Start { text, reuse, .. } if text.starts_with(&prompt) && *reuse as usize == text.len());
+    let reads = |(.., job): &(PeerId, _, Job)| matches!(job, Job::Start { text, reuse, .. } if text.starts_with(&prompt) && *reuse as usize == text.len());
     std::iter::from_fn(|| engine.poll_job()).filter(reads).count()
 }
 
@@ -95,7 +95,7 @@ fn a_peer_that_answers_with_what_other_probes_revealed_never_passes() {
     let Anchor { mut engine, now, .. } = Anchor::new(Policy::default(), 10_000, 200);
     let (mut jobs, mut revealed) = (BTreeMap::new(), Vec::new());
     engine.tidy(now);
-    while let Some((peer, job)) = engine.poll_job() {
+    while let Some((peer, _, job)) = engine.poll_job() {
         let (id, text): &mut (JobId, Vec<Token>) = jobs.entry(peer).or_default();
         let steps = match job {
             Job::Start { id: job, text: start, orders, .. } => {

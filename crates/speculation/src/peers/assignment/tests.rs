@@ -3,7 +3,9 @@ use protocol::{CacheScope, OwnedStream, Privacy, StreamId};
 
 use super::*;
 use crate::fixtures::{ms, owned};
-use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW, speed};
+use crate::peers::PeerId;
+use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW, author, speed};
+use crate::window::Window;
 
 /// A peer that has drafted for the stream through one pass, and so can be taken from it.
 fn settled(scene: &mut Scene, stream: u128) -> PeerId {
@@ -134,7 +136,7 @@ fn a_peer_reads_all_of_a_long_prompt_only_if_it_has_time_to_or_the_reply_will_be
         scene.add_stream(owned(0, 2_000));
         let peer = scene.add_proven(FAST);
         scene.assign_for([Demand { weight: 1.0, starts_in, horizon }]);
-        scene.job(peer).window
+        scene.job(peer).author.window
     };
     assert_ne!(window(Seconds::ZERO, Seconds(2.0)), Window::WHOLE);
     assert_eq!(window(Seconds(2.0), Seconds(2.0)), Window::WHOLE);
@@ -146,8 +148,9 @@ fn a_member_with_a_narrow_window_reads_the_whole_text_while_the_others_go_on_dra
     let mut scene = Scene::new(0);
     scene.add_stream(owned(0, 2_000));
     let peers = [(); 4].map(|()| scene.add_proven(FAST));
-    let whole =
-        |scene: &Scene| peers.iter().filter(|&&it| scene.job(it).window == Window::WHOLE).count();
+    let whole = |scene: &Scene| {
+        peers.iter().filter(|&&it| scene.job(it).author.window == Window::WHOLE).count()
+    };
     scene.assign_for([Demand { weight: 1.0, starts_in: Seconds::ZERO, horizon: ms(300.0) }]);
     assert_eq!(whole(&scene), 0);
     peers.iter().for_each(|&peer| scene.draft(peer, &[("", "a")]));
@@ -289,7 +292,7 @@ fn messages_cost_twice_as_much_when_verifying_takes_half_of_what_drafts_gain() {
         scene.conditions.break_even = break_even;
         let peer = scene.add_proven(FAST);
         let round = round(&mut scene, &[1.0]);
-        round.price(peer, round.bidders[0].demand, Seconds::ZERO)
+        round.price(author(peer), round.bidders[0].demand, Seconds::ZERO)
     };
     assert_eq!(price(0.5), 2.0 * price(0.0));
 }
@@ -326,7 +329,7 @@ fn of_two_streams_only_peers_the_better_is_offered_first_and_a_peer_on_trial_nev
         scene.add_stream(owned(stream, 20));
         settled(&mut scene, stream)
     });
-    scene.peers.pool.peer_mut(middling).speed = MIDDLING;
-    let donors = round(&mut scene, &[0.1; 3]).donors();
-    assert_eq!(donors.iter().map(|&((stream, _), _)| stream).collect::<Vec<_>>(), [2, 1]);
+    scene.model(middling).speed = MIDDLING;
+    let donors = round(&mut scene, &[0.1; 3]).working_peers().donors;
+    assert_eq!(donors.iter().map(|(job, _)| job.bidder).collect::<Vec<_>>(), [2, 1]);
 }

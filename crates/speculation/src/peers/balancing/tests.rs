@@ -5,7 +5,7 @@ use crate::fixtures::owned;
 use crate::peers::Credentials;
 use crate::peers::scene::{FAST, Scene, TOO_SLOW, speed};
 use crate::peers::yields::Speed;
-use crate::reputation::{Claim, Failure};
+use crate::reputation::Failure;
 
 /// Anchors that hear of each other's peers two rounds late, as real ones do.
 struct Cluster {
@@ -63,7 +63,7 @@ impl Cluster {
     fn arrive(&mut self, at: AnchorId, ticket: Ticket, credentials: Credentials) -> bool {
         let anchor = &mut self.anchors[at.0 as usize];
         let id = anchor.next_id();
-        anchor.peers.join(id, credentials, Some(ticket), anchor.now);
+        anchor.peers.join(id, credentials, Default::default(), Some(ticket), anchor.now);
         matches!(anchor.peer(id).stage, Stage::Idle(_))
     }
 
@@ -118,9 +118,8 @@ fn a_peer_that_is_of_no_use_or_under_suspicion_is_not_passed_on() {
     let giver = &mut cluster.anchors[0];
     giver.add_stream(owned(0, 20));
     let [suspect, _sound] = [giver.hire(0), giver.hire(0)];
-    let reputation = &mut giver.peers.pool.peer_mut(suspect).reputation;
-    while reputation.soundness() > 0.5 {
-        reputation.score(Claim::new(0, 0.9), false, true, 1.0);
+    while giver.peer(suspect).conduct.soundness() > 0.5 {
+        giver.score(suspect, 0.9, false);
     }
     assert_eq!((cluster.run(10), cluster.anchors[0].drafters(0)), (1, vec![suspect]));
 }
@@ -143,7 +142,7 @@ fn idle_peers_go_first_and_then_the_members_of_the_largest_teams() {
 fn an_anchor_reports_whether_it_has_a_trusted_peer() {
     let (Scene { peers, now, .. }, id) = (&mut Cluster::new(&[3]).anchors[0], PeerId(u64::MAX));
     let trusted = Credentials { clearance: Privacy::Trusted, ..Credentials::default() };
-    peers.join(id, trusted, None, *now);
+    peers.join(id, trusted, Default::default(), None, *now);
     assert_eq!(peers.supply().clearance, Privacy::Trusted);
     peers.leave(id);
     assert_eq!(peers.supply().clearance, Privacy::Open);
@@ -175,7 +174,7 @@ fn a_promising_newcomer_is_reported_as_less_than_any_proven_peer_and_a_slow_or_f
     assert!(power[0] > power[1] && power[1] > 0.0 && power[2] == 0.0, "{power:?}");
     let Scene { peers, now, .. } = &mut cluster.anchors[0];
     let (proven, _) = peers.pool.peers().next().unwrap();
-    peers.pool.quarantine(proven, Failure::Inaccurate, *now);
+    peers.pool.quarantine(proven, Failure::Inaccurate, None, *now);
     assert_eq!(cluster.anchors[0].peers.supply().drafting_power, 0.0);
 }
 

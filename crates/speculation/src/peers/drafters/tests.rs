@@ -4,6 +4,7 @@ use protocol::drafting::{Job, Orders, Shape, Step};
 use protocol::report::PeerState;
 use protocol::{JobId, Position, StreamId};
 
+use super::scoring::score_tree;
 use super::*;
 use crate::fixtures::{assert_near, ms, owned, spell, tokens};
 use crate::peers::constants::jobs::{MIN_TIMEOUT, SEND_AHEAD, STEPS};
@@ -27,7 +28,7 @@ fn leaves(scene: &mut Scene) -> Vec<Option<String>> {
 
 fn holder(scene: &mut Scene, path: &str) -> PeerId {
     let index = leaves(scene).iter().position(|leaf| leaf.as_deref() == Some(path));
-    drafters(scene).jobs[index.expect("no one holds it")].peer
+    drafters(scene).jobs[index.expect("no one holds it")].author.peer
 }
 
 /// A team of three, whose tree has "a" as its first choice and "b" as its second.
@@ -110,7 +111,7 @@ fn a_long_prefill_corrects_what_the_anchor_believes_of_a_peers_speed_and_a_short
         let peer = scene.hire(0);
         scene.now += FAST.latency(5 * prompt_tokens);
         scene.draft(peer, &[("", "a")]);
-        scene.peer(peer).speed.prefill / FAST.prefill
+        scene.model(peer).speed.prefill / FAST.prefill
     };
     assert_near(slowdown(500), 3.0);
     assert_near(slowdown(20), 1.0);
@@ -126,7 +127,7 @@ fn a_peer_is_not_judged_by_the_time_that_a_callers_grammar_takes_to_compile() {
     (0..25).for_each(|_| scene.pass(0, "a"));
     assert_eq!(scene.drafters(0), [slow, silent]);
     scene.draft(slow, &[("", "a")]);
-    assert_near(scene.peer(slow).speed.prefill.0, FAST.prefill.0);
+    assert_near(scene.model(slow).speed.prefill.0, FAST.prefill.0);
     (0..25).for_each(|_| scene.pass(0, "a"));
     assert!(!scene.drafters(0).contains(&silent));
 }
@@ -165,7 +166,7 @@ fn a_late_draft_shows_that_its_peer_is_alive_and_one_for_an_earlier_job_does_not
     let peer = scene.hire(0);
     scene.pass(0, "a");
     let mut send = |job: Option<JobId>| {
-        let choices = vec![model::DraftToken { token: Token(1), confidence: 0.5 }];
+        let choices = vec![model::DraftToken { token: model::Token(1), confidence: 0.5 }];
         let steps = ["", "a"].map(|path| Step { path: tokens(path), choices: choices.clone() });
         let draft = Draft {
             job: job.unwrap_or(scene.job(peer).id),
@@ -255,8 +256,7 @@ fn a_quarantined_members_tokens_leave_the_teams_tree() {
     let mut scene = team();
     let liar = holder(&mut scene, "b");
     scene.draft(liar, &[("b", "c"), ("bc", "d")]);
-    let reputation = &mut scene.peers.pool.peer_mut(liar).reputation;
-    (0..50).for_each(|_| reputation.score(crate::reputation::Claim::new(0, 1.0), false, true, 1.0));
+    (0..50).for_each(|_| scene.score(liar, 1.0, false));
     scene.pass(0, "b");
     assert_eq!(drafters(&mut scene).team.tree().len(), 1);
 }
@@ -269,7 +269,7 @@ fn a_stalled_member_answers_for_the_delay_if_its_leaf_was_right() {
         scene.wait(ms(40.0));
         scene.draft(second, &[("b", "c")]);
         scene.pass(0, text);
-        scene.peer(stalled).reputation.delivery()
+        scene.model(stalled).reputation.delivery()
     };
     // It cost the stream two passes, in which such a team would have drafted eight tokens.
     assert!((0.8..0.87).contains(&delivery_after("ax")) && delivery_after("bx") == 1.0);
@@ -294,11 +294,11 @@ fn a_peer_that_is_always_right_and_always_late_fails_if_the_stream_depends_on_it
         scene.peers.mark_planned();
         [best, spare].iter().for_each(|&peer| scene.draft(peer, &[("", "a")]));
         scene.end_pass(0, "ab");
-        deliveries.push(scene.peer(best).reputation.delivery());
+        deliveries.extend(scene.peer(best).models.most_used().map(|it| it.reputation.delivery()));
     }
     assert!(deliveries[0] == 1.0 && deliveries[1] < 1.0, "nothing is due in its first pass");
     assert!(matches!(scene.peer(best).failure, Some((PeerState::Unresponsive, _))));
-    assert_eq!(scene.peer(spare).reputation.delivery(), 1.0);
+    assert_eq!(scene.model(spare).reputation.delivery(), 1.0);
     assert!(scene.peers.join_tokens().values().all(|it| it.accepted_tokens == 0));
 }
 
@@ -310,7 +310,7 @@ fn a_peer_is_not_blamed_when_passes_verify_less_than_it_drafted() {
     for _ in 0..100 {
         scene.draft(peer, &[("", "a")]);
         scene.pass(0, "a");
-        assert!(scene.peer(peer).reputation.soundness() > 0.99);
+        assert!(scene.peer(peer).conduct.soundness() > 0.99);
     }
 }
 
@@ -321,14 +321,14 @@ fn a_peer_is_told_its_window_and_is_not_taken_to_hold_more_than_it_has_read() {
     let narrow = scene.add_proven(FAST);
     scene.assign(&[1e-6]);
     let Some(Job::Start { window, .. }) = scene.last_message(narrow) else { panic!() };
-    assert_eq!(window, scene.job(narrow).window.0);
+    assert_eq!(window, scene.job(narrow).author.window.0);
     scene.now += FAST.latency(Window(window).tokens(4_000));
     scene.draft(narrow, &[("", "a")]);
-    assert_near(scene.peer(narrow).speed.prefill.0, FAST.prefill.0);
+    assert_near(scene.model(narrow).speed.prefill.0, FAST.prefill.0);
 
     let (unready, text) = (scene.hire(0), drafters(&mut scene).prefixes.clone());
     scene.end_stream(0);
-    assert_eq!([narrow, unready].map(|it| scene.peer(it).cached.shared_with(&text)), [0, 0]);
+    assert_eq!([narrow, unready].map(|it| scene.peer(it).cached.1.shared_with(&text)), [0, 0]);
 }
 
 #[test]
@@ -347,7 +347,7 @@ fn a_caller_cannot_help_or_harm_a_peers_reputation_with_tokens_that_a_grammar_fo
         drafters(&mut scene).was_forced = true;
         scene.pass(0, "x");
     }
-    assert_eq!(scene.peer(peer).reputation.delivery(), 1.0);
+    assert_eq!(scene.model(peer).reputation.delivery(), 1.0);
 }
 
 #[test]
@@ -355,7 +355,7 @@ fn a_member_of_a_team_is_not_judged_as_if_the_stream_depended_on_it_alone() {
     let mut scene = team();
     scene.conditions.pass = ms(15.0);
     (0..2).for_each(|_| scene.pass(0, "x"));
-    assert!(scene.drafters(0).iter().all(|&it| scene.peer(it).reputation.delivery() == 1.0));
+    assert!(scene.drafters(0).iter().all(|&it| scene.model(it).reputation.delivery() == 1.0));
 }
 
 #[test]
@@ -409,13 +409,12 @@ fn a_peer_that_drafted_every_token_of_a_pass_is_not_blamed_however_few_they_were
     // In passes this long, a very accurate peer is expected to deliver many tokens.
     scene.conditions.pass = Seconds(1.0);
     let peer = scene.hire(0);
-    let reputation = &mut scene.peers.pool.peer_mut(peer).reputation;
-    (0..500).for_each(|_| reputation.score(crate::reputation::Claim::new(0, 0.8), true, true, 1.0));
+    (0..500).for_each(|_| scene.score(peer, 0.8, true));
     for _ in 0..8 {
         scene.draft(peer, &[("", "a")]);
         scene.pass(0, "a");
     }
-    assert!(scene.peer(peer).reputation.soundness() > 0.99);
+    assert!(scene.peer(peer).conduct.soundness() > 0.99);
 }
 
 #[test]
@@ -430,9 +429,9 @@ fn a_pass_is_planned_from_the_tail_of_a_tree_that_has_not_been_scored_yet() {
     assert_eq!(Vec::from_iter(tree.children(end).map(|(_, token)| token)), tokens("b"));
 
     scene.peers.mark_planned();
-    let served = scene.peer(peer).reputation.served;
+    let served = scene.peer(peer).conduct.served;
     scene.draft(peer, &[("b", "c")]);
-    assert_eq!(scene.peer(peer).reputation.served, served + 1, "a draft has it scored first");
+    assert_eq!(scene.peer(peer).conduct.served, served + 1, "a draft has it scored first");
     let own = scene.job(peer).own.as_ref().unwrap();
     assert_eq!(["b", "bc"].map(|path| own.was_planned(&tokens(path))), [true, false]);
 }

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use protocol::drafting::Job;
 use protocol::report::PeerState;
 
 use super::Pool;
@@ -23,11 +22,17 @@ pub struct Strike {
 }
 
 impl Pool {
-    /// Ends a peer's job and erases its reputation. It is probed again after a wait, which is longer
-    /// each time.
-    pub(in crate::peers) fn quarantine(&mut self, id: PeerId, failure: Failure, now: Instant) {
+    /// Ends a peer's jobs and erases its reputation. It is probed again after a wait, which is longer
+    /// each time. `accuracy` is that of the drafter that failed, for the operator.
+    pub(in crate::peers) fn quarantine(
+        &mut self,
+        id: PeerId,
+        failure: Failure,
+        accuracy: Option<f32>,
+        now: Instant,
+    ) {
         let peer = self.peer(id);
-        let (served, chats_read) = (peer.reputation.served, peer.chats_read);
+        let (served, chats_read) = (peer.conduct.served, peer.chats_read);
         let state = match (peer.stage, failure) {
             (Stage::Probing, Failure::Inaccurate) => PeerState::ProbeWrong,
             (Stage::Probing, Failure::Unresponsive) => PeerState::ProbeLate,
@@ -42,12 +47,9 @@ impl Pool {
         };
         self.new_strikes.insert(id, strike);
         self.newcomers.failed(served, chats_read);
+        self.erase(id, now + strike.wait);
         self.change(id, |peer| {
-            peer.failure = Some((state, std::mem::take(&mut peer.reputation).measured_accuracy()));
-            peer.stage = Stage::AwaitingProbe(now + strike.wait);
-            peer.strikes = strike.count;
-            peer.chats_read = 0;
+            (peer.failure, peer.strikes) = (Some((state, accuracy)), strike.count);
         });
-        self.outbox.send(id, Job::Stop);
     }
 }

@@ -5,13 +5,14 @@ use protocol::report::PeerState;
 use super::*;
 use crate::fixtures::{assert_near, ms};
 use crate::peers::constants::trust::{FIRST_QUARANTINE, TOKENS_TO_FORGIVE};
-use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW, USUAL};
-use crate::peers::yields::Speed;
+use crate::peers::draft_tree::Outcome;
+use crate::peers::scene::{FAST, MIDDLING, Scene, TOO_SLOW, USUAL, author};
+use crate::peers::yields::{Conditions, Speed};
 use crate::reputation::{Claim, Failure};
 
 /// Quarantines a peer, and returns how long it must wait for its next probe.
 fn quarantine(scene: &mut Scene, peer: PeerId) -> Duration {
-    scene.peers.pool.quarantine(peer, Failure::Inaccurate, scene.now);
+    scene.peers.pool.quarantine(peer, Failure::Inaccurate, Some(0.8), scene.now);
     let Stage::AwaitingProbe(from) = scene.peer(peer).stage else { panic!() };
     from - scene.now
 }
@@ -43,20 +44,20 @@ fn long_good_service_shortens_the_next_quarantine() {
     let mut scene = Scene::new(0);
     let peer = scene.add_proven(FAST);
     (0..3).for_each(|_| _ = quarantine(&mut scene, peer));
-    scene.peers.pool.peer_mut(peer).reputation.served = 2 * TOKENS_TO_FORGIVE;
+    scene.peers.pool.peer_mut(peer).conduct.served = 2 * TOKENS_TO_FORGIVE;
     assert_eq!(quarantine(&mut scene, peer), 4 * FIRST_QUARANTINE);
 }
 
 #[test]
 fn a_quarantined_peer_is_stopped_and_starts_again_from_nothing() {
-    let mut scene = Scene::new(0);
-    let peer = scene.add_proven(FAST);
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
     scene.last_message(peer);
     quarantine(&mut scene, peer);
     assert_eq!(scene.last_message(peer), Some(Job::Stop));
     // A token that it drafted before then may still turn out to be right.
-    scene.peers.pool.score(peer, token(true, true, 0), USUAL);
-    assert_eq!(scene.peer(peer).reputation.served, 0);
+    scene.peers.pool.score(author(peer), token(true, true, 0), USUAL);
+    assert_eq!(scene.peer(peer).conduct.served, 0);
     assert_eq!(scene.peers.counts(), PeerCounts { quarantined: 1, ..PeerCounts::default() });
 }
 
@@ -65,7 +66,7 @@ fn a_quarantined_peer_is_stopped_and_starts_again_from_nothing() {
 fn no_job_begins_on_a_stream_that_the_peer_may_not_see() {
     let mut scene = Scene::new(0);
     let peer = scene.add_proven(FAST);
-    scene.peers.pool.begin_job(peer, StreamId(0), Privacy::Trusted);
+    scene.peers.pool.begin_job(peer, Slot::default(), StreamId(0), Privacy::Trusted);
 }
 
 #[test]
@@ -73,8 +74,8 @@ fn a_right_token_serves_a_stream_unless_it_only_anticipated_the_running_pass() {
     let mut scene = Scene::new(0);
     let mut serves = |outcome| {
         let peer = scene.add_newcomer(FAST);
-        scene.peers.pool.score(peer, outcome, USUAL);
-        scene.peer(peer).reputation.served == 1
+        scene.peers.pool.score(author(peer), outcome, USUAL);
+        scene.peer(peer).conduct.served == 1
     };
     assert!(serves(token(true, true, 0)) && serves(token(true, false, 1)));
     assert!(!serves(token(true, false, 0)) && !serves(token(false, true, 1)));
@@ -85,9 +86,10 @@ fn a_member_of_a_team_is_judged_by_the_time_that_it_takes_over_each_right_token(
     let delivery = |time: Seconds, delivered| {
         let mut scene = Scene::new(0);
         let (peer, time) = (scene.add_proven(FAST), time.duration());
-        (0..1_000)
-            .for_each(|_| scene.peers.pool.score(peer, Outcome::Held { time, delivered }, USUAL));
-        scene.peer(peer).reputation.delivery()
+        (0..1_000).for_each(|_| {
+            scene.peers.pool.score(author(peer), Outcome::Held { time, delivered }, USUAL)
+        });
+        scene.model(peer).reputation.delivery()
     };
     // Such a peer is predicted to take about 10 ms for each.
     assert!((0.9..1.1).contains(&delivery(ms(10.0), true)));
@@ -101,12 +103,13 @@ fn a_member_of_a_team_is_judged_by_the_time_that_it_takes_over_each_right_token(
 fn leaving_in_the_middle_of_a_job_or_under_suspicion_is_held_against_other_newcomers() {
     let finish = |scene: &mut Scene, peer| {
         scene.peers.drafters.get_mut(&StreamId(0)).unwrap().remove(peer);
-        scene.peers.pool.end_job(peer, Prefixes::default());
+        scene.peers.pool.end_job(peer, Slot::default(), Prefixes::default());
     };
     assert!(trust_after(|scene, peer| scene.peers.leave(peer)) < 0.7);
     let after_errors = |errors| {
         trust_after(|scene, peer| {
-            (0..errors).for_each(|_| scene.peers.pool.score(peer, token(false, true, 0), USUAL));
+            (0..errors)
+                .for_each(|_| scene.peers.pool.score(author(peer), token(false, true, 0), USUAL));
             finish(scene, peer);
             scene.peers.leave(peer);
         })
@@ -119,10 +122,10 @@ fn a_peer_is_worth_less_under_suspicion_and_while_others_as_new_as_it_keep_faili
     let mut scene = Scene::new(0);
     let [young, suspect] = [10, 10].map(|served| scene.add_peer(FAST, served, Privacy::Open));
     let pool = &mut scene.peers.pool;
-    let worth = |pool: &Pool, peer| pool.worth(peer, Window::WHOLE, USUAL).best();
+    let worth = |pool: &Pool, peer| pool.worth(author(peer), None, USUAL).best();
     let before = worth(pool, young);
-    (0..12).for_each(|_| pool.score(suspect, token(false, true, 0), USUAL));
-    assert!(worth(pool, suspect) < 0.5 * pool.peer(suspect).predict(Window::WHOLE, USUAL).best());
+    (0..12).for_each(|_| pool.score(author(suspect), token(false, true, 0), USUAL));
+    assert!(worth(pool, suspect) < 0.5 * pool.predict(author(suspect), None, USUAL).best());
     (0..20).for_each(|_| pool.newcomers.failed(0, 1));
     assert!(worth(pool, young) < 0.5 * before);
 }
@@ -137,7 +140,7 @@ fn idle_peers_rank_by_their_speed_and_by_how_soon_they_can_start() {
 
     // With no delay at the start, a rank is the peer's worth in hundredths of a token.
     let peer = scene.add_proven(Speed { prefill: ms(0.0), ..MIDDLING });
-    let worth = scene.peers.pool.worth(peer, Window::WHOLE, RANKING_CONDITIONS).best();
+    let worth = scene.peers.pool.worth(author(peer), None, USUAL).best();
     assert!((0.9..=1.0).contains(&(scene.peers.pool.rank(peer) as f32 / 100.0 / worth)));
 }
 
@@ -162,7 +165,7 @@ fn the_operator_sees_each_peers_state_and_speed() {
     let [_, _, failed] = [FAST, TOO_SLOW, FAST].map(|speed| scene.add_proven(speed));
     quarantine(&mut scene, failed);
     let new = scene.next_id();
-    scene.peers.join(new, Default::default(), None, scene.now);
+    scene.peers.join(new, Default::default(), Default::default(), None, scene.now);
 
     let stats: Vec<_> = scene.peers.stats(USUAL).map(|(_, stats)| stats).collect();
     let states: Vec<_> = stats.iter().map(|it| it.status).collect();

@@ -34,14 +34,14 @@ fn take(speed: Speed, knows: impl Fn(usize) -> bool) -> (Option<Speed>, Reputati
 
 fn join(scene: &mut Scene) -> PeerId {
     let peer = scene.next_id();
-    scene.peers.join(peer, Default::default(), None, scene.now);
+    scene.peers.join(peer, Default::default(), Default::default(), None, scene.now);
     peer
 }
 
 fn starts(scene: &mut Scene) -> usize {
     scene.peers.run_probes(QUICK_PASS, scene.now);
     let messages = std::iter::from_fn(|| scene.peers.poll_job());
-    messages.filter(|(_, job)| matches!(job, Job::Start { .. })).count()
+    messages.filter(|(.., job)| matches!(job, Job::Start { .. })).count()
 }
 
 #[test]

@@ -1,0 +1,234 @@
+//! One job's tree, as its peer grows it: which leaves to extend next, and which steps to send.
+
+use std::time::{Duration, Instant};
+
+use model::{DraftToken, Sampler, Token};
+use protocol::drafting::{Draft, MAX_DEPTH, MAX_STEPS, Orders, Shape, Step};
+use protocol::{JobId, Position};
+
+use crate::reputation::{Calibration, Claim};
+use crate::tree::{NodeId, Tree};
+
+/// The most leaves of one job that a step extends.
+const WIDTH: usize = 4;
+/// A leaf's value is multiplied by this for each level of depth, since there will be time to extend
+/// a deep leaf later.
+const DEPTH_DISCOUNT: f32 = 0.85;
+/// A peer that drafts alone ignores any choice or leaf that is less likely than this, since it has
+/// no time for them.
+const NEGLIGIBLE: f32 = 0.02;
+/// A member of a team ignores any choice that is less likely than this. It is lower than for a lone
+/// peer, because other members may have time for unlikely branches.
+const NEGLIGIBLE_TO_A_TEAM: f32 = 0.004;
+const MAX_NODES: usize = 1024;
+/// The longest that a draft is held back, whatever the orders say.
+const LONGEST_HOLD: Duration = Duration::from_secs(10);
+
+pub(super) struct Task {
+    id: JobId,
+    /// A copy of the anchor's sampler, which has been given the text so far.
+    pub(super) sampler: Sampler,
+    has_window: bool,
+    orders: Orders,
+    /// It has made a step since its orders came.
+    has_stepped: bool,
+    due: Instant,
+    tree: Tree<Place>,
+    /// Steps that the draft model is still busy with.
+    running: Vec<Step>,
+    unreported: Vec<Step>,
+}
+
+#[derive(Default)]
+struct Place {
+    /// What the draft model said of this token, if the model chose it.
+    claim: Option<Claim>,
+    /// The chance that it is right if its parent is.
+    chance: f32,
+    first_choice: bool,
+    /// The grammar allows nothing else here.
+    forced: bool,
+    /// The draft model has already computed this token.
+    known: bool,
+    extended: bool,
+}
+
+/// A place at which nothing has been drafted yet, and what drafting there is worth.
+pub(super) struct Leaf {
+    node: NodeId,
+    pub(super) value: f32,
+}
+
+/// Hearing from the anchor, and answering.
+impl Task {
+    pub(super) fn new(
+        id: JobId,
+        sampler: Sampler,
+        has_window: bool,
+        orders: Orders,
+        now: Instant,
+    ) -> Self {
+        let (has_stepped, tree, running, unreported) = Default::default();
+        let due = now + orders.due_in.min(LONGEST_HOLD);
+        Self { id, sampler, has_window, orders, has_stepped, due, tree, running, unreported }
+    }
+
+    /// How many of these tokens, which follow the text, the draft model has already computed.
+    pub(super) fn computed(&self, tokens: &[Token]) -> usize {
+        let nodes = tokens.iter().scan(NodeId::ROOT, |node, &token| {
+            *node = self.tree.child(*node, token)?;
+            Some(*node)
+        });
+        nodes.take_while(|&node| self.tree[node].known).count()
+    }
+
+    /// The text has grown by `tokens`, which show what the draft model's confidence was worth.
+    pub(super) fn renew(
+        &mut self,
+        tokens: &[Token],
+        orders: Orders,
+        calibration: &mut Calibration,
+        now: Instant,
+    ) {
+        tokens.iter().try_fold(NodeId::ROOT, |place, &truth| {
+            for (node, token) in self.tree.children(place) {
+                self.tree[node].claim.inspect(|&claim| calibration.score(claim, token == truth));
+            }
+            self.tree.child(place, truth)
+        });
+        self.sampler.extend(tokens);
+        self.tree.advance(tokens);
+        for steps in [&mut self.running, &mut self.unreported] {
+            steps.retain(|step| step.path.starts_with(tokens));
+            steps.iter_mut().for_each(|step| drop(step.path.drain(..tokens.len())));
+        }
+        // The peer has joined or left a team, so the anchor has begun a new tree for it. Start this
+        // one afresh too.
+        if orders.shape != self.orders.shape {
+            self.tree.nodes().for_each(|node| self.tree[node].extended = false);
+            self.unreported.clear();
+        }
+        self.due = now + orders.due_in.min(LONGEST_HOLD);
+        (self.orders, self.has_stepped) = (orders, false);
+    }
+
+    pub(super) fn has_stepped(&self) -> bool {
+        self.has_stepped
+    }
+
+    /// When the steps that are being held are to be sent.
+    pub(super) fn due(&self) -> Option<Instant> {
+        (!self.unreported.is_empty()).then_some(self.due)
+    }
+
+    pub(super) fn poll_draft(&mut self, version: Position, now: Instant) -> Option<Draft> {
+        self.due().filter(|&due| due <= now)?;
+        if !self.orders.interval.is_zero() {
+            self.due = now + self.orders.interval.min(LONGEST_HOLD);
+        }
+        let steps = self.unreported.drain(..self.unreported.len().min(MAX_STEPS)).collect();
+        Some(Draft { job: self.id, version, steps })
+    }
+}
+
+/// Growing the tree.
+impl Task {
+    /// The best leaves, best first. Tokens that the grammar forces are added first, since they need
+    /// no step of the draft model.
+    pub(super) fn unforced_leaves(&mut self) -> Vec<Leaf> {
+        loop {
+            let leaves = self.best_leaves();
+            let Some(grammar) = self.sampler.grammar() else { return leaves };
+            grammar.prefetch(leaves.iter().map(|leaf| self.tree.path(leaf.node)));
+            if !leaves.iter().any(|leaf| self.grow_forced(leaf.node)) {
+                return leaves;
+            }
+        }
+    }
+
+    /// Adds the tokens that the grammar forces after this leaf. Returns whether there were any.
+    fn grow_forced(&mut self, mut leaf: NodeId) -> bool {
+        let mut path = self.tree.path(leaf);
+        let mut forced = self.sampler.forced(&path);
+        forced.truncate(usize::from(self.orders.steps).min(MAX_DEPTH + 1 - path.len()));
+        self.orders.steps -= forced.len() as u16;
+        for &token in &forced {
+            self.tree[leaf].extended = true;
+            leaf = self.tree.grow(leaf, token);
+            (self.tree[leaf].chance, self.tree[leaf].first_choice) = (1.0, true);
+            self.tree[leaf].forced = true;
+            let choices = vec![DraftToken { token, confidence: 1.0 }];
+            self.unreported.push(Step { path: path.clone(), choices });
+            path.push(token);
+        }
+        !forced.is_empty()
+    }
+
+    fn best_leaves(&mut self) -> Vec<Leaf> {
+        let Orders { branch, shape, steps, .. } = &self.orders;
+        if *steps == 0 || branch.len() > MAX_DEPTH || self.tree.len() > MAX_NODES {
+            return Vec::new();
+        }
+        let top = branch.iter().fold(NodeId::ROOT, |node, &token| self.tree.grow(node, token));
+        let values = self.tree.products(top, |place| match shape {
+            Shape::Chain => f32::from(place.first_choice),
+            Shape::Tree if place.forced => 1.0,
+            Shape::Tree => place.chance * DEPTH_DISCOUNT,
+        });
+        let open = self.tree.nodes().filter(|&node| !self.tree[node].extended);
+        let open = open.map(|node| Leaf { node, value: values[node.index()] });
+        let mut leaves: Vec<Leaf> = open.filter(|leaf| leaf.value >= NEGLIGIBLE).collect();
+        leaves.sort_by(|a, b| b.value.total_cmp(&a.value));
+        leaves.truncate(WIDTH.min(usize::from(*steps)));
+        leaves.retain(|leaf| self.tree.depth(leaf.node) <= MAX_DEPTH);
+        leaves
+    }
+
+    /// Marks `leaves` as extended. Returns their paths, and how many tokens on those the model must
+    /// compute first.
+    pub(super) fn take_leaves(
+        &mut self,
+        leaves: &[Leaf],
+        root_is_known: bool,
+    ) -> (Vec<Vec<Token>>, usize) {
+        self.tree[NodeId::ROOT].known = root_is_known;
+        self.orders.steps -= leaves.len() as u16;
+        let mut unknown = 0;
+        for &Leaf { mut node, .. } in leaves {
+            (self.tree[node].extended, self.tree[node].known) = (true, true);
+            while let Some((parent, _)) = self.tree.edge(node) {
+                unknown += usize::from(!std::mem::replace(&mut self.tree[parent].known, true));
+                node = parent;
+            }
+        }
+        (leaves.iter().map(|leaf| self.tree.path(leaf.node)).collect(), unknown)
+    }
+
+    /// Holds what the draft model chose after each path, until the step's time is up.
+    pub(super) fn begin_step(&mut self, paths: Vec<Vec<Token>>, choices: Vec<Vec<DraftToken>>) {
+        let steps = paths.into_iter().zip(choices).map(|(path, choices)| Step { path, choices });
+        (self.running, self.has_stepped) = (steps.collect(), true);
+    }
+
+    pub(super) fn end_step(&mut self, calibration: &Calibration) {
+        let floor = match self.orders.shape {
+            Shape::Chain => NEGLIGIBLE_TO_A_TEAM,
+            Shape::Tree => NEGLIGIBLE,
+        };
+        for mut step in std::mem::take(&mut self.running) {
+            let Some(leaf) = self.tree.find(&step.path) else { continue };
+            let unlikely = step.choices.iter().skip(1).position(|choice| choice.confidence < floor);
+            step.choices.truncate(unlikely.map_or(usize::MAX, |others| others + 1));
+            let mut unclaimed = 1.0_f32;
+            for (rank, choice) in step.choices.iter().enumerate() {
+                let claim = Claim::new(rank, choice.confidence).with_window(self.has_window);
+                let chance = calibration.chance(claim).min(unclaimed);
+                unclaimed -= chance;
+                let child = self.tree.grow(leaf, choice.token);
+                let place = &mut self.tree[child];
+                (place.claim, place.chance, place.first_choice) = (Some(claim), chance, rank == 0);
+            }
+            self.unreported.push(step);
+        }
+    }
+}

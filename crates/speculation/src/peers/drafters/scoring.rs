@@ -1,0 +1,122 @@
+//! Judges a stream's drafters by the tokens that a pass has verified.
+
+use std::time::Instant;
+
+use model::Token;
+use protocol::JobId;
+
+use super::Drafters;
+use crate::peers::draft_tree::{DraftTree, Outcome};
+use crate::peers::id::Author;
+use crate::peers::pool::Pool;
+use crate::peers::yields::Conditions;
+use crate::reputation::Failure;
+use crate::stream::Stream;
+
+/// The tokens of the latest pass, while the drafters have not been scored against them and the roots
+/// of the trees have not been moved past them. The next plan needs neither, so both are put off until
+/// the model is running again, unless a draft for this stream comes first.
+pub(super) struct Unscored {
+    pub(super) tokens: Vec<Token>,
+    /// Which of the tokens a grammar forced. Empty if there is no grammar.
+    were_forced: Vec<bool>,
+    verified_at: Instant,
+    /// The next pass has been planned since.
+    pub(super) is_planned: bool,
+}
+
+impl Drafters {
+    /// Notes that a pass has added `tokens` to the stream. The last pass's must have been scored.
+    pub(in crate::peers) fn verified(&mut self, stream: &Stream, tokens: &[Token], now: Instant) {
+        let (tokens, were_forced) = (tokens.to_vec(), stream.sampler.take_were_forced());
+        self.unscored = Some(Unscored { tokens, were_forced, verified_at: now, is_planned: false });
+    }
+
+    /// Scores every drafter against the latest pass's tokens, unless that has been done, and quarantines
+    /// any that has failed. Call it before changing the jobs or the trees.
+    pub(in crate::peers) fn score(&mut self, conditions: Conditions, pool: &mut Pool) {
+        let Some(Unscored { ref tokens, were_forced, verified_at: now, is_planned }) =
+            self.unscored.take()
+        else {
+            return;
+        };
+        // Forced tokens advance a text further than any peer could have drafted, so peers are not
+        // judged on the passes that follow them. Otherwise a caller could ruin their reputations
+        // with a schema.
+        let was_forced = std::mem::replace(&mut self.was_forced, were_forced.contains(&true));
+        let sole_drafter = self.sole_drafter().filter(|_| !was_forced && !self.was_forced);
+        let accepted = &tokens[..tokens.len() - 1];
+        let drafted = self.trees().find(|tree| tree.was_planned(accepted));
+        let authors = drafted.into_iter().flat_map(|tree| tree.authors(accepted));
+        authors.for_each(|peer| pool.count_accepted(peer));
+        score_tree(&mut self.team, tokens, &were_forced, conditions, pool);
+        let mut failed = Vec::new();
+        for job in &mut self.jobs {
+            let Author { peer: id, slot, .. } = job.author;
+            // The peer may have just been quarantined for its other job.
+            if !pool.peer(id).has_passed_probe() {
+                continue;
+            }
+            let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
+            let delivered = job.own.as_mut().map_or(0, score);
+            job.has_delivered |= delivered > 0;
+            // Do not judge a peer by its first pass, which was planned before it had drafted
+            // anything.
+            if sole_drafter == Some(job.id) && job.passes > 0 {
+                let slowdown = pool.peer(id).slowdown(slot, self.stream);
+                let run = (delivered, delivered < tokens.len());
+                pool.score_pass(job.author, slowdown, run, conditions);
+            }
+            job.count_pass(conditions, now);
+            // A doubted peer is about to be replaced, before the evidence against it is conclusive. If it
+            // has given this stream nothing, it must not be free to do the same to the next.
+            let peer = pool.peer(id);
+            let is_withholding = sole_drafter == Some(job.id)
+                && job.passes > 1
+                && !job.has_delivered
+                && peer.conduct.soundness() < 0.5;
+            let is_silent = is_withholding || job.lateness(conditions) >= 1.0;
+            let failure = peer.conduct.failure().or(is_silent.then_some(Failure::Unresponsive));
+            if let Some(failure) = failure {
+                let accuracy = peer.model(slot).reputation.measured_accuracy();
+                pool.quarantine(id, failure, accuracy, now);
+                failed.push(id);
+            }
+        }
+        failed.into_iter().for_each(|peer| self.disown(peer));
+        if is_planned {
+            self.mark_planned();
+        }
+    }
+
+    /// The job that the stream depends on, unless it has a team. Only this job is judged by how many
+    /// tokens it delivers. The others must keep up with a text that grows faster than they can
+    /// draft, so even an honest one may deliver few.
+    fn sole_drafter(&self) -> Option<JobId> {
+        let ready = self.jobs.iter().filter(|job| job.is_ready() && !self.has_team());
+        ready.max_by(|a, b| a.worth.alone.total_cmp(&b.worth.alone)).map(|job| job.id)
+    }
+}
+
+/// Scores a tree's authors, and moves its root past `tokens`. Returns how many of those tokens the
+/// tree held in time for the pass. Tokens that a grammar forces are not scored, since anyone could
+/// draft them.
+pub(super) fn score_tree(
+    tree: &mut DraftTree,
+    tokens: &[Token],
+    were_forced: &[bool],
+    conditions: Conditions,
+    pool: &mut Pool,
+) -> usize {
+    let mut delivered = 0;
+    tree.reveal(tokens, |author, outcome| {
+        if let Outcome::Token { depth, right, in_time, .. } = outcome {
+            if were_forced.get(depth) == Some(&true) {
+                return;
+            }
+            delivered += usize::from(right && in_time);
+        }
+        pool.score(author, outcome, conditions);
+    });
+    delivered
+}
