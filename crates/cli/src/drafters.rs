@@ -109,10 +109,16 @@ pub struct Memory {
 }
 
 impl Memory {
+    /// What is assumed if the system does not say.
+    const MODEST: Self = Self { total: 2 << 30, available: u64::MAX };
+
     /// Asks the system.
     pub fn measure() -> Self {
-        let mut system = sysinfo::System::new();
+        let Ok(mut system) = sysinfo::System::new() else { return Self::MODEST };
         system.refresh_memory();
+        if system.total_memory() == 0 {
+            return Self::MODEST;
+        }
         let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
         Self { total: system.total_memory().min(limit), available: system.available_memory() }
     }
