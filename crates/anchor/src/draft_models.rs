@@ -26,6 +26,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(1);
 pub struct DraftModels {
     /// Those that the operator gave as draft models.
     given: Vec<WatchedPath>,
+    /// Whether `draftmesh draft-model` may write over those.
+    is_writable: bool,
     /// Those that hold the target's own weights. It is unset while they are being prepared.
     shared: OnceLock<Vec<WatchedPath>>,
     /// One tick for each chunk, of all downloads together.
@@ -60,7 +62,12 @@ impl DraftModels {
         let mut pace = interval(Duration::from_micros(CHUNK_BYTES * 8) / mbit_per_s.get());
         pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let given = paths.into_iter().map(WatchedPath::new).collect();
-        Self { given, shared: Vec::new().into(), pace: Mutex::new(pace) }
+        Self { given, is_writable: true, shared: Vec::new().into(), pace: Mutex::new(pace) }
+    }
+
+    /// Keeps `draftmesh draft-model` from replacing the files, which other programs may rely on.
+    pub fn read_only(self) -> Self {
+        Self { is_writable: false, ..self }
     }
 
     /// Has peers told that more may follow, until [`Self::share`] is called.
@@ -86,8 +93,12 @@ impl DraftModels {
         Some((smallest.path.clone(), smallest.offer.file.digest))
     }
 
-    pub(crate) fn given_paths(&self) -> Vec<&Path> {
-        self.given.iter().map(|watched| watched.path.as_path()).collect()
+    pub(crate) fn writable_paths(&self) -> Vec<&Path> {
+        self.given
+            .iter()
+            .filter(|_| self.is_writable)
+            .map(|watched| watched.path.as_path())
+            .collect()
     }
 
     pub(crate) async fn given(&self) -> Listing {

@@ -175,7 +175,7 @@ impl Maintenance {
         let upload_folder = || match (&self.model_changes, self.draft_paths().first()) {
             (Some(changes), _) => Ok(changes.folder.0.clone()),
             (None, Some(path)) => Ok(path.with_file_name(".")),
-            (None, None) => Err("it has no --draft-model"),
+            (None, None) => Err("it has no --draft-model, or one that is not a plain GGUF file"),
         };
         match request {
             Request::RecordCluster(cluster) => secrets()?.set_cluster(cluster)?,
@@ -222,7 +222,7 @@ impl Maintenance {
     }
 
     fn draft_paths(&self) -> Vec<&Path> {
-        self.draft_models.as_ref().map(|models| models.given_paths()).unwrap_or_default()
+        self.draft_models.as_ref().map(|models| models.writable_paths()).unwrap_or_default()
     }
 
     /// A crash may leave some old draft models among the new. That is harmless, since all have one

@@ -10,7 +10,8 @@ use model::{DraftModel, Sampling, Token};
 
 const CONTEXT_TOKENS: usize = 192;
 const STEPS: usize = 9;
-const SAMPLING: Sampling = Sampling { key: 1, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
+const SAMPLING: Sampling =
+    Sampling { key: 1, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Vec::from_iter(std::env::args().skip(1));

@@ -117,11 +117,7 @@ impl Transformer {
     }
 
     /// Stores each input's keys and values, and computes the logits of those that want them.
-    pub(crate) fn forward(&mut self, inputs: &[Input]) {
-        self.forward_unless(inputs, &AtomicBool::new(false));
-    }
-
-    /// The same, but it stops after any layer and returns false if `cancelled` has been set.
+    /// It stops after any layer and returns false if `cancelled` has been set.
     pub(crate) fn forward_unless(&mut self, inputs: &[Input], cancelled: &AtomicBool) -> bool {
         let Self { runtime, cache, activations, logits } = self;
         let is_dense = runtime.weights.architecture.experts.is_none();

@@ -248,7 +248,7 @@ impl Flags {
     /// a [`ModelFolder`].
     pub(crate) fn resolve_models(&mut self) -> Result<()> {
         self.choice.resolve()?;
-        cli::drafters::resolve("--draft-model", &mut self.offer.draft_model)
+        self.offer.resolve()
     }
 
     /// If --model is a [`ModelFolder`], points it and --draft-model at the files in there.
@@ -395,9 +395,9 @@ impl Flags {
         let vocabulary = target.tokenizer().fingerprint();
         let mut models = Models::new(target, settings.ledger.seed);
         if settings.policy.self_draft {
-            let (choice, file) = (self.choice.clone(), settings.draft_model.clone());
+            let (choice, files) = (self.choice.clone(), settings.draft_models.clone());
             let source =
-                self_draft::Source { choice, file, vocabulary, cost, pacing: self.pacing.clone() };
+                self_draft::Source { choice, files, vocabulary, cost, pacing: self.pacing.clone() };
             tokio::spawn(source.follow(models.draft_model_sender()));
         }
         if cost.is_free() {

@@ -23,9 +23,20 @@ pub(crate) struct Flags {
     /// The most that all peers' downloads together may take of this anchor's network
     #[arg(long, default_value = "200", value_name = "MBIT/S")]
     download_rate: NonZeroU32,
+    /// Whether any draft model's file is in the cache of downloads and conversions.
+    #[arg(skip)]
+    is_cached: bool,
 }
 
 impl Flags {
+    /// Downloads or converts the draft models that need it.
+    pub(crate) fn resolve(&mut self) -> anyhow::Result<()> {
+        let given = self.draft_model.clone();
+        cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
+        self.is_cached = given != self.draft_model;
+        Ok(())
+    }
+
     /// The operator's draft models that exist now.
     pub(crate) fn files(&self) -> impl Iterator<Item = &PathBuf> {
         self.draft_model.iter().filter(|file| file.exists())
@@ -34,6 +45,7 @@ impl Flags {
     /// The offer. If the target `is_real`, [`Self::share`] must complete it.
     pub(crate) fn draft_models(&self, is_real: bool) -> Arc<DraftModels> {
         let models = DraftModels::new(self.draft_model.clone(), self.download_rate);
+        let models = if self.is_cached { models.read_only() } else { models };
         Arc::new(if is_real { models.awaiting_target() } else { models })
     }
 
