@@ -373,7 +373,7 @@ mod tests {
                     let (staged, draft) = (folder.stage().unwrap(), Some([command; 32]));
                     let draft = draft.filter(|_| command % 2 == 1);
                     if draft.is_some() {
-                        write(staged.path(), command.into(), &command.to_string());
+                        write(staged.path(), usize::from(command % 4), &command.to_string());
                     }
                     folder.keep_trial(staged, new, draft, true).unwrap();
                 }

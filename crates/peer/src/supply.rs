@@ -170,7 +170,10 @@ impl<'a> Supply<'a> {
         let disk_bytes = self.settings.disk_bytes.unwrap_or_else(usual);
         let storable = &catalog.files[..count_within(sizes, disk_bytes)];
         let spare_bytes = disk_bytes - storable.iter().map(|file| file.bytes).sum::<u64>();
-        downloader.cache.delete_others(storable, if catalog.is_complete { 0 } else { spare_bytes });
+        let awaits_successor =
+            !self.loaded.is_empty() && !storable.iter().any(|file| self.has(file));
+        let is_settled = catalog.is_complete && !awaits_successor;
+        downloader.cache.delete_others(storable, if is_settled { 0 } else { spare_bytes });
         let chosen = &storable[..self.count_in_memory(storable.iter())];
         self.limit_caches(chosen.iter());
         chosen
