@@ -17,20 +17,20 @@ use crate::matrix::{Encoding, Rows, floats};
 pub(crate) struct Gguf {
     pub(crate) paths: Vec<PathBuf>,
     /// The model's metadata, all of which is in the first file.
-    metadata: Metadata,
+    pub(crate) metadata: Metadata,
     /// A tensor is removed from here when it is read.
-    tensors: BTreeMap<String, Tensor>,
+    pub(crate) tensors: BTreeMap<String, Tensor>,
     buffer: Vec<u8>,
 }
 
-struct Tensor {
-    kind: GGUFTensorType,
+pub(crate) struct Tensor {
+    pub(crate) kind: GGUFTensorType,
     /// The tensor's dimensions, with the number of columns first.
-    shape: Vec<usize>,
+    pub(crate) shape: Vec<usize>,
     /// Which of the files has it, and where.
     part: usize,
     offset: u64,
-    bytes: usize,
+    pub(crate) bytes: usize,
 }
 
 impl Gguf {
@@ -156,11 +156,23 @@ impl Gguf {
         if tensor.shape != shape {
             return Err(damaged(&format!("has the shape {:?}, and not {shape:?}", tensor.shape)));
         }
-        self.buffer.resize(tensor.bytes, 0);
-        let mut file = File::open(&self.paths[tensor.part])?;
-        file.seek(SeekFrom::Start(tensor.offset))?;
-        file.read_exact(&mut self.buffer)?;
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(tensor.bytes, 0);
+        self.read_at(&tensor, 0, &mut buffer)?;
+        self.buffer = buffer;
         Ok(tensor.kind)
+    }
+
+    /// Fills `bytes` from a tensor, beginning with its byte `first`.
+    pub(crate) fn read_at(
+        &self,
+        tensor: &Tensor,
+        first: usize,
+        bytes: &mut [u8],
+    ) -> std::io::Result<()> {
+        let mut file = File::open(&self.paths[tensor.part])?;
+        file.seek(SeekFrom::Start(tensor.offset + first as u64))?;
+        file.read_exact(bytes)
     }
 }
 
@@ -177,6 +189,6 @@ pub(crate) fn count(value: &MetadataValue) -> Option<usize> {
     Some(u32::try_from(number).ok()? as usize)
 }
 
-fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
+pub(crate) fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
     Error::Unsupported(format!("the type {kind:?}, of {name}"))
 }

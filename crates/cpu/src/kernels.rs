@@ -31,6 +31,7 @@ macro_rules! vectorize {
 pub(crate) mod attention;
 mod checksum;
 pub(crate) mod elementwise;
+pub(crate) mod fit;
 mod instructions;
 pub(crate) mod matmul;
 pub(crate) mod rotated_matmul;

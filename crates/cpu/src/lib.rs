@@ -18,6 +18,7 @@ mod gguf;
 mod kernels;
 mod kv_cache;
 mod matrix;
+mod model_file;
 mod rope;
 mod target;
 mod threads;
@@ -33,7 +34,9 @@ pub use architecture::{ARCHITECTURES, INT8_ARITHMETIC, LEAST_WIDTH};
 pub use draft::CpuDraft;
 pub use error::Error;
 pub use kernels::InstructionSet;
+pub use matrix::Quantizer;
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
+pub use model_file::{ModelFile, StoredTensor};
 pub use target::{CpuTarget, Settings};
 
 const _: () = assert!(cfg!(target_endian = "little"), "weights and KV blocks are little-endian");

@@ -2,6 +2,7 @@
 
 mod format;
 mod pack;
+mod quantize;
 pub(crate) mod rotated;
 
 use std::ops::Range;
@@ -11,6 +12,7 @@ use memmap2::MmapMut;
 
 pub(crate) use self::format::{Format, IQ4_LEVELS, Scaling};
 pub(crate) use self::pack::floats;
+pub use self::quantize::Quantizer;
 use crate::Error;
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, matmul};
@@ -47,7 +49,33 @@ impl Encoding {
         }
     }
 
-    fn file_bytes(self, groups: usize) -> usize {
+    /// Writes one of a strip's 32 rows, from that row's bytes in the file.
+    pub(crate) fn pack_row(self, bytes: &[u8], row: usize, strip: &mut [Line]) {
+        match self {
+            Self::Gguf(format) => pack::pack_row(format, bytes, row, strip),
+            Self::Rotated => rotated::pack_row(bytes, row, strip),
+        }
+    }
+
+    /// The weights of one of a strip's rows, as an embedding table is read.
+    pub(crate) fn unpack_row(
+        self,
+        set: InstructionSet,
+        lines: &[Line],
+        row: usize,
+        weights: &mut [Floats],
+    ) {
+        match self {
+            Self::Gguf(format) => {
+                for (group, weights) in weights.iter_mut().enumerate() {
+                    *weights = matmul::dequantize(Strip { format, lines }, row, group);
+                }
+            }
+            Self::Rotated => rotated::unpack_row(set, lines, row, weights),
+        }
+    }
+
+    pub(crate) fn file_bytes(self, groups: usize) -> usize {
         match self {
             Self::Gguf(format) => format.file_bytes(groups),
             Self::Rotated => rotated::rotated_row_bytes(groups * GROUP),
@@ -151,11 +179,10 @@ impl Arena {
             for (row, bytes) in rows.enumerate() {
                 let rounded = floats(kind, bytes).as_deref().map(pack::round_to_q8_0);
                 let bytes = &rounded.as_deref().unwrap_or(bytes)[wanted.clone()];
-                match encoding {
-                    Encoding::Gguf(format) => pack::pack_row(format, bytes, row, lines),
-                    Encoding::Rotated if !rotated::is_valid(bytes) => return,
-                    Encoding::Rotated => rotated::pack_row(bytes, row, lines),
+                if encoding == Encoding::Rotated && !rotated::is_valid(bytes) {
+                    return;
                 }
+                encoding.pack_row(bytes, row, lines);
             }
             *sum = Some(checksum(set, lines));
         });
@@ -168,25 +195,6 @@ impl Arena {
     pub(crate) fn strip(&self, matrix: &Matrix, index: usize) -> &[Line] {
         let lines = matrix.encoding.strip_lines(matrix.groups.len());
         &bytemuck::cast_slice(&self.memory)[matrix.first_line + index * lines..][..lines]
-    }
-
-    /// The weights of one row, as an embedding table is read.
-    pub(crate) fn unpack_row(
-        &self,
-        set: InstructionSet,
-        matrix: &Matrix,
-        row: usize,
-        weights: &mut [Floats],
-    ) {
-        let (lines, row) = (self.strip(matrix, row / GROUP), row % GROUP);
-        match matrix.encoding {
-            Encoding::Gguf(format) => {
-                for (group, weights) in weights.iter_mut().enumerate() {
-                    *weights = matmul::dequantize(Strip { format, lines }, row, group);
-                }
-            }
-            Encoding::Rotated => rotated::unpack_row(set, lines, row, weights),
-        }
     }
 
     /// Whether a strip is as it was loaded.

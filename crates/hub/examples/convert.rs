@@ -1,6 +1,8 @@
 //! Fetches and converts a model, and prints the file that the CPU backend's examples take.
 //!
-//! `cargo run --release -p draftmesh-hub --example convert MODEL`
+//! `cargo run --release -p draftmesh-hub --example convert MODEL [COPY.gguf]`
+//!
+//! With a second argument, it also writes the model's 4-bit copy there.
 
 use std::error::Error;
 
@@ -11,5 +13,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let model = arguments.next().ok_or("give a model's name or folder")?;
     let file = draftmesh_hub::resolve(model.as_ref(), &Settings::from_env())?;
     println!("{}", file.display());
+    if let Some(copy) = arguments.next()
+        && !draftmesh_hub::smaller_copy(&file, copy.as_ref())?
+    {
+        return Err("a copy would not be much smaller".into());
+    }
     Ok(())
 }

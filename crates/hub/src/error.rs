@@ -51,6 +51,9 @@ pub enum Error {
     /// The backend would not compute what `transformers` does.
     #[error("{0} is not supported; docs/real-models.md lists what is")]
     Unsupported(String),
+    /// The backend cannot read a GGUF file.
+    #[error(transparent)]
+    Backend(cpu::Error),
     /// The folder was written to during its conversion.
     #[error("its files changed while they were being converted; try again")]
     Changed,

@@ -6,23 +6,23 @@
 
 mod layout;
 mod metadata;
+mod smaller;
+mod writer;
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use gguf_rs_lib::format::{GGUFTensorType, GGUFValueType, MetadataValue};
 use rayon::prelude::*;
 
 use self::layout::{Change, Source, Weight};
+pub use self::smaller::{SMALLER_COPY_VERSION, smaller_copy};
+use self::writer::{Entry, Writer};
 use crate::Error;
 use crate::checkpoint::Checkpoint;
-use crate::progress::Progress;
 
 /// Raise this whenever the same checkpoint would get other bytes, so that it is converted again.
 /// That changes its fingerprint.
 const VERSION: u32 = 2;
-const ALIGNMENT: usize = 32;
 /// A thread converts the rows of one attention head at a time, and this many are held in memory.
 const RUNS_AT_ONCE: usize = 64;
 
@@ -33,19 +33,16 @@ pub(crate) fn path(folder: &Path, model: &str) -> PathBuf {
 
 pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let weights = layout::weights(&checkpoint.config, checkpoint.tensors()?)?;
-    let total = weights.iter().map(|weight| bytes(weight) as u64).sum();
-    let mut progress = Progress::start("converting the model to 8 bits".into(), total);
-    let mut file = BufWriter::new(File::create(path).map_err(Error::at(path))?);
-    let mut put = |bytes: &[u8]| file.write_all(bytes).map_err(Error::at(path));
-    put(&header(checkpoint, &weights)?)?;
+    let metadata = metadata::describe(checkpoint).map_err(too_large)?;
+    let entries = Vec::from_iter(weights.iter().map(entry));
+    let mut writer = Writer::create(path, "converting the model to 8 bits", &metadata, &entries)?;
 
     // Rayon's global pool would keep its threads for as long as the process runs.
     let threads = rayon::ThreadPoolBuilder::new().build();
     let threads = threads.map_err(|error| Error::Io(path.into(), std::io::Error::other(error)))?;
-    let mut done = 0;
     for weight in &weights {
         match &weight.source {
-            Source::Computed(values) => put(&encode(weight, values))?,
+            Source::Computed(values) => writer.put(&encode(weight, values))?,
             Source::Tensors(tensors, change) => {
                 let head = checkpoint.config.head_width;
                 let runs = tensors.iter().flat_map(|it| it.runs(head).map(move |rows| (it, rows)));
@@ -55,15 +52,22 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
                         Ok(encode(weight, &values))
                     });
                     let encoded: Vec<Result<_, Error>> = threads.install(|| encoded.collect());
-                    encoded.into_iter().try_for_each(|bytes| put(&bytes?))?;
+                    encoded.into_iter().try_for_each(|bytes| writer.put(&bytes?))?;
                 }
             }
         }
-        put(&vec![0; bytes(weight).next_multiple_of(ALIGNMENT) - bytes(weight)])?;
-        done += bytes(weight) as u64;
-        progress.reach(done);
+        writer.align()?;
     }
-    file.flush().map_err(Error::at(path))
+    Ok(())
+}
+
+/// Vectors and routers stay in floats.
+fn is_rounded(name: &str, shape: &[usize]) -> bool {
+    shape.len() > 1 && !name.ends_with("ffn_gate_inp.weight")
+}
+
+fn too_large(error: impl std::fmt::Display) -> Error {
+    Error::Unsupported(format!("so large a tokenizer ({error})"))
 }
 
 /// The `values` are one attention head's rows, or a whole vector.
@@ -86,36 +90,13 @@ fn encode(weight: &Weight, values: &[f32]) -> Vec<u8> {
     }
 }
 
-fn bytes(weight: &Weight) -> usize {
-    stored_shape(weight).iter().product::<usize>() * if weight.is_rounded { 1 } else { 4 }
-}
-
-fn stored_shape(weight: &Weight) -> Vec<usize> {
-    let mut shape = weight.shape.clone();
+fn entry(weight: &Weight) -> Entry<'_> {
+    let (mut shape, mut kind, mut size) =
+        (weight.shape.clone(), GGUFTensorType::F32, size_of::<f32>());
     if weight.is_rounded {
-        shape[0] = cpu::rotated_row_bytes(shape[0]);
+        (shape[0], kind, size) = (cpu::rotated_row_bytes(shape[0]), GGUFTensorType::I8, 1);
     }
-    shape
-}
-
-fn header(checkpoint: &Checkpoint, weights: &[Weight]) -> Result<Vec<u8>, Error> {
-    let long = |number: usize| (number as u64).to_le_bytes();
-    let too_large = |error| Error::Unsupported(format!("so large a tokenizer ({error})"));
-    let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let mut header =
-        [&b"GGUF"[..], &3u32.to_le_bytes(), &long(weights.len()), &long(metadata.len())].concat();
-    metadata.write_to(&mut header).map_err(too_large)?;
-    let mut offset = 0;
-    for weight in weights {
-        let kind = if weight.is_rounded { GGUFTensorType::I8 } else { GGUFTensorType::F32 };
-        header.extend(long(weight.name.len()).into_iter().chain(weight.name.bytes()));
-        header.extend((weight.shape.len() as u32).to_le_bytes());
-        header.extend(stored_shape(weight).into_iter().flat_map(long));
-        header.extend((kind as u32).to_le_bytes().into_iter().chain(long(offset)));
-        offset += bytes(weight).next_multiple_of(ALIGNMENT);
-    }
-    header.resize(header.len().next_multiple_of(ALIGNMENT), 0);
-    Ok(header)
+    Entry { name: &weight.name, bytes: shape.iter().product::<usize>() * size, shape, kind }
 }
 
 /// Refuses a GGUF file whose first bytes show that it cannot be run.

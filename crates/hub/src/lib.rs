@@ -9,7 +9,7 @@
 //!
 //! `client.rs` speaks to the hub, and `repository.rs` keeps its files in the cache that other Hugging
 //! Face programs use. `checkpoint.rs` reads a model as `transformers` saves it, and knows no output
-//! format. `gguf.rs` writes one.
+//! format. `gguf.rs` writes one, and [`smaller_copy`] makes a draft model from that or any other.
 
 mod checkpoint;
 mod client;
@@ -26,6 +26,7 @@ use std::path::{Path, PathBuf};
 
 use checkpoint::Checkpoint;
 pub use error::Error;
+pub use gguf::{SMALLER_COPY_VERSION, smaller_copy};
 use name::Name;
 use repository::Repository;
 pub use settings::Settings;

@@ -45,6 +45,11 @@ pub const fn rotated_row_bytes(columns: usize) -> usize {
     columns.div_ceil(BLOCK) * SCALE_BYTES + columns
 }
 
+/// The inverse of [`rotated_row_bytes`].
+pub(crate) fn columns(row_bytes: usize) -> usize {
+    row_bytes.saturating_sub(row_bytes.div_ceil(rotated_row_bytes(BLOCK)) * SCALE_BYTES)
+}
+
 /// Rotates and quantizes rows of finite weights, as a file would store them. The number of `columns`
 /// must be a multiple of 32. The bytes are the same on any machine.
 pub fn round_to_rotated(values: &[f32], columns: usize) -> Vec<u8> {

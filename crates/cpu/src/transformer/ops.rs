@@ -54,7 +54,8 @@ impl Ops<'_> {
 
     pub(super) fn embed(self, token: model::Token, row: &mut [Floats]) {
         let (weights, index) = (&*self.0.weights, token.0 as usize);
-        weights.arena.unpack_row(self.0.instructions, &weights.embedding, index, row);
+        let strip = weights.arena.strip(&weights.embedding, index / GROUP);
+        weights.embedding.encoding.unpack_row(self.0.instructions, strip, index % GROUP, row);
         let values = bytemuck::cast_slice_mut::<_, f32>(row);
         values.iter_mut().for_each(|value| *value *= weights.architecture.embedding_scale);
         self.verify_strip(&weights.embedding, index / GROUP);

@@ -10,7 +10,6 @@ pub(super) struct Weight {
     pub(super) name: String,
     /// The number of columns comes first.
     pub(super) shape: Vec<usize>,
-    /// Vectors and routers stay in floats.
     pub(super) is_rounded: bool,
     pub(super) source: Source,
 }
@@ -165,7 +164,7 @@ impl Layout<'_> {
         self.weights.push(Weight {
             name: name.into(),
             shape: shape.iter().rev().copied().collect(),
-            is_rounded: shape.len() > 1 && !name.ends_with("ffn_gate_inp.weight"),
+            is_rounded: super::is_rounded(name, shape),
             source: Source::Tensors(tensors, change),
         });
     }

@@ -10,11 +10,15 @@ use crate::checkpoint::tokenizer::{Kind, Scheme, SpacePrefix, Token, Tokenizer};
 
 pub(super) fn describe(checkpoint: &Checkpoint) -> Result<Metadata> {
     let mut metadata = Metadata::new();
-    let (key, int8) = cpu::INT8_ARITHMETIC;
-    metadata.insert(key.into(), text(int8));
+    ask_for_int8_cache(&mut metadata);
     add_sizes(&mut metadata, &checkpoint.config);
     add_tokenizer(&mut metadata, &checkpoint.tokenizer)?;
     Ok(metadata)
+}
+
+pub(super) fn ask_for_int8_cache(metadata: &mut Metadata) {
+    let (key, int8) = cpu::INT8_ARITHMETIC;
+    metadata.insert(key.into(), text(int8));
 }
 
 fn add_sizes(metadata: &mut Metadata, config: &Config) {

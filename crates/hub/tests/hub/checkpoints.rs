@@ -36,7 +36,7 @@ pub(crate) fn checkpoint(keys: Value, style: Style, kind: Dtype) -> Files {
         let file = format!("model-0000{number}-of-00002.safetensors");
         weight_map.extend(shard.iter().map(|(name, _)| (name, file.clone())));
         let data = Vec::from_iter(
-            shard.iter().map(|(name, shape)| random(name, shape, kind, norm_offset)),
+            shard.iter().map(|(name, shape)| encode(random(name, shape, norm_offset), kind)),
         );
         let views = (shard.iter().zip(&data)).map(|((name, shape), data)| {
             (name, TensorView::new(kind, shape.clone(), data).unwrap())
@@ -128,7 +128,7 @@ fn shapes(config: &Value) -> Shapes {
 }
 
 /// Values that every type holds exactly, Q8_0 included, since each block's largest is 127 steps.
-fn random(name: &str, shape: &[usize], kind: Dtype, norm_offset: f32) -> Vec<u8> {
+pub(crate) fn random(name: &str, shape: &[usize], norm_offset: f32) -> Vec<f32> {
     let mut noise = vec![0; shape.iter().product()];
     let seed = name.trim_start_matches("language_model.");
     blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut noise);
@@ -141,7 +141,11 @@ fn random(name: &str, shape: &[usize], kind: Dtype, norm_offset: f32) -> Vec<u8>
             _ => steps / 1024.0,
         }
     };
-    let values = noise.into_iter().enumerate().map(value);
+    noise.into_iter().enumerate().map(value).collect()
+}
+
+fn encode(values: Vec<f32>, kind: Dtype) -> Vec<u8> {
+    let values = values.into_iter();
     match kind {
         Dtype::BF16 => values.flat_map(|value| bf16::from_f32(value).to_le_bytes()).collect(),
         Dtype::F16 => values.flat_map(|value| f16::from_f32(value).to_le_bytes()).collect(),

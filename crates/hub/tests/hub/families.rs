@@ -6,18 +6,21 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use model::{Message, Model, Role, Segment, Token, block_table};
+use model::{Message, Model, Role, Token};
 use safetensors::tensor::Dtype;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::checkpoints::{checkpoint, save};
+use crate::exact::write_exact_copy;
 use crate::tokenizers::{FIRST_ADDED, Style, TEXT};
-use crate::{load, offline};
+use crate::{load, logits_after, offline, relative_error};
 
 /// The backend rounds activations to eight bits, which moves these logits by a few hundredths. A
 /// slightly wrong window or RoPE moves them several times as far.
 const MOST_ERROR: f32 = 0.04;
+/// A conversion rounds the weights and the KV cache too, which doubles the error.
+const MOST_CONVERTED_ERROR: f32 = 0.09;
 
 #[derive(Deserialize)]
 struct Recorded {
@@ -30,7 +33,8 @@ struct Recorded {
 fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
     let scratch = tempfile::tempdir().unwrap();
     let folder = scratch.path().join(name);
-    save(&checkpoint(keys, style, kind), &folder);
+    let files = checkpoint(keys, style, kind);
+    save(&files, &folder);
     let reference = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/reference");
     let record = reference.join(format!("{name}.json"));
     if let Some(python) = std::env::var_os("RECORD_WITH") {
@@ -40,7 +44,8 @@ fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
     }
     let expected: Recorded = serde_json::from_slice(&fs::read(record).unwrap()).unwrap();
 
-    let mut model = load(&draftmesh_hub::resolve(&folder, &offline(scratch.path())).unwrap());
+    let converted = draftmesh_hub::resolve(&folder, &offline(scratch.path())).unwrap();
+    let model = load(&converted);
     let ids = |tokens: &[Token]| Vec::from_iter(tokens.iter().map(|token| token.0));
     let tokenizer = model.tokenizer();
     assert_eq!(ids(&tokenizer.encode_text(TEXT)), expected.text);
@@ -48,14 +53,14 @@ fn compare(name: &str, keys: Value, style: Style, kind: Dtype) {
         tokenizer.encode_prompt(&[Message::new(Role::User, TEXT)], &Default::default()).unwrap();
     assert_eq!(ids(&tokens), expected.chat);
 
-    let blocks = block_table(&model, 0, tokens.len());
-    model.forward(&[Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }]);
-    let logits = model.logits(0, None);
-    let errors = logits.iter().zip(&expected.logits).map(|(found, expected)| found.1 - expected);
-    let squares: f32 = expected.logits.iter().map(|logit| logit * logit).sum();
-    let error = (errors.map(|error| error * error).sum::<f32>() / squares).sqrt();
-    eprintln!("the logits of {name} are off by {error}");
-    assert!(error < MOST_ERROR);
+    let exact = scratch.path().join("exact.gguf");
+    write_exact_copy(&converted, &files, &exact);
+    let (logits, exact) = (logits_after(model, &tokens), logits_after(load(&exact), &tokens));
+    for (logits, most) in [(&exact, MOST_ERROR), (&logits, MOST_CONVERTED_ERROR)] {
+        let error = relative_error(logits.iter().map(|it| it.1), &expected.logits);
+        eprintln!("the logits of {name} are off by {error}");
+        assert!(error < most);
+    }
 
     // The backend lists the tokens that end a reply as one.
     assert_eq!(tokenizer.end_of_reply(), Token(FIRST_ADDED + 1));

@@ -2,9 +2,11 @@
 
 mod checkpoints;
 mod downloads;
+mod exact;
 mod families;
 mod folders;
 mod mock;
+mod smaller;
 mod tokenizers;
 
 use std::num::NonZero;
@@ -13,6 +15,7 @@ use std::time::Duration;
 
 use cpu::{CpuTarget, Hardware};
 use draftmesh_hub::Settings;
+use model::{Logits, Model, Segment, Token, block_table};
 
 /// Settings with a cache of their own in `folder`, and no hub.
 fn offline(folder: &Path) -> Settings {
@@ -28,4 +31,17 @@ fn offline(folder: &Path) -> Settings {
 
 fn load(file: &Path) -> CpuTarget {
     CpuTarget::load(file, &Default::default(), Hardware::new(NonZero::<u16>::MIN)).unwrap()
+}
+
+fn logits_after(mut model: CpuTarget, text: &[Token]) -> Logits {
+    let (blocks, tokens) = (block_table(&model, 0, text.len()), text.to_vec());
+    model.forward(&[Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }]);
+    model.logits(0, None).clone()
+}
+
+/// How far the first numbers that were `found` are from the `expected` ones, as a share of their size.
+fn relative_error(found: impl IntoIterator<Item = f32>, expected: &[f32]) -> f32 {
+    let errors = found.into_iter().zip(expected).map(|(found, expected)| found - expected);
+    let squares: f32 = expected.iter().map(|logit| logit * logit).sum();
+    (errors.map(|error| error * error).sum::<f32>() / squares).sqrt()
 }
