@@ -54,6 +54,7 @@ tests:
       - { series: 'draftmesh_ledger_term{instance="b"}', values: 1+1x41 }
       - { series: 'draftmesh_ledger_alarms_total{instance="b"}', values: 0x9 1x31 }
       - { series: 'draftmesh_ledger_rivals{instance="c"}', values: 0x9 1x6 0x24 }
+      - { series: 'draftmesh_slowness{instance="b"}', values: 2x41 }
       - { series: 'draftmesh_ledger_refusals_total{reason="full"}', values: 0+60x41 }
       - { series: 'draftmesh_ledger_sync_seconds_bucket{le="0.128"}', values: 0+50x41 }
       - { series: 'draftmesh_ledger_sync_seconds_bucket{le="+Inf"}', values: 0+100x41 }
@@ -74,5 +75,6 @@ tests:
           - { labels: '{alertname="DraftmeshLedgerSplit"}', value: 1 }
           - { labels: '{alertname="DraftmeshManyPeersQuarantined"}', value: 1 }
           - { labels: '{alertname="DraftmeshNoUsefulPeers"}', value: 1 }
+          - { labels: '{alertname="DraftmeshSlowAnchor"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowDisk"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowFirstToken"}', value: 1 }

@@ -82,6 +82,15 @@ groups:
           action: Give its data folder a solid-state disk of its own.
           runbook: docs/runbooks.md#draftmeshslowdisk
 
+      - alert: DraftmeshSlowAnchor
+        expr: draftmesh_slowness >= 1.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the fastest anchor, so it gets less work."
+          action: Look for other work on it, swapping or overheating. Silence this for a server that is simply older.
+          runbook: docs/runbooks.md#draftmeshslowanchor
+
       - alert: DraftmeshFull
         expr: sum(rate(draftmesh_ledger_refusals_total{reason="full"}[5m])) > 0.1
         for: 10m

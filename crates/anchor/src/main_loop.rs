@@ -5,6 +5,7 @@ mod metrics;
 mod outage;
 mod redirects;
 mod runner;
+mod speed;
 mod stalls;
 mod status;
 mod watchdog;
@@ -29,6 +30,7 @@ use self::outage::Interrupted;
 use self::redirects::Redirects;
 pub use self::runner::ModelThread;
 use self::runner::Runner;
+use self::speed::SpeedMeter;
 use self::stalls::{StallDetector, Watched};
 pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::{Watchdog, watch_copy};
@@ -94,6 +96,7 @@ pub fn start(
         peer_events,
         outboxes,
         maintenance,
+        speed: SpeedMeter::new(now()),
         metrics,
         status,
     }
@@ -114,6 +117,7 @@ struct MainLoop {
     peer_events: mpsc::Receiver<PeerEvent>,
     outboxes: BTreeMap<PeerId, mpsc::Sender<ToPeer>>,
     maintenance: Interval,
+    speed: SpeedMeter,
     metrics: PassMetrics,
     status: StatusRecorder,
 }
@@ -129,7 +133,9 @@ impl MainLoop {
             let Some(plan) = self.draft_and_plan(&watchdog, &mut stalls).await? else {
                 self.export_blocks();
                 self.runner.free(self.engine.kv_cache().take_work());
-                if !has_imported {
+                if self.speed.is_stale(now()) {
+                    self.time_empty_pass(&watchdog, &mut stalls).await?;
+                } else if !has_imported {
                     self.wait_for_work().await;
                 }
                 continue;
@@ -147,6 +153,9 @@ impl MainLoop {
                 self.engine.note_disturbed_pass();
             }
             let progress = self.engine.advance(output, time, now());
+            if !was_disturbed {
+                self.speed.record(&progress.counts, time, now());
+            }
             self.metrics.count_pass(&progress.counts, time);
             self.status.count_pass(progress.time_use);
             self.report_load();
@@ -186,6 +195,18 @@ impl MainLoop {
             self.import_blocks(stalls).await?;
         }
         Ok(self.engine.plan(now()))
+    }
+
+    async fn time_empty_pass(
+        &mut self,
+        watchdog: &Watchdog,
+        stalls: &mut StallDetector<impl Fn(bool)>,
+    ) -> Result<(), Error> {
+        let pass = self.runner.time_empty_pass(self.engine.kv_cache().capacity());
+        let time = self.attend_until(watchdog.limit(1, stalls.watch(pass))).await?.outcome;
+        self.speed.record_empty(time, now());
+        self.report_load();
+        Ok(())
     }
 
     /// Waits for something that may make a pass possible: any event, or a grammar's late mask.
@@ -324,6 +345,8 @@ impl MainLoop {
         self.status.log_strikes(self.engine.take_strikes());
         self.status.close_round(&self.engine, now());
         self.report_load();
+        self.speed.slowness = self.ledger.slowness();
+        self.metrics.slowness.set(self.speed.slowness);
         self.share_peers();
     }
 
@@ -349,7 +372,12 @@ impl MainLoop {
 
     fn report_load(&self) {
         let import_tokens_per_s = self.kv_transfer.import_tokens_per_s();
-        self.ledger.report_load(LoadReport { import_tokens_per_s, ..self.engine.load() });
+        let load = LoadReport {
+            import_tokens_per_s,
+            recent_pass: self.speed.mean(),
+            ..self.engine.load()
+        };
+        self.ledger.report_load(load);
     }
 
     /// Reports this anchor's peers to the ledger, and sends a few of them to an anchor that is

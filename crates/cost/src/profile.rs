@@ -51,6 +51,13 @@ impl Cost {
         text_file::parse_json(&profile).with_context(|| format!("cannot use --cost {name}"))
     }
 
+    /// The profile of a machine whose passes take `factor` times as long.
+    pub fn times(self, factor: f64) -> Self {
+        let [pass_ms, token_ms, context_token_ms] =
+            [self.pass_ms, self.token_ms, self.context_token_ms].map(|ms| factor * ms);
+        Self { pass_ms, token_ms, context_token_ms, ..self }
+    }
+
     /// Whether it charges nothing.
     pub fn is_free(&self) -> bool {
         self.pass(1, 1).is_zero()

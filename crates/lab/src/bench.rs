@@ -20,6 +20,7 @@ mod rules;
 mod run;
 mod scenario;
 mod slo;
+mod slow_anchor;
 mod sparse;
 mod statistics;
 mod text;

@@ -141,6 +141,13 @@ impl Ledger {
         planner.peer_shares(&self.local.state())
     }
 
+    /// How many times as long as the fastest anchor's this one's passes take. It is 1 while this
+    /// anchor may be given no streams.
+    pub fn slowness(&self) -> f64 {
+        let mut planner = self.local.planner();
+        planner.slowness(&self.local.state()).get(&self.local.anchor).copied().unwrap_or(1.0)
+    }
+
     /// Watches what this anchor's replica is waiting for, if it cannot serve yet.
     pub fn awaited(&self) -> watch::Receiver<Option<Awaited>> {
         self.replica.awaited()
@@ -183,11 +190,13 @@ impl Ledger {
         let mut planner = self.local.planner();
         let state = self.local.state();
         let Usage { reserved_tokens, capacity_tokens, .. } = planner.usage(&state);
+        let slowness = planner.slowness(&state);
         let listed = |(id, Listing { address, voter })| Listed {
             id,
             address,
             voter,
             draining: state.anchors().is_draining(id),
+            slowness: slowness.get(&id).copied(),
         };
         LedgerReport {
             leader,

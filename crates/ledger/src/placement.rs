@@ -19,6 +19,7 @@ mod prefix_index;
 mod private_chats;
 mod private_streams;
 mod round_timer;
+mod slowness;
 mod standbys;
 pub(crate) mod storage_quota;
 mod tombstones;
@@ -255,6 +256,14 @@ impl Planner {
 
     pub(crate) fn peer_shares(&mut self, state: &State) -> Vec<PeerShare> {
         self.run_policy(state, |planner| planner.begin(state).peer_shares()).unwrap_or_default()
+    }
+
+    /// For each available anchor, how many times as long as the fastest anchor's its passes take.
+    pub(crate) fn slowness(&mut self, state: &State) -> BTreeMap<AnchorId, f64> {
+        let compare = |planner: &mut Self| {
+            planner.begin(state).loads.available().map(|(id, it)| (id, it.slowness)).collect()
+        };
+        self.run_policy(state, compare).unwrap_or_default()
     }
 
     fn begin<'a>(&'a mut self, state: &'a State) -> Plan<'a> {

@@ -24,6 +24,7 @@ mod records;
 mod revocation;
 mod routing;
 mod sealing;
+mod slow_anchors;
 mod storage;
 mod tombstones;
 mod vocabularies;
@@ -37,8 +38,8 @@ use protocol::serving::{
     Delivery, DraftCounts, End, OpenStream, Opened, Refusal, SealKey, StreamAction,
 };
 use protocol::{
-    AccountId, AnchorId, Append, CallerId, Epoch, LoadReport, PeerSupply, Position, Privacy,
-    SpeedUp, StreamId,
+    AccountId, AnchorId, Append, CallerId, Epoch, LoadReport, MeanPass, PeerSupply, Position,
+    Privacy, SpeedUp, StreamId,
 };
 
 use crate::command::{AnchorChange, Command, Heartbeat, Intent, Join, Load, Outcome};
@@ -64,6 +65,7 @@ const MEASURED: LoadReport = LoadReport {
     context_token_cost: 0.002,
     import_tokens_per_s: 200_000.0,
     speed_up: SpeedUp { without_drafts: 0.0, taken: 0.0 },
+    recent_pass: MeanPass { seconds: 0.0, tokens: 0.0, context_tokens: 0.0 },
 };
 
 struct Cluster {

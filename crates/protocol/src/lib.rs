@@ -24,7 +24,7 @@ pub use ids::{
     AccountId, Address, AnchorId, CallerId, ChatId, ClusterId, Epoch, JobId, JoinTokenId, Position,
     StreamId,
 };
-pub use load::{LoadReport, PeerShare, PeerSupply, SpeedUp};
+pub use load::{LoadReport, MeanPass, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream, StandbyStream};
 pub use privacy::Privacy;
 

@@ -25,6 +25,8 @@ pub struct LoadReport {
     pub import_tokens_per_s: f32,
     /// How much drafts have lately sped up its streams.
     pub speed_up: SpeedUp,
+    /// Its passes of the last few seconds.
+    pub recent_pass: MeanPass,
 }
 
 impl LoadReport {
@@ -34,6 +36,17 @@ impl LoadReport {
     /// The time constant with which placement forgets past load. A pass or a prompt of this age
     /// counts 1/e as much as a new one.
     pub const MEMORY: Duration = Duration::from_secs(1);
+}
+
+/// The mean size and time of some passes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MeanPass {
+    /// How long one took.
+    pub seconds: f32,
+    /// Its prompt, reply and draft tokens.
+    pub tokens: f32,
+    /// The cached tokens that it attended to.
+    pub context_tokens: f32,
 }
 
 /// A speed-up, kept as a fraction so that it also says how much evidence there is for it.
@@ -69,13 +82,13 @@ pub struct PeerSupply {
     pub ticket_key: Option<TicketKey>,
 }
 
-/// An available anchor's peers, and whether it should get a share of the cluster's good ones.
+/// An available anchor's peers, and its share of the cluster's good ones.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct PeerShare {
     /// Which anchor.
     pub anchor: AnchorId,
     /// What it has.
     pub supply: PeerSupply,
-    /// Drafting power should be spread evenly over the anchors for which this is true.
-    pub wants_peers: bool,
+    /// Drafting power should be spread over the anchors in proportion to this, which is from 0 to 1.
+    pub weight: f32,
 }

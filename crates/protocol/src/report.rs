@@ -94,6 +94,8 @@ pub struct Listed {
     pub voter: bool,
     /// The operator wants it to have no streams and no peers.
     pub draining: bool,
+    /// How many times as long as the fastest anchor's its passes take, if it may be given streams.
+    pub slowness: Option<f64>,
 }
 
 /// What an anchor's pass loop is doing.

@@ -128,7 +128,7 @@ impl KvCache {
     }
 
     /// The most tokens that it can hold.
-    pub(crate) fn capacity(&self) -> usize {
+    pub fn capacity(&self) -> usize {
         self.pool.capacity() * self.block_tokens
     }
 

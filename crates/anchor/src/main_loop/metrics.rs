@@ -26,6 +26,7 @@ pub(super) struct PassMetrics {
     running: Gauge,
     waiting: Gauge,
     cache_usage: Gauge<f64, AtomicU64>,
+    pub(super) slowness: Gauge<f64, AtomicU64>,
 }
 
 impl PassMetrics {
@@ -90,6 +91,11 @@ impl PassMetrics {
                 registry,
                 "vllm:kv_cache_usage_perc",
                 "The share of the cache that is reserved",
+            ),
+            slowness: add(
+                registry,
+                "draftmesh_slowness",
+                "How many times as long as the fastest anchor's its passes take",
             ),
         }
     }

@@ -101,7 +101,7 @@ mod tests {
     fn reviewed(members: &[Member], peers: &[u32]) -> (Redirects, bool) {
         let share = |(member, &connected): (&Member, &u32)| {
             let supply = PeerSupply { connected, ..PeerSupply::default() };
-            PeerShare { anchor: member.id, supply, wants_peers: true }
+            PeerShare { anchor: member.id, supply, weight: 1.0 }
         };
         let available = members.iter().filter(|member| member.is_available());
         let shares: Vec<_> = available.zip(peers).map(share).collect();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::Either;
-use model::{BatchDraftModel, Clock, DraftWork, Model, SimulatedClock};
+use model::{BatchDraftModel, BlockId, Clock, DraftWork, Model, Segment, SimulatedClock, Token};
 use speculation::{CacheWork, DraftOutput, DraftPlan, Offload, Offloaded, PassOutput, PassPlan};
 use tokio::sync::oneshot;
 
@@ -93,6 +93,23 @@ impl Runner {
         plan: PassPlan,
     ) -> impl Future<Output = (PassOutput, Duration)> + use<> {
         self.submit(|worker| worker.pass(plan))
+    }
+
+    /// Times a pass that belongs to no stream. It uses the first block beyond a KV cache of `cache_tokens`.
+    pub(super) fn time_empty_pass(
+        &mut self,
+        cache_tokens: usize,
+    ) -> impl Future<Output = Duration> + use<> {
+        self.submit(move |Worker { target, clock, .. }| {
+            let block = BlockId((cache_tokens / target.block_tokens()) as u32);
+            let (blocks, tokens) = (vec![block], vec![Token(0)]);
+            let batch = [Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }];
+            let mut time = || clock.time(&mut **target, |target| target.forward(&batch)).1;
+            // The first pass after a rest also wakes the model's threads.
+            let quicker = time().min(time());
+            target.free(block);
+            quicker
+        })
     }
 
     /// Begins a pass of the draft model.

@@ -20,8 +20,14 @@ pub(crate) const PROMPTLY: Duration = Duration::from_millis(500);
 pub(crate) struct Caches(Arc<Mutex<BTreeSet<(u32, BlockId)>>>);
 
 impl Caches {
-    pub(crate) fn model(&self, anchor: u32, weights: Arc<Weights>) -> Box<dyn Model> {
-        Box::new(Watched { model: Target::new(weights), anchor, caches: self.clone() })
+    /// A model whose blocks are counted here, and which calls `on_pass` in each pass.
+    pub(crate) fn model(
+        &self,
+        anchor: u32,
+        weights: Arc<Weights>,
+        on_pass: impl Fn(&[Segment]) + Send + 'static,
+    ) -> Box<dyn Model> {
+        Box::new(Watched { model: Target::new(weights), anchor, caches: self.clone(), on_pass })
     }
 
     pub(crate) fn held(&self) -> usize {
@@ -29,16 +35,18 @@ impl Caches {
     }
 }
 
-struct Watched {
+struct Watched<F> {
+    on_pass: F,
     model: Target,
     anchor: u32,
     caches: Caches,
 }
 
-impl Model for Watched {
+impl<F: Fn(&[Segment]) + Send> Model for Watched<F> {
     fn forward(&mut self, batch: &[Segment]) {
         let blocks = batch.iter().flat_map(|it| &it.blocks).map(|&block| (self.anchor, block));
         self.caches.0.lock().unwrap().extend(blocks);
+        (self.on_pass)(batch);
         self.model.forward(batch);
     }
 

@@ -3,13 +3,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cost::{Charged, Cost, Pacing, TransferCost};
 use draftmesh_anchor::{Anchor, KvCacheSettings, ModelThread, Models, Settings};
 use link::{Identity, Links, Purpose, Receiver, Sender, Simulated};
-use model::{Chat, Message, Model, Role, SimulatedClock, Token};
+use model::{Chat, Message, Model, Role, Segment, SimulatedClock, Token};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use protocol::cluster::Membership;
@@ -35,6 +35,8 @@ pub(crate) struct Cluster {
     pub metrics: Metrics,
     /// What an anchor loads when it next starts.
     pub weights: Rc<RefCell<Arc<Weights>>>,
+    /// For some anchors, how many times the reference cost their passes take at present.
+    pub slowdowns: Arc<Mutex<BTreeMap<AnchorId, f64>>>,
     stops: Vec<Rc<Notify>>,
     clients: usize,
 }
@@ -77,18 +79,25 @@ impl Cluster {
         let disks: [MemoryDisk; 3] = Default::default();
         let (caches, metrics) = (Caches::default(), Metrics::default());
         let weights = Rc::new(RefCell::new(Weights::built_in()));
+        let slowdowns = Arc::<Mutex<BTreeMap<_, _>>>::default();
         for (id, stop) in (0..).zip(stops.clone()) {
-            let weights = weights.clone();
+            let (weights, slowdowns) = (weights.clone(), slowdowns.clone());
             let (caches, metrics, adjust) = (caches.clone(), metrics.clone(), adjust.clone());
             let (disk, starts) = (Arc::new(disks[id as usize].clone()), RefCell::new(0..));
             sim.host(host(id), move || {
                 let seed = starts.borrow_mut().next().unwrap() * 3 + u64::from(id);
                 let (disk, stop, adjust) = (disk.clone(), stop.clone(), adjust.clone());
+                let (clock, slowdowns) = (SimulatedClock::default(), slowdowns.clone());
+                let slowed = clock.clone();
+                let slow_down = move |batch: &[Segment]| {
+                    if let Some(&factor) = slowdowns.lock().unwrap().get(&AnchorId(id)) {
+                        slowed.advance(Cost::reference().times(factor).pass(batch.len(), 0));
+                    }
+                };
                 let (model, metrics) =
-                    (caches.model(id, weights.borrow().clone()), metrics.clone());
+                    (caches.model(id, weights.borrow().clone(), slow_down), metrics.clone());
                 async move {
                     let (network, mut registry) = (Arc::new(Simulated), Registry::default());
-                    let clock = SimulatedClock::default();
                     let mut settings = settings(id, seed, clock.clone());
                     let cost = adjust(&mut settings);
                     let charged = |model| Charged::new(model, cost, Pacing::Simulated(clock));
@@ -100,7 +109,8 @@ impl Cluster {
                 }
             });
         }
-        let mut cluster = Self { sim, disks, caches, metrics, weights, stops, clients: 0 };
+        let mut cluster =
+            Self { sim, disks, caches, metrics, weights, slowdowns, stops, clients: 0 };
         (0..3).for_each(|id| cluster.with_gateway(id, async |_| {}));
         cluster
     }

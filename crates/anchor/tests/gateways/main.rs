@@ -11,6 +11,7 @@ mod other_model;
 mod pauses;
 mod pilots;
 mod repeats;
+mod slow_anchors;
 mod slow_disks;
 mod stale_copies;
 mod stuck;

@@ -15,8 +15,9 @@ export function drawAnchors({ anchors, ledger }) {
   patch(byId("anchors"), anchors.map(drawAnchor));
 }
 
-function drawAnchor({ id, address, role, voter, activity }) {
-  const where = voter ? address : `${address}, no vote`;
+function drawAnchor({ id, address, role, voter, slowness, activity }) {
+  const notes = [address, !voter && "no vote", slowness > 1.2 && `${times(slowness)} as slow`];
+  const where = notes.filter(Boolean).join(", ");
   const title = element(
     "div",
     "title",

@@ -7,7 +7,7 @@ use protocol::CallerId;
 use secrets::Grant;
 use serde::Serialize;
 
-use super::overview::{Health, Overview, Role};
+use super::overview::{Anchor, Health, Overview, Role};
 
 /// Something that an operator would want marked on a chart.
 #[derive(Clone, Serialize)]
@@ -36,6 +36,18 @@ pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)
     let leader = |it: &Overview| it.ledger.as_ref().and_then(|it| Some((it.leader?, it.term)));
     if let Some((anchor, term)) = leader(after).filter(|&now| Some(now) != leader(before)) {
         events.push((Kind::Change, format!("{anchor} leads the ledger, in term {term}.")));
+    }
+    for anchor in &after.anchors {
+        let was = before.anchors.iter().find(|it| it.id == anchor.id);
+        events.extend(
+            match (was.and_then(Anchor::describe_slowness), anchor.describe_slowness()) {
+                (None, Some(sentence)) => Some((Kind::Failure, sentence)),
+                (Some(_), None) if anchor.slowness.is_some() => {
+                    Some((Kind::Recovery, format!("{} is no longer slow.", anchor.id)))
+                }
+                _ => None,
+            },
+        );
     }
     for gateway in &after.gateways {
         let (name, was) =

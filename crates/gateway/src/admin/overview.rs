@@ -117,8 +117,21 @@ pub struct Anchor {
     pub role: Role,
     /// Whether it counts towards a quorum.
     pub voter: bool,
+    /// How many times as long as the fastest anchor's its passes take, if it may be given streams.
+    pub slowness: Option<f64>,
     /// What it is doing, if it answered.
     pub activity: Option<Activity>,
+}
+
+impl Anchor {
+    /// From this slowness on, an anchor is pointed out to the operator. `deploy/alerts.yml` agrees.
+    const SLOW: f64 = 1.5;
+
+    /// A sentence that says how slow it is, if it is much slower than the fastest.
+    pub(super) fn describe_slowness(&self) -> Option<String> {
+        let (id, slowness) = (self.id, self.slowness.filter(|&it| it >= Self::SLOW)?);
+        Some(format!("{id} is {slowness:.1} times as slow as the fastest, and gets less work."))
+    }
 }
 
 /// An anchor's place in the ledger.
@@ -266,7 +279,8 @@ fn diagnose(anchors: &[Anchor], awaited: Option<&Awaited>) -> (Health, String) {
     };
     let no_margin = health == Health::Degraded && (voting == quorum || serving == 1);
     let warning = if no_margin { " One more failure would stop the service." } else { "" };
-    (health, summary + warning)
+    let slow = anchors.iter().filter_map(Anchor::describe_slowness);
+    (health, slow.fold(summary + warning, |summary, sentence| format!("{summary} {sentence}")))
 }
 
 fn ledger(Report { ledger, .. }: &Report) -> Ledger {
@@ -280,7 +294,10 @@ fn ledger(Report { ledger, .. }: &Report) -> Ledger {
     }
 }
 
-fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Report]) -> Anchor {
+fn anchor(
+    &Listed { id, ref address, voter, draining, slowness }: &Listed,
+    reports: &[Report],
+) -> Anchor {
     let report = reports.iter().find(|report| report.anchor == id);
     let role = match report {
         None => Role::Unreachable,
@@ -300,7 +317,7 @@ fn anchor(&Listed { id, ref address, voter, draining }: &Listed, reports: &[Repo
         time: time(&work.time_use, work.period),
         instructions: report.instructions.clone(),
     });
-    Anchor { id, address: address.clone(), role, voter, activity }
+    Anchor { id, address: address.clone(), role, voter, slowness, activity }
 }
 
 fn peer_counts<'a>(reports: impl IntoIterator<Item = &'a Report>) -> BTreeMap<State, u32> {

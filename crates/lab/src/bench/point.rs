@@ -51,10 +51,12 @@ impl Point {
     }
 
     /// The number of clients for each three anchors, if the cost formula can predict this load.
-    /// It cannot predict open-loop arrivals, chats of several turns, or a failover.
+    /// It cannot predict open-loop arrivals, chats of several turns, a failover or a slow anchor.
     pub(super) fn steady_clients(&self) -> Option<usize> {
         match self.traffic {
-            Traffic::Closed { clients, turns: 1 } if self.scenario != Scenario::Failover => {
+            Traffic::Closed { clients, turns: 1 }
+                if !matches!(self.scenario, Scenario::Failover | Scenario::SlowAnchor) =>
+            {
                 Some(clients * ANCHORS / self.anchors)
             }
             _ => None,

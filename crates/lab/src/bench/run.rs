@@ -55,6 +55,12 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// Puts the measured chats off, so that the next to begin is the first of them.
+    pub(super) fn measure_from_now(&mut self) {
+        let first = self.load.chats_begun();
+        self.measured = first..first + (self.measured.end - self.measured.start);
+    }
+
     /// Keeps the load on until the last measured chat ends. Returns how many of their requests
     /// missed the SLO. In a search for goodput, it returns as soon as too many have.
     pub(super) async fn measure(&mut self) -> Result<usize> {

@@ -20,9 +20,9 @@ use super::progress::Progress;
 use super::results::{Latencies, Results, measured_chats};
 use super::run::{POLL, Run, is_too_fast};
 use super::scenario::Scenario;
-use super::sparse;
 use super::statistics::{Percentiles, Sample, milliseconds, ratio};
 use super::timeline::Timeline;
+use super::{slow_anchor, sparse};
 use crate::client::{Client, Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};
 use crate::load::{Load, Traffic};
@@ -99,6 +99,10 @@ impl Trial<'_> {
         let mut lost = Vec::new();
         if *scenario == Scenario::Sparse {
             lost.push(run.during("causing faults", sparse::cause_faults(cluster)).await??);
+        }
+        if *scenario == Scenario::SlowAnchor {
+            lost.push(run.during("slowing an anchor", slow_anchor::cause(cluster, cost)).await??);
+            run.measure_from_now();
         }
         let warm = Snapshot::take(cluster).await?.plus(&lost);
         let outage = OptionFuture::from(

@@ -130,12 +130,13 @@ impl Plan<'_> {
                 anchor: id,
                 prefill,
                 tpot: self.tpot(anchor, holding, all_prefill),
+                slowness: anchor.slowness,
                 pass: self.plain_pass(holding, all_prefill),
                 streams: holding.streams,
                 speed_up: anchor.report.speed_up,
             })
         });
-        let best = best_offer(&offers.collect::<Vec<_>>(), hosts.as_deref());
+        let best = best_offer(offers.collect(), hosts.as_deref());
         let (owner, prefill) = best.ok_or(full(match (has_room, is_within_share) {
             (false, _) => Limit::KvCache,
             (true, false) => Limit::KvShare,

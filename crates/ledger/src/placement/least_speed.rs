@@ -54,14 +54,21 @@ impl Plan<'_> {
         // The loss of more anchors is brief or an outage, and the KV cache limits admission then.
         let anchors =
             if own > work - own { survivors } else { survivors.max(self.steady_anchors()) };
-        streams <= listed * PROMISED_STREAMS || work <= anchors as f64 * self.most_work()
+        streams <= listed * PROMISED_STREAMS || work <= self.most_work(anchors)
     }
 
-    /// The most that an anchor's streams may add to a pass, in the units of [`Plan::work`].
-    fn most_work(&self) -> f64 {
+    /// The most that streams may add to the passes of this many anchors, the fastest first, in the
+    /// units of [`Plan::work`].
+    fn most_work(&self, anchors: usize) -> f64 {
         let Speeds { pass_cost, token_s, .. } = self.loads.speeds;
-        let longest_pass = 1.0 / self.policy.least_tokens_per_s / token_s;
-        (longest_pass - pass_cost).max(LEAST_WORK)
+        let mut slownesses: Vec<f64> = self.loads.anchors.values().map(|it| it.slowness).collect();
+        slownesses.sort_by(f64::total_cmp);
+        let work = |slowness: &f64| {
+            // The time of a token is that of the median anchor.
+            let token_s = token_s * slowness / slownesses[slownesses.len() / 2];
+            (1.0 / self.policy.least_tokens_per_s / token_s - pass_cost).max(LEAST_WORK)
+        };
+        slownesses.iter().take(anchors).map(work).sum()
     }
 
     /// How many anchors are available, and have not just come back.

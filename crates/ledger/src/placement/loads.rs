@@ -56,6 +56,8 @@ pub(super) struct AnchorLoad {
     pub available: bool,
     pub cache_tokens: u64,
     pub report: LoadReport,
+    /// How many times as long as the fastest anchor's its passes take.
+    pub slowness: f64,
     pub peers: PeerSupply,
     pub holding: Holding,
     /// The KV cache that its streams save by sharing prefixes.
@@ -126,6 +128,7 @@ impl Loads {
             largest: totals.largest_reservation(),
         };
         loads.leave_out_stranded(state);
+        loads.compare_speeds();
         loads
     }
 

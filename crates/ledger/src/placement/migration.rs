@@ -164,7 +164,7 @@ impl Plan<'_> {
             let here = self.tpot(from, from.holding, 0.0);
             let there = self.tpot(to, to.holding.with(holding), 0.0);
             if there < (1.0 - self.policy.imbalance) * here
-                && (holding.private_streams == 0 || hosts.contains(&standby))
+                && (holding.private_streams == 0 || hosts.contains(&standby) || !from.is_fast())
                 && to.has_room(holding.reserved)
                 && self.is_worth_the_risk(stream, standby)
                 && self.departures.is_due(stream)
@@ -192,7 +192,7 @@ impl Plan<'_> {
                 distrust(stream, id),
                 !(is_standby && stream.mirrored),
                 lacks_most,
-                wait,
+                (wait as f64 * anchor.slowness) as u64,
                 anchor.holding.streams,
             )
         });

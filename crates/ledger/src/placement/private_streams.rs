@@ -42,10 +42,10 @@ impl Totals {
 }
 
 impl Plan<'_> {
-    /// The anchors that private streams should run on: those that have most of them already, and then
-    /// those with the least drafting power.
+    /// The anchors that private streams should run on: of the fastest, those that have most of them
+    /// already, and then those with the least drafting power.
     pub(super) fn private_hosts(&self) -> Vec<AnchorId> {
-        let mut anchors: Vec<_> = self.loads.available().collect();
+        let mut anchors: Vec<_> = self.loads.fastest().collect();
         anchors.sort_by(|(_, one), (_, other)| {
             let by_streams = other.holding.private_streams.cmp(&one.holding.private_streams);
             by_streams.then(one.peers.drafting_power.total_cmp(&other.peers.drafting_power))
@@ -56,23 +56,40 @@ impl Plan<'_> {
     }
 
     /// Says which anchors should have the good peers. On a host, peers cannot help the private
-    /// streams and only lengthen their passes, so the peers belong on the other anchors. Those all
-    /// get an equal share, however many streams they run now. Otherwise an anchor that has just
+    /// streams and only lengthen their passes, so the peers belong on the other anchors. Each gets
+    /// a share by its speed, however many streams it runs now. Otherwise an anchor that has just
     /// returned would get no peers for lack of streams, and no streams for lack of peers.
     pub(super) fn peer_shares(&self) -> Vec<PeerShare> {
         let mut hosts = self.private_hosts();
         hosts.retain(|host| self.loads.anchors[host].holding.private_streams > 0);
-        let are_all_hosts = hosts.len() == self.loads.available().count();
+        let are_all_hosts = hosts.len() == self.loads.fastest().count();
+        let (even_pass, empty_pass) = (self.even_pass(), self.loads.speeds.pass_cost);
         let shares = self.loads.available().map(|(anchor, load)| {
-            let wants_peers = are_all_hosts || !hosts.contains(&anchor);
-            PeerShare { anchor, supply: load.peers, wants_peers }
+            let work = (even_pass / load.slowness - empty_pass).max(0.0) / (even_pass - empty_pass);
+            let weight = if are_all_hosts || !hosts.contains(&anchor) { work as f32 } else { 0.0 };
+            PeerShare { anchor, supply: load.peers, weight }
         });
         shares.collect()
     }
 
+    /// How long passes would be, if the work were divided so that all were equally long. This is
+    /// water-filling: an anchor whose empty pass is longer than that gets no work.
+    fn even_pass(&self) -> f64 {
+        let anchors = || self.loads.available().map(|(_, anchor)| anchor);
+        let work: f64 = anchors().map(|it| self.work(it.holding, it.recent_prefill())).sum();
+        let mut slownesses: Vec<f64> = anchors().map(|anchor| anchor.slowness).collect();
+        slownesses.sort_by(f64::total_cmp);
+        let (mut cost, mut speed, mut shortest) = (work.max(1.0), 0.0, f64::INFINITY);
+        for slowness in slownesses {
+            (cost, speed) = (cost + self.loads.speeds.pass_cost, speed + 1.0 / slowness);
+            shortest = shortest.min(cost / speed);
+        }
+        shortest
+    }
+
     fn totals(&self) -> Totals {
         let (mut anchors, mut all, mut prefill, mut supply) = (0.0, Holding::default(), 0.0, 0.0);
-        for (_, anchor) in self.loads.available() {
+        for (_, anchor) in self.loads.fastest() {
             anchors += 1.0;
             all.add(anchor.holding);
             prefill += anchor.recent_prefill();

@@ -71,10 +71,12 @@ impl Plan<'_> {
     }
 
     /// How costly it would be for `standby` to take over from `owner`, in tokens: all the copies
-    /// that it would have to import, plus half the context of its own streams.
+    /// that it would have to import, plus half the context of its own streams. Each counts for more on
+    /// a slow anchor.
     fn burden(&self, owner: AnchorId, standby: AnchorId) -> u64 {
         let copies = self.loads.anchors[&owner].copies.get(&standby).copied().unwrap_or(0);
-        self.loads.anchors[&standby].holding.context / 2 + copies
+        let standby = &self.loads.anchors[&standby];
+        ((standby.holding.context / 2 + copies) as f64 * standby.slowness) as u64
     }
 
     fn set_standby(&mut self, stream: &Running, standby: Option<AnchorId>) {

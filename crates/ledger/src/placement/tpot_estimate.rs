@@ -2,15 +2,16 @@
 //!
 //! The same estimate decides where a new stream goes, when a running one moves, and where good
 //! peers should be. It is the cost of the anchor's passes with no drafts, which follows from the
-//! streams that the ledger has given it, divided by the speed-up that drafts give there. The aim is
-//! to lower the p99, so it is the TPOT of the anchor's slowest streams that counts.
+//! streams that the ledger has given it and from its [speed](super::slowness), divided by the speed-up
+//! that drafts give there. The aim is to lower the p99, so it is the TPOT of the anchor's slowest streams that counts.
 //!
-//! Times are in units of what one new token adds to a pass.
+//! Times are in units of what one new token adds to a pass of the fastest anchor.
 
 use protocol::{AnchorId, SpeedUp};
 
 use super::Plan;
 use super::loads::{AnchorLoad, Holding};
+use super::slowness::are_alike;
 
 /// Some streams gain less from drafts than others. The stream at the 99th percentile of TPOT was
 /// measured to get about this share of the average stream's gain, both at peak load and when quiet.
@@ -37,6 +38,7 @@ pub(super) struct Offer {
     /// The tokens of its prompt that are not cached there.
     pub prefill: u64,
     pub tpot: f64,
+    pub slowness: f64,
     pub pass: PlainPass,
     pub streams: u32,
     /// What the anchor has lately measured.
@@ -63,7 +65,14 @@ impl Offer {
 /// Above all it avoids one that has fallen behind. The others' quick replies bring more prompts than there
 /// would be with no peers, and the estimate would give an even share of them to an anchor that gains little.
 /// Held to an even share of the streams, such an anchor is no busier than it would be with no peers.
-pub(super) fn best_offer(offers: &[Offer], hosts: Option<&[AnchorId]>) -> Option<(AnchorId, u64)> {
+///
+/// Even shares suit only anchors of like speed. Between a fast anchor and a slow one, the estimate decides.
+pub(super) fn best_offer(
+    mut offers: Vec<Offer>,
+    hosts: Option<&[AnchorId]>,
+) -> Option<(AnchorId, u64)> {
+    let slowness = offers.iter().min_by(|one, other| one.tpot.total_cmp(&other.tpot))?.slowness;
+    offers.retain(|offer| are_alike(offer.slowness, slowness));
     let mean = |part: fn(&Offer) -> f64| offers.iter().map(part).sum::<f64>() / offers.len() as f64;
     let (whole, prefill) = (mean(|it| it.pass.whole), mean(|it| it.pass.prefill));
     let (streams, speed_up) = (mean(|it| it.streams.into()), mean(Offer::measured_speed_up));
@@ -171,7 +180,7 @@ impl Plan<'_> {
             0 => 1.0,
             _ => self.gains.speed_up(supplies.fold(0.0, f64::max)) / speed_up,
         };
-        decoding / speed_up + weight * prefill / self.policy.prefill_passes
+        anchor.slowness * (decoding / speed_up + weight * prefill / self.policy.prefill_passes)
     }
 
     /// A pass of an anchor that ran `holding` and had `prefill` tokens to prefill.

@@ -16,7 +16,7 @@ impl Cluster {
     }
 
     /// Opens these streams, of which one in every `one_in` is private.
-    fn open_mixed(&mut self, streams: Range<u128>, one_in: u128) {
+    pub(super) fn open_mixed(&mut self, streams: Range<u128>, one_in: u128) {
         let mixed = streams.map(|stream| {
             let privacy = if stream % one_in == 0 { Privacy::Private } else { Privacy::Open };
             request(&OpenStream { privacy, ..opening_by(CallerId(stream as u64), stream) })
@@ -35,7 +35,7 @@ impl Cluster {
         counts
     }
 
-    fn let_streams_migrate(&mut self) {
+    pub(super) fn let_streams_migrate(&mut self) {
         for _ in 0..40 {
             self.advance(true);
             self.run(TICK, &[0, 1, 2]);
@@ -43,7 +43,7 @@ impl Cluster {
     }
 
     fn wants_peers(&mut self) -> Vec<bool> {
-        self.planner.peer_shares(&self.state).iter().map(|share| share.wants_peers).collect()
+        self.planner.peer_shares(&self.state).iter().map(|share| share.weight > 0.0).collect()
     }
 }
 

@@ -70,7 +70,7 @@ fn traffic(Overview { model, traffic, gateways, .. }: &Overview) -> String {
     )
 }
 
-fn anchor_row(Anchor { id, address, role, voter, activity }: &Anchor) -> Row {
+fn anchor_row(Anchor { id, address, role, voter, activity, .. }: &Anchor) -> Row {
     let role = match role {
         Role::Leader => "leader",
         Role::Follower if *voter => "follower",

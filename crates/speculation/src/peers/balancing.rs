@@ -1,7 +1,7 @@
 //! Sends good peers to the anchors that have less than their share of drafting power.
 //!
 //! An anchor's *drafting power* is the number of tokens that its peers could add to a pass. The
-//! ledger says which anchors should have an equal share. Only proven peers count, and only they
+//! ledger says what share each anchor should have. Only proven peers count, and only they
 //! move, so a crowd of new peers can neither draw good peers to an anchor nor drive them away from
 //! it. A peer that moves carries a ticket, so that its new anchor can use it at once, with no probe
 //! or trial.
@@ -63,9 +63,9 @@ impl Balancer {
         let at = shares.iter().position(|share| share.anchor == own)?;
         self.rounds += 1;
         let ahead = 1 + self.rounds.checked_rem(shares.len() - 1)?;
-        let taker = Some(shares[(at + ahead) % shares.len()]).filter(|it| it.wants_peers)?;
-        let surplus = (power - taker.supply.drafting_power) / 2.0;
-        let owed = if shares[at].wants_peers { surplus } else { power };
+        let taker = Some(shares[(at + ahead) % shares.len()]).filter(|it| it.weight > 0.0)?;
+        let own_share = shares[at].weight / (shares[at].weight + taker.weight);
+        let owed = power - own_share * (power + taker.supply.drafting_power);
         let (to, ticket_key) = (taker.anchor, taker.supply.ticket_key?);
         (owed > DEAD_BAND * power).then_some(Gift { to, ticket_key, owed, given: 0.0 })
     }

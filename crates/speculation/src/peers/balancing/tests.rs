@@ -36,7 +36,7 @@ impl Cluster {
         let share = |(id, (anchor, &wants_peers)): (u32, (&Scene, &bool))| PeerShare {
             anchor: AnchorId(id),
             supply: anchor.peers.supply(),
-            wants_peers,
+            weight: wants_peers.into(),
         };
         (0..).zip(self.anchors.iter().zip(&self.wants_peers)).map(share).collect()
     }

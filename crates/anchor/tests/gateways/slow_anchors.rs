@@ -1,0 +1,51 @@
+//! An anchor whose model slows down while it runs, and later recovers.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use protocol::AnchorId;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Gateway, opening, truth_of};
+
+const SLOW: AnchorId = AnchorId(2);
+
+/// A request whose reply takes about twenty seconds.
+fn long(stream: u128) -> protocol::serving::OpenStream {
+    let mut opening = opening(stream);
+    opening.chat.max_tokens = Some(900);
+    opening
+}
+
+/// Opens or repeats these streams, and says how many of them the slow anchor owns.
+async fn owned_by_the_slow_one(gateway: &mut Gateway, streams: Range<u128>) -> usize {
+    let mut count = 0;
+    for stream in streams {
+        count += usize::from(gateway.open(long(stream)).await.unwrap().owner == SLOW);
+    }
+    count
+}
+
+#[test]
+fn an_anchor_that_slows_down_loses_its_streams_and_gets_new_ones_once_it_is_fast_again() {
+    let mut cluster = Cluster::start();
+    let (slowdowns, metrics) = (cluster.slowdowns.clone(), cluster.metrics.clone());
+    cluster.with_gateway(0, async move |gateway| {
+        assert_eq!(owned_by_the_slow_one(gateway, 0..9).await, 3);
+        sleep(Duration::from_secs(6)).await;
+        slowdowns.lock().unwrap().insert(SLOW, 5.0);
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(owned_by_the_slow_one(gateway, 0..12).await, 0);
+        for stream in 0..12 {
+            gateway.follow(stream).await;
+        }
+        gateway.until_all_end().await;
+        assert!(gateway.replies.iter().all(|(&id, reply)| reply.tokens == truth_of(&long(id))));
+        let slowness = [0, 1, 2].map(|anchor| metrics.read(anchor, "draftmesh_slowness").round());
+        assert_eq!(slowness, [1.0, 1.0, 5.0]);
+
+        slowdowns.lock().unwrap().clear();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(owned_by_the_slow_one(gateway, 20..29).await, 3);
+    });
+}

@@ -1,0 +1,61 @@
+//! How much slower than the fastest anchor each of the others is.
+//!
+//! Each anchor reports the size and the time of its recent passes. All those passes are priced by one
+//! cost model, the median of the anchors' own, so that a busy anchor can be compared with an idle one.
+//! An anchor's own model would not do: it takes minutes to follow a change, and says little about
+//! loads that the anchor has not run.
+
+use protocol::{AnchorId, MeanPass};
+
+use super::loads::{AnchorLoad, Loads, Speeds};
+
+/// Equal machines differ by up to this share of a pass, or by this many seconds, from one moment to the
+/// next. A smaller difference is ignored, and one of twice this size counts in full.
+const NOISE_SHARE: f64 = 0.1;
+const NOISE_S: f64 = 0.003;
+/// Anchors whose speeds are within this ratio of each other can be given the same work.
+const ALIKE: f64 = 1.2;
+
+impl Loads {
+    /// Sets every anchor's [`AnchorLoad::slowness`]. One that has timed no pass counts as fast.
+    pub(super) fn compare_speeds(&mut self) {
+        let speeds = self.speeds;
+        let measured = |anchor: &AnchorLoad| speeds.seconds_per_token(anchor.report.recent_pass);
+        let fastest = self.available().filter_map(|it| measured(it.1)).reduce(f64::min);
+        for anchor in self.anchors.values_mut() {
+            anchor.slowness = measured(anchor).zip(fastest).map_or(1.0, |(own, fastest)| {
+                without_noise(own / fastest, anchor.report.recent_pass.seconds.into())
+            });
+        }
+    }
+
+    /// The available anchors that are about as fast as the fastest.
+    pub(super) fn fastest(&self) -> impl Iterator<Item = (AnchorId, &AnchorLoad)> {
+        self.available().filter(|(_, anchor)| anchor.is_fast())
+    }
+}
+
+impl AnchorLoad {
+    pub(super) fn is_fast(&self) -> bool {
+        are_alike(self.slowness, 1.0)
+    }
+}
+
+impl Speeds {
+    /// What one token must cost, if the whole of this pass took as long as it did.
+    fn seconds_per_token(self, pass: MeanPass) -> Option<f64> {
+        let context = f64::from(pass.context_tokens) * self.context_cost;
+        let seconds = f64::from(pass.seconds) / (self.pass_cost + f64::from(pass.tokens) + context);
+        (seconds.is_normal() && seconds > 0.0).then_some(seconds)
+    }
+}
+
+pub(super) fn are_alike(slowness: f64, other: f64) -> bool {
+    slowness.max(other) < ALIKE * slowness.min(other)
+}
+
+/// The slowness of an anchor whose passes take `seconds`, which is `ratio` times what the fastest needs.
+fn without_noise(ratio: f64, seconds: f64) -> f64 {
+    let (excess, noise) = (ratio - 1.0, NOISE_SHARE.max(NOISE_S * ratio / seconds));
+    1.0 + excess * (excess / noise - 1.0).clamp(0.0, 1.0)
+}
