@@ -19,6 +19,7 @@ use prometheus_client::registry::Registry;
 use protocol::kv_transfer::{Request, Response};
 use protocol::{AnchorId, StreamId};
 use speculation::{KvCache, Mirror, Offload, Offloaded};
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
@@ -53,6 +54,8 @@ pub struct KvTransfer {
     ledger: Ledger,
     links: Links,
     outboxes: BTreeMap<AnchorId, Outbox>,
+    /// Where links are served, since the pass loop's own thread does no I/O.
+    runtime: Handle,
     diallers: JoinSet<()>,
     egress: Pacer,
     events: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
@@ -85,6 +88,7 @@ impl KvTransfer {
             ledger,
             links,
             outboxes,
+            runtime: Handle::current(),
             diallers,
             egress,
             events,
@@ -154,7 +158,8 @@ impl KvTransfer {
                     self.ledger.listings().borrow().get(&anchor).map(|it| it.address.clone());
                 let (outbox, queue) = mpsc::unbounded_channel();
                 let (links, events) = (self.links.clone(), self.events.0.clone());
-                self.diallers.spawn(links::dial(anchor, address, links, queue, events));
+                self.diallers
+                    .spawn_on(links::dial(anchor, address, links, queue, events), &self.runtime);
                 outbox
             });
             // A failure to send can be ignored: the link has failed, and an event will report that.

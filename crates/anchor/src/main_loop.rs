@@ -8,9 +8,10 @@ mod runner;
 mod speed;
 mod stalls;
 mod status;
+mod thread;
 mod watchdog;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
@@ -78,30 +79,35 @@ pub fn start(
     let Models { target, draft_models, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     engine.calibrate(&timed_passes);
+    let is_simulated = matches!(model_thread, ModelThread::Simulated(_));
     let runner = Runner::new(target, model_thread);
-    let mut maintenance = interval(MAINTENANCE_PERIOD);
-    maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
     let redirects = Redirects::new(id, now());
     let interrupted = Some(Interrupted::new(ledger.clone(), now()));
-    MainLoop {
-        interrupted,
-        redirects,
-        engine,
-        runner,
-        draft_models,
-        kv_transfer,
-        ledger,
-        ownership,
-        peer_events,
-        outboxes,
-        maintenance,
-        speed: SpeedMeter::new(now()),
-        metrics,
-        status,
-    }
-    .run()
-    .map(|Err(error)| error)
+    let run = move || {
+        // A timer belongs to the runtime on which it is made.
+        let mut maintenance = interval(MAINTENANCE_PERIOD);
+        maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        MainLoop {
+            interrupted,
+            redirects,
+            engine,
+            runner,
+            draft_models,
+            kv_transfer,
+            ledger,
+            ownership,
+            peer_events,
+            outboxes,
+            maintenance,
+            speed: SpeedMeter::new(now()),
+            metrics,
+            status,
+        }
+        .run()
+        .map(|Err(error)| error)
+    };
+    async move { if is_simulated { run().await } else { thread::run_apart(run).await } }
 }
 
 struct MainLoop {
@@ -336,9 +342,7 @@ impl MainLoop {
 
     fn maintain(&mut self) {
         self.engine.tidy(now());
-        // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
-        let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds_text(stream);
-        self.engine.kv_cache().erase(is_erased, now());
+        self.erase_copies();
         self.stand_by();
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
@@ -348,6 +352,17 @@ impl MainLoop {
         self.speed.slowness = self.ledger.slowness();
         self.metrics.slowness.set(self.speed.slowness);
         self.share_peers();
+    }
+
+    /// Drops the KV blocks of the streams whose text the ledger no longer has.
+    fn erase_copies(&mut self) {
+        let cache = self.engine.kv_cache();
+        // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
+        let erased = match self.ledger.has_joined() {
+            true => self.ledger.lacks_text_of(cache.remembered_streams()),
+            false => BTreeSet::new(),
+        };
+        cache.erase(|stream| erased.contains(&stream), now());
     }
 
     /// Computes KV blocks for streams that may move here: those that an outage has interrupted, and

@@ -1,5 +1,6 @@
 //! Opening streams, committing their tokens, and reading them.
 
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 use protocol::drafting::TicketKey;
@@ -167,10 +168,11 @@ impl Ledger {
         self.local.state().streams().get(stream).and_then(Stream::progress).is_some()
     }
 
-    /// Whether this replica has the stream's text, and has not sealed it. Nothing that was made from the text
-    /// may be kept for longer than that.
-    pub fn holds_text(&self, stream: StreamId) -> bool {
-        self.local.state().streams().reply(stream).is_some()
+    /// Those of `streams` whose text this replica does not have, or has sealed. Nothing that was made
+    /// from their text may be kept.
+    pub fn lacks_text_of(&self, streams: impl Iterator<Item = StreamId>) -> BTreeSet<StreamId> {
+        let state = self.local.state();
+        streams.filter(|&stream| state.streams().reply(stream).is_none()).collect()
     }
 
     /// The streams that this anchor may prefill as their standby.

@@ -41,6 +41,11 @@ impl KvCache {
         }
     }
 
+    /// The streams that [`Self::erase`] will ask about. Some may come twice.
+    pub fn remembered_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.retained.iter().map(|retained| retained.stream).chain(self.host.streams())
+    }
+
     /// Drops the retained tables and the copies that have expired, or whose streams have been erased.
     /// It also drops the least recently used, if there are too many.
     pub fn erase(&mut self, is_erased: impl Fn(StreamId) -> bool, now: Instant) {
