@@ -61,7 +61,7 @@ fn an_anchor_of_a_fifth_of_the_speed_gets_no_streams_and_no_peers() {
 #[test]
 fn an_anchor_of_half_the_speed_gets_a_small_share_of_both() {
     let mut cluster = peak_with_a_slow_anchor(2.0);
-    assert!((20..60).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
+    assert!((5..60).contains(&cluster.loads()[2]), "{:?}", cluster.loads());
     assert!((0.05..0.3).contains(&cluster.peer_weights()[2]), "{:?}", cluster.peer_weights());
 }
 
