@@ -41,7 +41,7 @@ impl Scenario {
         let mut points = Vec::new();
         for traffic in self.loads(options) {
             for cost in &costs {
-                points.extend(self.vary(self.point(options, seed, traffic, cost)?));
+                points.extend(self.vary(self.point(options, seed, traffic, cost)?, options));
             }
         }
         if let Some(wanted) = &options.point {
@@ -134,6 +134,7 @@ impl Scenario {
             pacing: options.pacing,
             link_gbit: options.link_gbit,
             fault: options.fault,
+            slowdown: None,
             policy: serde_json::from_str(&options.policy).context("--policy is a JSON object")?,
             fleet: self.fleet(options)?,
         })
@@ -151,7 +152,7 @@ impl Scenario {
     }
 
     /// The points that this scenario makes of one load at one cost.
-    fn vary(self, base: Point) -> Vec<Point> {
+    fn vary(self, base: Point, options: &Options) -> Vec<Point> {
         let (axis, load) = match base.traffic {
             Traffic::Closed { clients, .. } => ("clients", clients as f64),
             Traffic::Open { per_second } => ("rate", per_second),
@@ -174,6 +175,11 @@ impl Scenario {
                     ..base.clone()
                 })
                 .into(),
+            Self::SlowAnchor => {
+                let factor = options.slowdown.unwrap_or(5.0);
+                let slowdown = Some(factor).filter(|it| it.is_finite());
+                vec![Point { name: format!("slowdown={factor}"), slowdown, ..base }]
+            }
             Self::LoadSweep => vec![swept(axis, load, base.fleet.clone())],
             Self::PoolSweep => [150.0, 300.0, 600.0, 1_200.0, 2_400.0]
                 .map(|peers| {
@@ -239,6 +245,7 @@ pub(super) mod tests {
             (Scenario::Quiet, 12, 1, 600, 200),
             (Scenario::Chat, 400, 4, 2_400, 1_000),
             (Scenario::Failover, 400, 1, 600, 1_000),
+            (Scenario::SlowAnchor, 400, 1, 600, 1_000),
             (Scenario::TracePeak, 400, 1, 600, 1_000),
             (Scenario::Shared, 400, 1, 600, 1_000),
             (Scenario::Sparse, 12, 1, 1_296, 200),

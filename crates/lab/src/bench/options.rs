@@ -101,10 +101,14 @@ pub struct Options {
     /// What `failover` does to an anchor.
     #[arg(long, default_value_t)]
     pub fault: Fault,
+    /// How many times as much one anchor's passes cost in `slow-anchor`. With `inf` it is drained instead [default: 5]
+    #[arg(long, value_name = "FACTOR")]
+    pub(super) slowdown: Option<f64>,
 }
 
 impl Options {
     pub(super) fn check(&self) -> Result<()> {
+        ensure!(self.slowdown.is_none_or(|it| it >= 1.0), "--slowdown is at least 1");
         let Requests { private_share, constrained_share, .. } = self.requests;
         ensure!((0.0..=1.0).contains(&private_share), "--private must be from 0 to 1");
         ensure!((0.0..=1.0).contains(&constrained_share), "--constrained must be from 0 to 1");

@@ -39,6 +39,8 @@ pub(super) struct Point {
     pub(super) pacing: Pacing,
     pub(super) link_gbit: f64,
     pub(super) fault: Fault,
+    /// In `slow-anchor`, what the anchor's cost is multiplied by. `None` if it is drained instead.
+    pub(super) slowdown: Option<f64>,
     pub(super) policy: serde_json::Map<String, Value>,
     /// The contents of the fleet file.
     pub(super) fleet: Value,

@@ -101,7 +101,8 @@ impl Trial<'_> {
             lost.push(run.during("causing faults", sparse::cause_faults(cluster)).await??);
         }
         if *scenario == Scenario::SlowAnchor {
-            lost.push(run.during("slowing an anchor", slow_anchor::cause(cluster, cost)).await??);
+            let slow = self.point.slowdown.map(|factor| cost.times(factor));
+            lost.push(run.during("slowing an anchor", slow_anchor::cause(cluster, slow)).await??);
             run.measure_from_now();
         }
         let warm = Snapshot::take(cluster).await?.plus(&lost);
