@@ -5,11 +5,13 @@ mod metrics;
 mod outage;
 mod redirects;
 mod runner;
+mod speed;
 mod stalls;
 mod status;
+mod thread;
 mod watchdog;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
@@ -29,6 +31,7 @@ use self::outage::Interrupted;
 use self::redirects::Redirects;
 pub use self::runner::ModelThread;
 use self::runner::Runner;
+use self::speed::SpeedMeter;
 use self::stalls::{StallDetector, Watched};
 pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::{Watchdog, watch_copy};
@@ -76,29 +79,35 @@ pub fn start(
     let Models { target, draft_models, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     engine.calibrate(&timed_passes);
+    let is_simulated = matches!(model_thread, ModelThread::Simulated(_));
     let runner = Runner::new(target, model_thread);
-    let mut maintenance = interval(MAINTENANCE_PERIOD);
-    maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (outboxes, metrics) = (BTreeMap::new(), PassMetrics::register(registry));
     let redirects = Redirects::new(id, now());
     let interrupted = Some(Interrupted::new(ledger.clone(), now()));
-    MainLoop {
-        interrupted,
-        redirects,
-        engine,
-        runner,
-        draft_models,
-        kv_transfer,
-        ledger,
-        ownership,
-        peer_events,
-        outboxes,
-        maintenance,
-        metrics,
-        status,
-    }
-    .run()
-    .map(|Err(error)| error)
+    let run = move || {
+        // A timer belongs to the runtime on which it is made.
+        let mut maintenance = interval(MAINTENANCE_PERIOD);
+        maintenance.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        MainLoop {
+            interrupted,
+            redirects,
+            engine,
+            runner,
+            draft_models,
+            kv_transfer,
+            ledger,
+            ownership,
+            peer_events,
+            outboxes,
+            maintenance,
+            speed: SpeedMeter::new(now()),
+            metrics,
+            status,
+        }
+        .run()
+        .map(|Err(error)| error)
+    };
+    async move { if is_simulated { run().await } else { thread::run_apart(run).await } }
 }
 
 struct MainLoop {
@@ -114,6 +123,7 @@ struct MainLoop {
     peer_events: mpsc::Receiver<PeerEvent>,
     outboxes: BTreeMap<PeerId, mpsc::Sender<ToPeer>>,
     maintenance: Interval,
+    speed: SpeedMeter,
     metrics: PassMetrics,
     status: StatusRecorder,
 }
@@ -129,7 +139,9 @@ impl MainLoop {
             let Some(plan) = self.draft_and_plan(&watchdog, &mut stalls).await? else {
                 self.export_blocks();
                 self.runner.free(self.engine.kv_cache().take_work());
-                if !has_imported {
+                if self.speed.is_stale(now()) {
+                    self.time_empty_pass(&watchdog, &mut stalls).await?;
+                } else if !has_imported {
                     self.wait_for_work().await;
                 }
                 continue;
@@ -147,6 +159,9 @@ impl MainLoop {
                 self.engine.note_disturbed_pass();
             }
             let progress = self.engine.advance(output, time, now());
+            if !was_disturbed {
+                self.speed.record(&progress.counts, time, now());
+            }
             self.metrics.count_pass(&progress.counts, time);
             self.status.count_pass(progress.time_use);
             self.report_load();
@@ -186,6 +201,18 @@ impl MainLoop {
             self.import_blocks(stalls).await?;
         }
         Ok(self.engine.plan(now()))
+    }
+
+    async fn time_empty_pass(
+        &mut self,
+        watchdog: &Watchdog,
+        stalls: &mut StallDetector<impl Fn(bool)>,
+    ) -> Result<(), Error> {
+        let pass = self.runner.time_empty_pass(self.engine.kv_cache().capacity());
+        let time = self.attend_until(watchdog.limit(1, stalls.watch(pass))).await?.outcome;
+        self.speed.record_empty(time, now());
+        self.report_load();
+        Ok(())
     }
 
     /// Waits for something that may make a pass possible: any event, or a grammar's late mask.
@@ -316,16 +343,27 @@ impl MainLoop {
 
     fn maintain(&mut self) {
         self.engine.tidy(now());
-        // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
-        let is_erased = |stream| self.ledger.has_joined() && !self.ledger.holds_text(stream);
-        self.engine.kv_cache().erase(is_erased, now());
+        self.erase_copies();
         self.stand_by();
         self.kv_transfer.observe(self.engine.kv_cache());
         self.metrics.read(&mut self.engine);
         self.status.log_strikes(self.engine.take_strikes());
         self.status.close_round(&self.engine, now());
         self.report_load();
+        self.speed.slowness = self.ledger.slowness();
+        self.metrics.slowness.set(self.speed.slowness);
         self.share_peers();
+    }
+
+    /// Drops the KV blocks of the streams whose text the ledger no longer has.
+    fn erase_copies(&mut self) {
+        let cache = self.engine.kv_cache();
+        // Until this anchor has joined, its replica may lack the streams whose copies it has restored.
+        let erased = match self.ledger.has_joined() {
+            true => self.ledger.lacks_text_of(cache.remembered_streams()),
+            false => BTreeSet::new(),
+        };
+        cache.erase(|stream| erased.contains(&stream), now());
     }
 
     /// Computes KV blocks for streams that may move here: those that an outage has interrupted, and
@@ -350,7 +388,12 @@ impl MainLoop {
 
     fn report_load(&self) {
         let import_tokens_per_s = self.kv_transfer.import_tokens_per_s();
-        self.ledger.report_load(LoadReport { import_tokens_per_s, ..self.engine.load() });
+        let load = LoadReport {
+            import_tokens_per_s,
+            recent_pass: self.speed.mean(),
+            ..self.engine.load()
+        };
+        self.ledger.report_load(load);
     }
 
     /// Reports this anchor's peers to the ledger, and sends a few of them to an anchor that is

@@ -31,6 +31,7 @@ macro_rules! vectorize {
 pub(crate) mod attention;
 mod checksum;
 pub(crate) mod elementwise;
+pub(crate) mod fit;
 mod instructions;
 pub(crate) mod matmul;
 pub(crate) mod rotated_matmul;
@@ -137,6 +138,16 @@ impl Line {
     fn widen<S: Instructions>(&self, simd: S, half: usize) -> f32x16<S> {
         simd.widen_f16(&bytemuck::cast_ref::<Self, [[u16; 16]; 2]>(self)[half])
     }
+}
+
+/// Asks the processor to fetch all of `value` into its cache.
+pub(crate) fn prefetch<T: ?Sized>(set: InstructionSet, value: &T) {
+    let first = std::ptr::from_ref(value).cast::<Line>();
+    dispatch!(set, simd => vectorize!(simd, {
+        for line in 0..size_of_val(value).div_ceil(size_of::<Line>()) {
+            simd.prefetch(first.wrapping_add(line));
+        }
+    }));
 }
 
 /// Cuts `0..count` into the fewest ranges of at most `most`, as evenly as can be.
