@@ -54,7 +54,7 @@ impl Pool {
     pub(in crate::peers) fn rank(&self, id: PeerId) -> u32 {
         let pass = RANKING_PASS.max(self.shortest_pass * RANKING_STRETCH);
         let reply = pass * RANKING_REPLY_PASSES;
-        let ranks = self.peer(id).models.usable().iter().flat_map(|model| {
+        let ranks = self.peer(id).models.usable().iter().map(|model| {
             let slot = Slot { drafter: model.id, lane: 0 };
             let author = Author { peer: id, slot, window: Window::WHOLE };
             let start = Seconds::from(model.speed.latency(Window::NARROWEST.tokens(usize::MAX)));
