@@ -1,5 +1,6 @@
 //! Which models terminals are offered, and how many of them fit a machine.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -54,9 +55,18 @@ impl Share {
     }
 }
 
-/// A 4-bit copy of the target. None can be made yet.
-pub fn smaller_copy(_: &Path, _: Option<PathBuf>) -> Result<Option<PathBuf>> {
-    Ok(None)
+/// A 4-bit copy of `target`, unless that would be hardly any smaller. It is made once, and kept in
+/// `folder` or else with the converted models.
+pub fn smaller_copy(target: &Path, folder: Option<PathBuf>) -> Result<Option<PathBuf>> {
+    let usual = || Some(hub::Settings::from_env().assets?.join("draftmesh").join("copies"));
+    let folder = folder.or_else(usual).ok_or(hub::Error::NoCache)?;
+    let mut hasher = blake3::Hasher::new();
+    for part in parts(target)? {
+        hasher.update_reader(File::open(part)?)?;
+    }
+    let source = format!("{}-v{}", &hasher.finalize().to_hex()[..32], hub::SMALLER_COPY_VERSION);
+    let copy = folder.join(source).join(format!("{}-4bit.gguf", model::name(Some(target))));
+    Ok(hub::smaller_copy(target, &copy)?.then_some(copy))
 }
 
 /// Checks the number of an operator's draft models, and [resolves](crate::models::resolve) each.
@@ -126,8 +136,6 @@ impl Memory {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
-
     use super::*;
 
     #[test]
