@@ -133,6 +133,7 @@ impl Flags {
     /// On one thread, at the lowest priority. The draft models add their own threads.
     fn run(&self) -> Result<()> {
         crate::lower_priority().context("cannot lower this process's priority")?;
+        sandbox::keep_little_freed_memory();
         let mut own_models = self.model.clone();
         cli::models::resolve("--model", &mut own_models)?;
         // Two blocking threads: one to load a model, and one to look up an anchor's name or write a

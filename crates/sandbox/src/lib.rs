@@ -37,7 +37,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::memory::heap_bytes;
 pub use crate::pool::Pool;
-pub use crate::resident::{return_freed_memory, watch_resident_memory};
+pub use crate::resident::{keep_little_freed_memory, return_freed_memory, watch_resident_memory};
 pub use crate::worker::{Canceller, Worker};
 
 /// Tells a process that it is a worker, and for which service.

@@ -42,6 +42,11 @@ pub fn watch_resident_memory(
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
+/// Has the allocator keep little that [`return_freed_memory`] cannot return. Call it at the start.
+pub fn keep_little_freed_memory() {
+    allocator::fix_thresholds();
+}
+
 /// Returns to the system now whatever this process has freed.
 pub fn return_freed_memory() {
     allocator::trim();
@@ -66,6 +71,14 @@ mod allocator {
         unsafe { libc::mallopt(libc::M_ARENA_MAX, ARENAS) };
     }
 
+    /// glibc otherwise raises both thresholds whenever a large block is freed.
+    pub(super) fn fix_thresholds() {
+        for threshold in [libc::M_MMAP_THRESHOLD, libc::M_TRIM_THRESHOLD] {
+            // SAFETY: as in `limit_arenas`.
+            unsafe { libc::mallopt(threshold, 2 << 20) };
+        }
+    }
+
     pub(super) fn trim() {
         // SAFETY: it takes no pointer, and touches only free blocks, under their arena's lock.
         unsafe { libc::malloc_trim(0) };
@@ -76,6 +89,8 @@ mod allocator {
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod allocator {
     pub(super) fn limit_arenas() {}
+
+    pub(super) fn fix_thresholds() {}
 
     pub(super) fn trim() {}
 }

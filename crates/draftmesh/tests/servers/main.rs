@@ -1,6 +1,9 @@
 //! Tests of an operator's commands, on servers that share no files.
 #![cfg(target_os = "linux")]
 
+// The backend's tests, whose random models are borrowed here, know it by its full name.
+extern crate cpu as draftmesh_cpu;
+
 mod backups;
 mod certificates;
 mod files;

@@ -1,8 +1,15 @@
 //! What servers offer to terminals.
 
+#[path = "../../../cpu/tests/backend/files.rs"]
+#[expect(dead_code, reason = "the backend's own tests use the rest")]
+mod random_models;
+
 use std::fs;
 
-use crate::rig::{PROGRAM, Server, cluster, small_model, until};
+use gguf_rs_lib::format::GGUFTensorType::Q8_0;
+
+use self::random_models::Recipe;
+use crate::rig::{PROGRAM, Server, cluster, small_model, sum, until};
 
 /// A copy of the small model that has this many megabytes. Bytes after the last tensor are never read.
 fn padded(server: &Server, megabytes: u64) -> String {
@@ -53,4 +60,26 @@ async fn a_server_whose_settings_are_from_an_earlier_release_does_not_share_its_
         }
     }
     until_doctor_says(&servers[1], "offered models of 101 MB").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_terminal_gets_a_smaller_copy_of_each_new_target_and_the_old_copy_is_deleted() {
+    let [old, new] = ["llama", "qwen2"].map(|family| Recipe::new(family, &[Q8_0]).write());
+    let servers = cluster(&format!("--model {} --share-model copy", old.path().display())).await;
+    let token = servers[0].read("join-token");
+    let _terminal = servers[0].terminal(&token, "--threads 1 --check-every 1s");
+    for target in [old.path(), new.path()] {
+        servers[1].run(&format!("model {}", target.display())).await;
+        let bytes = target.metadata().unwrap().len();
+        let has_only_the_copy = || {
+            let files = servers[0].path("/cache").read_dir().into_iter().flatten().flatten();
+            let models = files.filter(|file| file.file_name() != "anchors");
+            let sizes = Vec::from_iter(models.flat_map(|file| file.metadata()).map(|it| it.len()));
+            matches!(sizes[..], [size] if (bytes * 2 / 5..bytes * 2 / 3).contains(&size))
+        };
+        until(async || has_only_the_copy() && sum(&servers, "draftmesh_peers").await == 1.0).await;
+        until_doctor_says(&servers[2], "terminals are offered").await;
+        let copies = servers[2].path("/var/lib/draftmesh-models/model-copy");
+        until(async || copies.read_dir().is_ok_and(|copies| copies.count() == 1)).await;
+    }
 }
