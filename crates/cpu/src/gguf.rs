@@ -16,28 +16,31 @@ use crate::matrix::{Encoding, Rows, floats};
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
 pub(crate) struct Gguf {
     pub(crate) paths: Vec<PathBuf>,
+    /// Once this returns true, reading a tensor fails.
+    pub(crate) is_abandoned: Option<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The model's metadata, all of which is in the first file.
-    metadata: Metadata,
+    pub(crate) metadata: Metadata,
     /// A tensor is removed from here when it is read.
-    tensors: BTreeMap<String, Tensor>,
+    pub(crate) tensors: BTreeMap<String, Tensor>,
     buffer: Vec<u8>,
 }
 
-struct Tensor {
-    kind: GGUFTensorType,
+pub(crate) struct Tensor {
+    pub(crate) kind: GGUFTensorType,
     /// The tensor's dimensions, with the number of columns first.
-    shape: Vec<usize>,
+    pub(crate) shape: Vec<usize>,
     /// Which of the files has it, and where.
     part: usize,
     offset: u64,
-    bytes: usize,
+    pub(crate) bytes: usize,
 }
 
 impl Gguf {
     /// Opens a model's file. If the model is in several files, `path` must be the first.
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
         let (metadata, tensors) = (Metadata::new(), BTreeMap::new());
-        let mut this = Self { paths: Vec::new(), metadata, tensors, buffer: Vec::new() };
+        let mut this =
+            Self { paths: Vec::new(), is_abandoned: None, metadata, tensors, buffer: Vec::new() };
         this.metadata = this.add_part(path)?.metadata().clone();
         let parts = this.get("split.count", count).unwrap_or(1);
         for part in 2..=parts {
@@ -151,16 +154,31 @@ impl Gguf {
 
     /// Reads a tensor into the buffer.
     fn read(&mut self, name: &str, shape: &[usize]) -> Result<GGUFTensorType, Error> {
+        if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
+            return Err(Error::Unreadable(std::io::ErrorKind::Interrupted.into()));
+        }
         let damaged = |fault: &str| Error::Damaged(format!("{name} {fault}"));
         let tensor = self.tensors.remove(name).ok_or_else(|| damaged("is missing"))?;
         if tensor.shape != shape {
             return Err(damaged(&format!("has the shape {:?}, and not {shape:?}", tensor.shape)));
         }
-        self.buffer.resize(tensor.bytes, 0);
-        let mut file = File::open(&self.paths[tensor.part])?;
-        file.seek(SeekFrom::Start(tensor.offset))?;
-        file.read_exact(&mut self.buffer)?;
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(tensor.bytes, 0);
+        self.read_at(&tensor, 0, &mut buffer)?;
+        self.buffer = buffer;
         Ok(tensor.kind)
+    }
+
+    /// Fills `bytes` from a tensor, beginning with its byte `first`.
+    pub(crate) fn read_at(
+        &self,
+        tensor: &Tensor,
+        first: usize,
+        bytes: &mut [u8],
+    ) -> std::io::Result<()> {
+        let mut file = File::open(&self.paths[tensor.part])?;
+        file.seek(SeekFrom::Start(tensor.offset + first as u64))?;
+        file.read_exact(bytes)
     }
 }
 
@@ -177,6 +195,6 @@ pub(crate) fn count(value: &MetadataValue) -> Option<usize> {
     Some(u32::try_from(number).ok()? as usize)
 }
 
-fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
+pub(crate) fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
     Error::Unsupported(format!("the type {kind:?}, of {name}"))
 }

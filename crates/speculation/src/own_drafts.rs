@@ -11,7 +11,7 @@ use model::{BatchDraftModel, Clock, DraftSegment, DraftToken, DraftWork, Gap, Se
 use protocol::StreamId;
 use protocol::drafting::WINDOW_HEAD;
 
-use crate::constants::trust::GOOD_ACCURACY;
+use crate::peers::constants::trust::GOOD_ACCURACY;
 use crate::reputation::{Claim, Reputation};
 use crate::stream::Stream;
 use crate::stream_sampler::StreamSampler;
@@ -93,11 +93,7 @@ pub(crate) struct OwnDrafts {
 impl OwnDrafts {
     /// No drafts yet, for a draft model that may cache up to `room` tokens.
     pub(crate) fn new(room: usize) -> Self {
-        Self {
-            sequences: BTreeMap::new(),
-            room,
-            reputation: Reputation::referred(GOOD_ACCURACY, 0),
-        }
+        Self { sequences: BTreeMap::new(), room, reputation: Reputation::referred(GOOD_ACCURACY) }
     }
 
     pub(crate) fn sequence(&self, stream: &Stream) -> Option<&Sequence> {

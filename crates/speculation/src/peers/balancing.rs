@@ -1,7 +1,7 @@
 //! Sends good peers to the anchors that have less than their share of drafting power.
 //!
 //! An anchor's *drafting power* is the number of tokens that its peers could add to a pass. The
-//! ledger says which anchors should have an equal share. Only proven peers count, and only they
+//! ledger says what share each anchor should have. Only proven peers count, and only they
 //! move, so a crowd of new peers can neither draw good peers to an anchor nor drive them away from
 //! it. A peer that moves carries a ticket, so that its new anchor can use it at once, with no probe
 //! or trial.
@@ -15,8 +15,8 @@ use super::id::PeerId;
 use super::peer::{Peer, Stage};
 use super::pool::Pool;
 use super::referral::{self, Standing};
-use crate::constants::assignment::MIN_YIELD;
-use crate::constants::balancing::{DEAD_BAND, PACE};
+use crate::peers::constants::assignment::MIN_YIELD;
+use crate::peers::constants::balancing::{DEAD_BAND, PACE};
 
 /// A peer's rank is its drafting power in hundredths.
 const RANKS_A_TOKEN: f32 = 100.0;
@@ -36,9 +36,9 @@ pub(super) fn drafting_power(pool: &Pool) -> f32 {
 
 /// A peer's drafting power, if it is proven, under no suspicion, and good enough to be of use.
 pub(super) fn power_to_give(peer: &Peer) -> Option<f32> {
-    let (Stage::Idle(rank) | Stage::Drafting(_, rank)) = peer.stage else { return None };
+    let (Stage::Idle(rank) | Stage::Drafting(rank)) = peer.stage else { return None };
     let power = rank as f32 / RANKS_A_TOKEN;
-    (power >= MIN_YIELD && peer.reputation.soundness() > 0.5).then_some(power)
+    (power >= MIN_YIELD && peer.conduct.soundness() > 0.5).then_some(power)
 }
 
 #[derive(Default)]
@@ -63,9 +63,9 @@ impl Balancer {
         let at = shares.iter().position(|share| share.anchor == own)?;
         self.rounds += 1;
         let ahead = 1 + self.rounds.checked_rem(shares.len() - 1)?;
-        let taker = Some(shares[(at + ahead) % shares.len()]).filter(|it| it.wants_peers)?;
-        let surplus = (power - taker.supply.drafting_power) / 2.0;
-        let owed = if shares[at].wants_peers { surplus } else { power };
+        let taker = Some(shares[(at + ahead) % shares.len()]).filter(|it| it.weight > 0.0)?;
+        let own_share = shares[at].weight / (shares[at].weight + taker.weight);
+        let owed = power - own_share * (power + taker.supply.drafting_power);
         let (to, ticket_key) = (taker.anchor, taker.supply.ticket_key?);
         (owed > DEAD_BAND * power).then_some(Gift { to, ticket_key, owed, given: 0.0 })
     }
