@@ -1,0 +1,150 @@
+//! Every number that shapes how an anchor uses peers.
+
+/// Which peer drafts for which stream.
+pub(crate) mod assignment {
+    use std::time::Duration;
+
+    use crate::seconds::Seconds;
+
+    /// Chosen. The price that the assignment puts on one message to or from a peer. It decides how
+    /// large teams grow. It was picked by comparing rehearsals, and is not a measured cost.
+    pub(crate) const MESSAGE_PRICE: Seconds = Seconds(1.5e-6);
+    /// Chosen. Estimates are noisy, so a change must promise this many times what it gives up.
+    pub(crate) const HYSTERESIS: f32 = 1.25;
+    /// Chosen. A peer that would add fewer tokens a pass than this is not shown a patron's text.
+    pub(crate) const MIN_YIELD: f32 = 0.1;
+    /// Bound. The most changes that one round of assignment considers.
+    pub(crate) const MAX_BIDS: usize = 64;
+    /// Bound. The most peers that a stream considers taking from other streams.
+    pub(crate) const MAX_DONORS: usize = 3;
+    /// Measured on a real draft model. For each window, in tokens, the share of its accuracy that
+    /// it keeps when it has read only that much of the end of a text.
+    pub(crate) const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.94)];
+    /// Chosen. A peer is expected to stay with a stream for this share of the rest of its reply. The
+    /// smaller it is, the more a quick start counts against a high yield later.
+    pub(crate) const TENURE: f32 = 0.4;
+    /// Chosen. Idle peers are ranked by what they would add to a reply that lasts this long.
+    pub(crate) const RANKING_REPLY: Duration = Duration::from_millis(500);
+}
+
+/// How good peers are spread over the anchors.
+pub(crate) mod balancing {
+    /// Chosen. An anchor sends peers to another only if evening them out would move more than this share
+    /// of its drafting power. Peers are measured again with every job, so the totals always vary a little.
+    pub(crate) const DEAD_BAND: f32 = 0.03;
+    /// Chosen. In one round an anchor sends only this share of the power that has to move. It hears that
+    /// the peers have arrived only a few rounds later, and other anchors may be sending some too.
+    pub(crate) const PACE: f32 = 0.1;
+}
+
+/// What a peer is told to do, and how long it is waited for.
+pub(crate) mod jobs {
+    use std::time::Duration;
+
+    use crate::seconds::Seconds;
+
+    /// Bound. The most steps that one set of orders asks for.
+    pub(crate) const STEPS: u16 = 24;
+    /// Chosen. A peer holds its steps until this long before the next pass, and sends later ones
+    /// singly. A delay in the network then costs a pass one step, and not the whole draft.
+    pub(crate) const SEND_AHEAD: Duration = Duration::from_millis(14);
+    /// Chosen. A peer whose round trip is longer than a pass sends this many drafts in each pass.
+    pub(crate) const DRAFTS_FROM_AFAR: f32 = 6.0;
+    /// Chosen. A peer is quarantined when it has been silent for this many passes, and for at least
+    /// [`MIN_TIMEOUT`].
+    pub(crate) const TIMEOUT_PASSES: f32 = 4.0;
+    /// Chosen. It is long enough that a brief stall of the network does not quarantine every peer.
+    pub(crate) const MIN_TIMEOUT: Seconds = Seconds(0.25);
+    /// Derived. A peer's sandbox stops compiling a grammar after about this long.
+    pub(crate) const LONGEST_COMPILE: Duration = Duration::from_millis(1200);
+    /// Chosen. No member of a team is sent to a leaf whose chance of being right is less than this.
+    pub(crate) const MIN_LEAF_CHANCE: f32 = 0.003;
+    /// Chosen. Moving to another leaf costs a member about one step, so the new leaf must be this
+    /// many times as likely as its present one.
+    pub(crate) const WORTH_MOVING: f32 = 2.0;
+    /// Chosen. What a member's step may be delayed by networks and timers without being overdue.
+    pub(crate) const JITTER: Duration = Duration::from_millis(3);
+    /// Bound. The most draft tokens that an anchor keeps in one tree.
+    pub(crate) const MAX_TREE_NODES: usize = 1024;
+}
+
+/// How peers gain and lose trust.
+pub(crate) mod trust {
+    use std::time::Duration;
+
+    /// Chosen. A peer's stated confidence is calibrated in bands, which end at these values.
+    pub(crate) const CONFIDENCE_BANDS: [f32; 6] = [0.1, 0.25, 0.45, 0.65, 0.85, 0.95];
+    /// Chosen. About how many observations a peer's averages remember.
+    pub(crate) const MEMORY: f32 = 300.0;
+    /// Chosen. What is assumed of a stranger counts as this many observations.
+    pub(crate) const PRIOR_WEIGHT: f32 = 20.0;
+    /// Measured. How often a middling draft model's first choice is right. It is assumed of strangers.
+    pub(crate) const USUAL_ACCURACY: f32 = 0.65;
+    /// Measured. How often a good draft model's first choice is right.
+    pub(crate) const GOOD_ACCURACY: f32 = 0.8;
+    /// Chosen. The tests for failure suppose that a failed peer delivers this share of what it did.
+    pub(crate) const AFTER_FAILURE: f32 = 0.1;
+    /// Derived. The evidence, in nats, on which a peer is quarantined. An honest peer amasses this
+    /// much about once in a hundred thousand tokens.
+    pub(crate) const CONCLUSIVE_EVIDENCE: f32 = 11.0;
+    /// Chosen. On this much evidence a peer is worth half as much, and its stream looks for another.
+    pub(crate) const DOUBTFUL_EVIDENCE: f32 = 6.0;
+    /// Chosen. The length of a peer's first quarantine. Each further one is four times as long.
+    pub(crate) const FIRST_QUARANTINE: Duration = Duration::from_millis(500);
+    /// Bound. Quarantines stop growing after this many.
+    pub(crate) const MAX_STRIKES: u32 = 5;
+    /// Chosen. This many right tokens cancel one earlier quarantine.
+    pub(crate) const TOKENS_TO_FORGIVE: u32 = 1000;
+}
+
+/// How newcomers prove themselves on patrons' streams.
+pub(crate) mod trials {
+    /// Chosen. The fewest right tokens that end a newcomer's trial.
+    pub(crate) const LEAST_SERVED: u32 = 8;
+    /// Chosen. A peer that has drafted this many right tokens is half as likely to fail soon as a newcomer.
+    pub(crate) const HALF_PROVEN_TOKENS: f32 = 100.0;
+    /// Chosen. The failure of a peer that has drafted this many right tokens says nothing about newcomers.
+    pub(crate) const VETERAN_TOKENS: f32 = 4.0 * HALF_PROVEN_TOKENS;
+    /// Chosen. How far one peer's success or failure moves the newcomers' failure rate.
+    pub(crate) const LEARNING_RATE: f32 = 0.05;
+    /// Bound. The most chats that newcomers can be owed, or can owe.
+    pub(crate) const MAX_BALANCE: f32 = 32.0;
+    /// Bound. The most newcomers on trial on one stream.
+    pub(crate) const MAX_ON_A_STREAM: usize = 16;
+    /// Bound. The most newcomers on trial on one anchor.
+    pub(crate) const MAX_AT_ONCE: usize = 64;
+    /// Bound. A trial that has lasted this many passes is ended, so that others get their turn.
+    pub(crate) const MAX_PASSES: u32 = 200;
+}
+
+/// The probe, which is a new peer's first job.
+pub(crate) mod probes {
+    use std::time::Duration;
+
+    /// Bound. A probe samples from only this many tokens, so the anchor need keep no other logits.
+    pub(crate) const TOP_K: usize = 40;
+    /// Chosen. The most questions that a peer is asked.
+    pub(crate) const ROUNDS: usize = 24;
+    /// Chosen. The share of them that it must answer rightly. Real draft models reach 0.6 or more.
+    pub(crate) const PASS_MARK: f32 = 0.4;
+    /// Chosen. The first rounds, this many, ask for [`TIMED_STEPS`] each. The spacing of those steps
+    /// shows the peer's speed apart from its distance.
+    pub(crate) const TIMED_ROUNDS: usize = 4;
+    /// Chosen. See [`TIMED_ROUNDS`].
+    pub(crate) const TIMED_STEPS: usize = 6;
+    /// Chosen. No step is believed to take less, even if the network delivers several together.
+    pub(crate) const SHORTEST_STEP: Duration = Duration::from_millis(1);
+    /// Chosen. A peer that takes longer than this over one round fails.
+    pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+    /// Chosen. A peer that takes longer than this over all rounds fails.
+    pub(crate) const TOTAL_TIMEOUT: Duration = Duration::from_secs(10);
+    /// Chosen. Those timeouts suit a model whose shortest pass takes this long or less. A slower
+    /// model can use slower peers, so the timeouts grow in proportion.
+    pub(crate) const QUICK_PASS: Duration = Duration::from_millis(50);
+    /// Chosen. A probe counts as busy while its rounds take less than this on average.
+    pub(crate) const BUSY_ROUND: Duration = Duration::from_millis(400);
+    /// Bound. The most busy probes at once. It limits the messages that probes make.
+    pub(crate) const MAX_BUSY: usize = 96;
+    /// Bound. The most probes at once, including those that are waiting for a slow peer.
+    pub(crate) const MAX_AT_ONCE: usize = 1024;
+}
