@@ -53,6 +53,7 @@ pub struct Charged {
     model: Box<dyn Model>,
     cost: Cost,
     curve: Option<Curve>,
+    passes: u64,
     transfer_cost: TransferCost,
     pacing: Pacing,
     /// When the work since the last `synchronize` will have been paid for, if there has been any.
@@ -70,6 +71,7 @@ impl Charged {
             model,
             cost,
             curve: None,
+            passes: 0,
             transfer_cost: TransferCost::beside(&cost),
             pacing,
             paid_at: None,
@@ -87,10 +89,12 @@ impl Charged {
     fn price(&self, batch: &[Segment]) -> Duration {
         let sum = |count: fn(&Segment) -> usize| batch.iter().map(count).sum::<usize>();
         let (known, drafts) = (sum(|it| it.tokens.len()), sum(|it| it.drafts.len()));
-        let decoded = sum(|it| it.samples.into());
+        let (decoded, context) = (sum(|it| it.samples.into()), sum(|it| it.cached));
         match &self.curve {
-            Some(curve) => curve.pass(decoded, drafts, known - decoded),
-            None => self.cost.pass(known + drafts, sum(|it| it.cached)),
+            Some(curve) => {
+                curve.imitate(self.passes, curve.pass(decoded, drafts, known - decoded), context)
+            }
+            None => self.cost.pass(known + drafts, context),
         }
     }
 
@@ -102,6 +106,7 @@ impl Charged {
 
 impl Model for Charged {
     fn forward(&mut self, batch: &[Segment]) {
+        self.passes += 1;
         let price = self.price(batch);
         let paid_at = self.charge(price);
         self.model.forward(batch);

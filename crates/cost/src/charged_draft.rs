@@ -14,6 +14,7 @@ pub struct ChargedDraft {
     model: Box<dyn BatchDraftModel>,
     cost: Cost,
     curve: Option<Curve>,
+    passes: u64,
     pacing: Pacing,
     /// When the last pass will have been paid for.
     paid_at: Option<Instant>,
@@ -25,7 +26,7 @@ impl ChargedDraft {
 
     /// Wraps the draft model that runs beside a target which is charged `cost`.
     pub fn new(model: Box<dyn BatchDraftModel>, cost: Cost, pacing: Pacing) -> Self {
-        Self { model, cost, curve: None, pacing, paid_at: None }
+        Self { model, cost, curve: None, passes: 0, pacing, paid_at: None }
     }
 
     /// Prices its passes by a real model's measured times, if those are given, instead of by the
@@ -39,8 +40,12 @@ impl BatchDraftModel for ChargedDraft {
     fn forward(&mut self, batch: &[DraftSegment]) -> DraftWork {
         let began = self.paid_at.unwrap_or_else(|| self.pacing.now());
         let work = self.model.forward(batch);
+        self.passes += 1;
         let price = match &self.curve {
-            Some(curve) => curve.pass(work.paths, 0, work.tokens.saturating_sub(work.paths)),
+            Some(curve) => {
+                let tokens = curve.pass(work.paths, 0, work.tokens.saturating_sub(work.paths));
+                curve.imitate(self.passes, tokens, work.context)
+            }
             None => self.cost.pass(work.tokens, work.context).mul_f64(Self::SHARE_OF_COST),
         };
         self.paid_at = Some(began + price);

@@ -12,6 +12,10 @@ pub struct Curve {
     draft_weight: f64,
     /// What a token of a prompt costs, likewise. It needs no logits, so it is cheaper.
     prompt_weight: f64,
+    /// What each cached token adds, if the points leave that out.
+    context_token: Duration,
+    /// The greatest share by which one pass is quicker or slower than the curve says.
+    noise: f64,
 }
 
 impl Curve {
@@ -26,7 +30,29 @@ impl Curve {
         };
         let points: Vec<_> = passes.into_iter().scan(f64::EPSILON, rising).collect();
         assert!(points.len() >= 2, "a curve needs two points");
-        Self { points, draft_weight: 1.0, prompt_weight: 1.0 }
+        Self {
+            points,
+            draft_weight: 1.0,
+            prompt_weight: 1.0,
+            context_token: Duration::ZERO,
+            noise: 0.0,
+        }
+    }
+
+    /// The same curve, for passes that also take this long for each cached token.
+    pub fn with_context_cost(self, context_token: Duration) -> Self {
+        Self { context_token, ..self }
+    }
+
+    /// The same curve, for passes whose times are spread evenly over this share above and below it.
+    pub fn with_noise(self, noise: f64) -> Self {
+        Self { noise, ..self }
+    }
+
+    /// What a model's `number`th pass takes, if its tokens usually take `tokens` and `context` are cached.
+    pub(crate) fn imitate(&self, number: u64, tokens: Duration, context: usize) -> Duration {
+        let luck = model::noise::hash(0, number).cast_signed() as f64 / i64::MAX as f64;
+        (tokens + self.context_token * context as u32).mul_f64(1.0 + self.noise * luck)
     }
 
     /// Learns what draft tokens cost from a large pass that had some.
@@ -79,5 +105,15 @@ mod tests {
         curve.fit_prompts(200, ms(900));
         assert!(is_near(curve.pass(4, 12, 0), 100) && is_near(curve.pass(0, 0, 200), 900));
         assert!(is_near(curve.pass(8, 8, 0), 120), "a draft token costs half of a decoded one");
+    }
+
+    #[test]
+    fn an_imitated_pass_pays_for_its_context_and_varies_about_the_curve() {
+        let ms = Duration::from_millis;
+        let curve = Curve::new([(1, ms(50)), (4, ms(60))]).with_context_cost(ms(1)).with_noise(0.1);
+        let mut times =
+            Vec::from_iter((0..1_000).map(|it| curve.imitate(it, ms(50), 50).as_millis()));
+        times.sort_unstable();
+        assert_eq!([times[0], times[999]], [90, 109]);
     }
 }

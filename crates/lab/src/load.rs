@@ -22,8 +22,8 @@ const MOST_STAGGERED: u32 = 600;
 /// A client waits this long after a failure, or it would use up request numbers in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
-/// The warm-up of an open-loop run, which is not measured. Nearly every stream is shorter than this,
-/// so by its end the number of running streams has settled.
+/// An open-loop run warms up for this long for each turn of a chat. Nearly every stream is shorter than
+/// this, so by the end of the warm-up the number of running streams has settled.
 pub(crate) const OPEN_WARM_UP_S: f64 = 30.0;
 
 /// When requests are sent.
@@ -37,19 +37,25 @@ pub enum Traffic {
         /// How many turns each of their chats has.
         turns: usize,
     },
-    /// Requests arrive in bursts, however the earlier ones fare.
+    /// Chats begin in bursts, however the earlier ones fare.
     Open {
-        /// The mean rate.
+        /// The mean rate of requests, counting every turn.
         per_second: f64,
+        /// How many turns each chat has.
+        #[serde(default = "one_turn")]
+        turns: usize,
     },
+}
+
+fn one_turn() -> usize {
+    1
 }
 
 impl Traffic {
     /// How many turns each chat has.
     pub fn turns(self) -> usize {
         match self {
-            Self::Closed { turns, .. } => turns,
-            Self::Open { .. } => 1,
+            Self::Closed { turns, .. } | Self::Open { turns, .. } => turns,
         }
     }
 }
@@ -87,8 +93,8 @@ impl Load {
                     tokio::spawn(shared.clone().keep_asking(place, clients, turns, report.clone()));
                 }
             }
-            Traffic::Open { per_second } => {
-                tokio::spawn(shared.clone().keep_arriving(per_second, report));
+            Traffic::Open { per_second, turns } => {
+                tokio::spawn(shared.clone().keep_arriving(per_second, turns, report));
             }
         }
         Self { shared, ended }
@@ -137,32 +143,47 @@ impl Clients {
             // The first chats vary in length, or all clients would reach their last turn together.
             let first_round = opening.number < clients as u64;
             let turns = if first_round { 1 + opening.number as usize % turns } else { turns };
-            let mut next = Some(opening);
-            while let Some(request) = next.take() {
-                let exchange = self.client.send(request, &self.hang_up).await;
-                let mut pause = Duration::ZERO;
-                if !exchange.is_finished() {
-                    pause = PAUSE_AFTER_FAILURE;
-                } else if exchange.request.turn + 1 < turns {
-                    pause = self.workload.think_time(&exchange.request);
-                    let (request, reply) = (exchange.request.clone(), exchange.text.clone());
-                    next = Some(
-                        self.generate(move |workload| workload.follow_up(&request, &reply)).await,
-                    );
-                }
-                let _ = report.send(exchange).await;
-                if !pause.is_zero()
-                    && self.hang_up.run_until_cancelled(sleep(pause)).await.is_none()
-                {
-                    return;
-                }
+            self.chat(opening, turns, None, &report).await;
+        }
+    }
+
+    /// Holds one chat, until its last turn has ended or one has failed. If its opening was `due` at a
+    /// set time, the wait is counted from then, even if this generator sends it late.
+    async fn chat(
+        &self,
+        opening: SampleRequest,
+        turns: usize,
+        mut due: Option<Duration>,
+        report: &mpsc::Sender<Exchange>,
+    ) {
+        let mut next = Some(opening);
+        while let Some(request) = next.take() {
+            let mut exchange = self.client.send(request, &self.hang_up).await;
+            exchange.sent = due.take().unwrap_or(exchange.sent);
+            let mut pause = Duration::ZERO;
+            if !exchange.is_finished() {
+                pause = PAUSE_AFTER_FAILURE;
+            } else if exchange.request.turn + 1 < turns {
+                pause = self.workload.think_time(&exchange.request);
+                let (request, reply) = (exchange.request.clone(), exchange.text.clone());
+                next =
+                    Some(self.generate(move |workload| workload.follow_up(&request, &reply)).await);
+            }
+            let _ = report.send(exchange).await;
+            if !pause.is_zero() && self.hang_up.run_until_cancelled(sleep(pause)).await.is_none() {
+                return;
             }
         }
     }
 
-    async fn keep_arriving(self: Arc<Self>, per_second: f64, report: mpsc::Sender<Exchange>) {
+    async fn keep_arriving(
+        self: Arc<Self>,
+        per_second: f64,
+        turns: usize,
+        report: mpsc::Sender<Exchange>,
+    ) {
         let mut running = JoinSet::new();
-        for arrival in self.workload.arrivals(per_second) {
+        for arrival in self.workload.arrivals(per_second / turns as f64) {
             // The request is generated before it is due, so that generating it is not part of its
             // TTFT.
             let request = self.begin_chat().await;
@@ -171,13 +192,7 @@ impl Clients {
                 break;
             }
             let (shared, report) = (self.clone(), report.clone());
-            running.spawn(async move {
-                let mut exchange = shared.client.send(request, &shared.hang_up).await;
-                // Count the wait from when the request was due, even if this generator sent it
-                // late.
-                exchange.sent = arrival;
-                let _ = report.send(exchange).await;
-            });
+            running.spawn(async move { shared.chat(request, turns, Some(arrival), &report).await });
             while running.try_join_next().is_some() {}
         }
         running.join_all().await;

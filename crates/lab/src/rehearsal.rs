@@ -62,6 +62,8 @@ pub struct Rehearsal {
 pub struct Outcome {
     /// The measured streams.
     pub timings: Vec<Timing>,
+    /// When each chat began, counted from the start.
+    pub arrivals: Vec<Duration>,
     /// The mean milliseconds a token in each ten seconds, from when the last client started.
     pub windows: Vec<f64>,
     /// What the passes were spent on, warm-up included.
@@ -93,6 +95,16 @@ impl Rehearsal {
 
     /// The same, with peers that join only the first `favoured_anchors`, and stay where they have joined.
     pub fn run_with_drafts_for(&self, favoured_anchors: usize) -> Outcome {
+        self.play(favoured_anchors, None)
+    }
+
+    /// The same, but each chat begins when it did in `other`, which had the same traffic. Clients that
+    /// ask again as each reply ends would otherwise offer the faster run more requests.
+    pub fn run_with_arrivals_of(&self, other: &Outcome, favoured_anchors: usize) -> Outcome {
+        self.play(favoured_anchors, Some(other.arrivals.clone()))
+    }
+
+    fn play(&self, favoured_anchors: usize, arrivals: Option<Vec<Duration>>) -> Outcome {
         sandbox::disable();
         let start = Instant::now();
         let mut events = EventQueue::default();
@@ -103,7 +115,7 @@ impl Rehearsal {
             ledger: Unreplicated::new(self.anchors as u32, block_tokens),
             last_round: start,
             anchors: (0..self.anchors).map(|index| self.anchor(index)).collect(),
-            clients: Clients::new(self, workload, start, &mut events),
+            clients: Clients::new(self, workload, arrivals, start, &mut events),
             peers: Peers::new(
                 self.fleet.as_ref(),
                 favoured_anchors,
@@ -122,10 +134,19 @@ impl Rehearsal {
         }
         let messages_per_second =
             run.peers.messages as f64 / self.anchors as f64 / (now - start).as_secs_f64();
-        let chats = run.clients.chats_begun;
+        let arrivals = std::mem::take(&mut run.clients.chats_begun);
+        let chats = arrivals.len() as u64;
         let chats_read = run.peers.cohorts.iter().map(|it| it.chats_read.get()).collect();
         let (timings, windows) = run.clients.into_results();
-        Outcome { timings, windows, messages_per_second, chats, chats_read, ..run.outcome }
+        Outcome {
+            timings,
+            arrivals,
+            windows,
+            messages_per_second,
+            chats,
+            chats_read,
+            ..run.outcome
+        }
     }
 
     fn anchor(&self, index: usize) -> Anchor {
@@ -181,7 +202,12 @@ impl Run {
 
     fn end_pass(&mut self, index: usize, now: Instant) {
         let anchor = &mut self.anchors[index];
-        let Some(progress) = anchor.end(now) else { return };
+        let Some(mut progress) = anchor.end(now) else { return };
+        for verified in &mut progress.verified {
+            if self.clients.end_at_its_length(verified) {
+                anchor.engine.release(verified.stream, now);
+            }
+        }
         self.outcome.counts += progress.counts;
         self.ledger.hear(AnchorId(index as u32), anchor.engine.load(), progress.verified.clone());
         for verified in progress.verified {

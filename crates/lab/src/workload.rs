@@ -73,6 +73,10 @@ pub struct Requests {
     /// Cut every reply to this many tokens
     #[arg(long = "max-reply", value_name = "TOKENS", value_parser = clap::value_parser!(u32).range(2..))]
     pub max_reply_tokens: Option<u32>,
+    /// Anchors are not told how long a reply will be. Only a rehearsal can end a reply without that.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub hides_lengths: bool,
     /// The mean think time between the turns of a chat, which is exponentially distributed
     #[arg(long = "think", value_name = "SECONDS", default_value_t = 0)]
     pub think_s: u32,

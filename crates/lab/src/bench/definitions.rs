@@ -16,6 +16,9 @@ use crate::workload::{Dataset, Requests, TURNS};
 
 pub(super) const PEAK: usize = 400;
 pub(super) const QUIET: usize = 12;
+/// The requests a second that `chat` serves with no drafts. By Little's law, the same rate keeps 400
+/// streams running in `rush`.
+const RUSH_PER_SECOND: f64 = 17.0;
 const STREAMS: usize = 1_000;
 /// At a rate that is slightly too high, the queue may need this many requests to grow too long.
 const GOODPUT_STREAMS: usize = 4_000;
@@ -53,16 +56,17 @@ impl Scenario {
     }
 
     fn loads(self, options: &Options) -> Vec<Traffic> {
-        let turns = if self == Self::Chat { TURNS } else { 1 };
+        let turns = if matches!(self, Self::Chat | Self::Rush) { TURNS } else { 1 };
         let closed = |clients| Traffic::Closed { clients: options.in_proportion(clients), turns };
-        let open = |rate| Traffic::Open { per_second: options.scale() * rate };
+        let open = |rate| Traffic::Open { per_second: options.scale() * rate, turns };
         match (options.clients, options.rate, self) {
             (Some(clients), ..) => vec![Traffic::Closed { clients: clients.get(), turns }],
-            (_, Some(per_second), _) => vec![Traffic::Open { per_second }],
+            (_, Some(per_second), _) => vec![Traffic::Open { per_second, turns }],
             (.., Self::Quiet | Self::Sparse) => vec![closed(QUIET)],
             (.., Self::Pilot) => vec![closed(1)],
             (.., Self::AllBad) => [PEAK, QUIET].map(closed).into(),
             (.., Self::Trace) => [5.0, 14.0].map(open).into(),
+            (.., Self::Rush) => vec![open(RUSH_PER_SECOND)],
             (.., Self::LoadSweep) => [1, 3, 12, 48, 120, 240, 400, 600].map(closed).into(),
             _ => vec![closed(PEAK)],
         }
@@ -82,7 +86,7 @@ impl Scenario {
             return read().with_context(|| format!("--fleet: cannot use {path}"));
         }
         let fleet = match self {
-            Self::FullPool | Self::Chat => FLEET_2400,
+            Self::FullPool | Self::Chat | Self::Rush => FLEET_2400,
             Self::AllBad => FLEET_ALL_BAD,
             Self::FarPeers => FLEET_FAR,
             Self::SlowPeers => FLEET_SLOW,
@@ -109,7 +113,7 @@ impl Scenario {
         let searches_rate = self == Self::Goodput && options.rate.is_none();
         if searches_rate {
             let per_second = options.scale() * formula::likely_goodput(&cost, dataset)?;
-            traffic = Traffic::Open { per_second };
+            traffic = Traffic::Open { per_second, turns: 1 };
         }
         let mut streams = self.fewest_streams(traffic);
         if let Traffic::Closed { clients, .. } = traffic {
@@ -154,7 +158,7 @@ impl Scenario {
     fn vary(self, base: Point) -> Vec<Point> {
         let (axis, load) = match base.traffic {
             Traffic::Closed { clients, .. } => ("clients", clients as f64),
-            Traffic::Open { per_second } => ("rate", per_second),
+            Traffic::Open { per_second, .. } => ("rate", per_second),
         };
         let swept = |axis: &str, value: f64, fleet: Value| Point {
             name: format!("{axis}={value}"),
@@ -259,9 +263,18 @@ pub(super) mod tests {
         assert_eq!(points(Scenario::Goodput, &[])[0].streams, 4_000);
         let trace =
             points(Scenario::Trace, &[]).into_iter().map(|it| (it.traffic, it.requests.dataset));
-        assert!(trace.eq(
-            [5.0, 14.0].map(|per_second| (Traffic::Open { per_second }, Some(Dataset::Trace)))
-        ));
+        assert!(
+            trace.eq([5.0, 14.0]
+                .map(|per_second| (Traffic::Open { per_second, turns: 1 }, Some(Dataset::Trace))))
+        );
+    }
+
+    #[test]
+    fn an_anchor_is_down_for_the_middle_third_of_a_rush() {
+        let [point] = &points(Scenario::Rush, &["--streams", "1020"])[..] else { panic!() };
+        assert_eq!(point.traffic, Traffic::Open { per_second: 17.0, turns: 4 });
+        let down = point.downtime().unwrap();
+        assert_eq!((point.peers(), down.start.as_secs(), down.end.as_secs()), (2_400, 20, 40));
     }
 
     #[test]

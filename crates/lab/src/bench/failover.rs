@@ -1,6 +1,7 @@
 //! Taking an anchor away in the middle of a trial, and its effect on the streams.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,13 +16,10 @@ use crate::client::Exchange;
 use crate::cluster::{Cluster, Role};
 use crate::scrape::Metrics;
 
-/// The time from the start of measurement until the fault.
-const BEFORE_FAULT: Duration = Duration::from_secs(10);
-const DOWN: Duration = Duration::from_secs(20);
 /// The trial lasts at least this long after the restart, to show the anchor's return.
 const AFTER_RESTART: Duration = Duration::from_secs(15);
 
-/// What `failover` does to an anchor.
+/// What `failover` and `rush` do to an anchor.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
@@ -74,8 +72,14 @@ pub(super) struct Outage {
 }
 
 impl Outage {
-    pub(super) async fn cause(cluster: &Cluster, fault: Fault, epoch: Instant) -> Result<Self> {
-        sleep(BEFORE_FAULT).await;
+    /// Takes an anchor away for the times in `down`, which are counted from now.
+    pub(super) async fn cause(
+        cluster: &Cluster,
+        fault: Fault,
+        down: Range<Duration>,
+        epoch: Instant,
+    ) -> Result<Self> {
+        sleep(down.start).await;
         let before = Snapshot::take(cluster).await?;
         let anchors = before.nodes.iter().filter(|(_, (role, _))| *role == Role::Anchor);
         let leading = |(name, (_, it)): (&String, &(Role, Metrics))| {
@@ -97,7 +101,7 @@ impl Outage {
         let gone = epoch.elapsed();
         let (mut victims, mut lost_counters) = (vec![victim.clone()], Vec::new());
         if fault != Fault::ThreeKills {
-            sleep(DOWN).await;
+            sleep(down.end - down.start).await;
         }
         if fault == Fault::Drain {
             cluster.administer("resume", &victim).await?;

@@ -22,13 +22,16 @@ const MOST_ATTEMPTS: usize = 10;
 
 /// Returns the figures of the best rate that passed, or of the lowest if none did.
 pub(super) async fn search(trial: Trial<'_>) -> Result<Results> {
-    let Traffic::Open { per_second: estimate } = trial.traffic else { return trial.run().await };
+    let Traffic::Open { per_second: estimate, turns } = trial.traffic else {
+        return trial.run().await;
+    };
     let mut next =
         Some(if trial.arm == Arm::NoPeers { estimate } else { EXPECTED_GAIN * estimate });
     let (mut best, mut search) = (Results::default(), Vec::<Attempt>::new());
     let (mut mismatches, mut broken) = (Vec::new(), Vec::new());
     while let Some(per_second) = next {
-        let mut results = Trial { traffic: Traffic::Open { per_second }, ..trial }.run().await?;
+        let mut results =
+            Trial { traffic: Traffic::Open { per_second, turns }, ..trial }.run().await?;
         // A wrong or broken reply invalidates the run, at whichever rate it came.
         mismatches.append(&mut results.mismatches);
         broken.append(&mut results.broken);

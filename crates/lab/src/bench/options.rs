@@ -98,7 +98,7 @@ pub struct Options {
     /// The Gbit/s that each anchor has for copies of the KV cache. 0 turns mirroring off.
     #[arg(long, value_name = "RATE", default_value_t = 25.0)]
     pub link_gbit: f64,
-    /// What `failover` does to an anchor.
+    /// What `failover` and `rush` do to an anchor.
     #[arg(long, default_value_t)]
     pub fault: Fault,
 }

@@ -1,7 +1,9 @@
 //! One point of a scenario: a load, a fleet and a cost, under which the arms are compared.
 
 use std::fmt;
+use std::ops::Range;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use cost::Cost;
 use protocol::Privacy;
@@ -50,6 +52,19 @@ impl Point {
         classes.filter_map(|class| class["count"].as_u64()).sum()
     }
 
+    /// When an anchor is down, if one ever is, counted from the start of the measurement.
+    pub(super) fn downtime(&self) -> Option<Range<Duration>> {
+        match (self.scenario, self.traffic) {
+            (Scenario::Failover, _) => Some(Duration::from_secs(10)..Duration::from_secs(30)),
+            (Scenario::Rush, Traffic::Open { per_second, .. }) => {
+                // This is the middle third of the time in which the measured chats begin.
+                let third = Duration::from_secs_f64(self.streams as f64 / per_second / 3.0);
+                Some(third..2 * third)
+            }
+            _ => None,
+        }
+    }
+
     /// The number of clients for each three anchors, if the cost formula can predict this load.
     /// It cannot predict open-loop arrivals, chats of several turns, or a failover.
     pub(super) fn steady_clients(&self) -> Option<usize> {
@@ -68,7 +83,12 @@ impl fmt::Display for Point {
             Traffic::Closed { clients, turns: 1 } => write!(out, "{clients} clients")?,
             Traffic::Closed { clients, turns } => write!(out, "{clients} chats of {turns} turns")?,
             Traffic::Open { .. } if self.searches_rate => write!(out, "bursty arrivals")?,
-            Traffic::Open { per_second } => write!(out, "{per_second} bursty arrivals a second")?,
+            Traffic::Open { per_second, turns: 1 } => {
+                write!(out, "{per_second} bursty arrivals a second")?
+            }
+            Traffic::Open { per_second, turns } => {
+                write!(out, "{per_second} requests a second, in bursty chats of {turns} turns")?
+            }
         }
         let Requests { dataset, max_reply_tokens, think_s, privacy, attack, .. } = self.requests;
         write!(out, ", the {:?} dataset", dataset.unwrap_or_default())?;

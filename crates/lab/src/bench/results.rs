@@ -161,8 +161,8 @@ pub(super) fn measured_chats(traffic: Traffic, streams: usize) -> std::ops::Rang
         Traffic::Closed { clients, turns } => {
             ((4 * clients).min(48).max(2 * clients), streams.div_ceil(turns))
         }
-        Traffic::Open { per_second } => {
-            (((OPEN_WARM_UP_S * per_second) as usize).min(streams), streams)
+        Traffic::Open { per_second, turns } => {
+            (((OPEN_WARM_UP_S * per_second) as usize).min(streams), streams.div_ceil(turns))
         }
     };
     warm_up as u64..(warm_up + chats) as u64

@@ -33,6 +33,8 @@ pub enum Scenario {
     Private,
     /// As quiet, with few good peers, after one anchor was paused and another was restarted.
     Sparse,
+    /// Four-turn chats that begin in bursts, and 2,400 peers. An anchor is down for the middle third.
+    Rush,
     /// One client with short replies, and one peer.
     Pilot,
     /// As peak, with 600 good peers that are 75 ms away.
@@ -55,6 +57,6 @@ impl fmt::Display for Scenario {
 
 impl Scenario {
     pub(super) fn kills_an_anchor(self) -> bool {
-        matches!(self, Self::Failover | Self::Sparse)
+        matches!(self, Self::Failover | Self::Sparse | Self::Rush)
     }
 }

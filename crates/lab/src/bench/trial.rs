@@ -101,9 +101,8 @@ impl Trial<'_> {
             lost.push(run.during("causing faults", sparse::cause_faults(cluster)).await??);
         }
         let warm = Snapshot::take(cluster).await?.plus(&lost);
-        let outage = OptionFuture::from(
-            (*scenario == Scenario::Failover).then(|| Outage::cause(cluster, *fault, epoch)),
-        );
+        let outage = self.point.downtime().map(|down| Outage::cause(cluster, *fault, down, epoch));
+        let outage = OptionFuture::from(outage);
         let over = CancellationToken::new();
         let lag = tokio::spawn(timer_lag(over.clone()));
         let stop_timing = over.drop_guard();
@@ -210,7 +209,7 @@ impl Trial<'_> {
     fn title(&self) -> String {
         let Self { point, arm, .. } = self;
         match self.traffic {
-            Traffic::Open { per_second } => format!("{}, {arm}, {per_second:.1}/s", point.name),
+            Traffic::Open { per_second, .. } => format!("{}, {arm}, {per_second:.1}/s", point.name),
             Traffic::Closed { .. } => format!("{}, {arm}", point.name),
         }
     }

@@ -26,7 +26,7 @@ pub(crate) struct Flags {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=4))]
     turns: u8,
     /// Open-loop arrivals at this many requests a second, in place of clients
-    #[arg(long, value_name = "PER_SECOND", conflicts_with_all = ["clients", "turns"])]
+    #[arg(long, value_name = "PER_SECOND", conflicts_with = "clients")]
     rate: Option<f64>,
     /// The arms to compare with the no-peer arm
     #[arg(long, value_delimiter = ',', default_value = "mesh")]
@@ -36,6 +36,11 @@ pub(crate) struct Flags {
     streams: usize,
     #[command(flatten)]
     requests: Requests,
+    // Most real requests set no `max_tokens`. It is off because the benchmark's all do. Turn it on to
+    // check that a gain does not depend on that. It gains nothing. See journal/one-rule.md.
+    /// Set no max_tokens, so that each reply ends without warning
+    #[arg(long)]
+    hide_lengths: bool,
     /// What a pass costs: reference, fast, compute-bound, or a file
     #[arg(long, value_name = "NAME|FILE", default_value = "reference")]
     cost: String,
@@ -58,12 +63,13 @@ pub(crate) fn run(flags: Flags) -> Result<()> {
         flags.requests.attack.is_none_or(|attack| !attack.is_among_patrons() && !attack.hangs_up()),
         "--attack: this one aims at the gateway and at admission, which a rehearsal lacks; use `bench`"
     );
-    let clients = Traffic::Closed { clients: flags.clients.into(), turns: flags.turns.into() };
+    let turns = flags.turns.into();
+    let clients = Traffic::Closed { clients: flags.clients.into(), turns };
     let fleet = Fleet::read(&flags.fleet)?;
     let policy: Policy = serde_json::from_str(&flags.policy).context("cannot use --policy")?;
     let plain = Rehearsal {
-        traffic: flags.rate.map_or(clients, |per_second| Traffic::Open { per_second }),
-        requests: flags.requests,
+        traffic: flags.rate.map_or(clients, |per_second| Traffic::Open { per_second, turns }),
+        requests: Requests { hides_lengths: flags.hide_lengths, ..flags.requests },
         streams: flags.streams,
         fleet: None,
         fleet_delay: Duration::ZERO,

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ledger::StreamRequest;
-use model::{Model, Token};
+use model::{DEFAULT_MAX_TOKENS, Finish, Model, Token};
 use protocol::serving::OpenStream;
 use protocol::{AccountId, Append, CacheScope, CallerId, OwnedStream, Privacy, StreamId};
 use stand_in::{Target, Weights};
@@ -57,10 +57,13 @@ pub(super) struct Clients {
     workload: Workload,
     model: Target,
     turns: usize,
-    /// When the next open-loop requests come. Each takes a new slot.
-    arrivals: Option<Box<dyn Iterator<Item = Instant>>>,
+    /// When the next open-loop chats begin, counted from the start. Each takes a new slot.
+    arrivals: Option<Box<dyn Iterator<Item = Duration>>>,
     slots: Vec<Option<Client>>,
-    pub(super) chats_begun: u64,
+    hides_lengths: bool,
+    start: Instant,
+    /// When each chat began, counted from the start.
+    pub(super) chats_begun: Vec<Duration>,
     /// The hostile caller has the first slots.
     hostile_clients: usize,
     hostile_requests: u64,
@@ -73,21 +76,26 @@ pub(super) struct Clients {
 }
 
 impl Clients {
+    /// If there are `recorded` times, chats begin at those, whatever the rehearsal's traffic is.
     pub(super) fn new(
         rehearsal: &Rehearsal,
         workload: Workload,
+        recorded: Option<Vec<Duration>>,
         start: Instant,
         events: &mut EventQueue,
     ) -> Self {
         let (turns, streams) = (rehearsal.traffic.turns(), rehearsal.streams);
         let (clients, warm_up, arrivals) = match rehearsal.traffic {
             Traffic::Closed { clients, .. } => (clients, (clients + clients / turns) as u64, None),
-            Traffic::Open { per_second } => {
+            Traffic::Open { per_second, turns } => {
                 let times =
-                    arrivals(workload.seed(), per_second).map(move |at| start + OPENING + at);
+                    arrivals(workload.seed(), per_second / turns as f64).map(|at| OPENING + at);
                 (1, (OPEN_WARM_UP_S * per_second) as u64, Some(Box::new(times) as Box<_>))
             }
         };
+        let (clients, arrivals) = recorded.map_or((clients, arrivals), |times| {
+            (1, Some(Box::new(times.into_iter().skip(1)) as Box<_>))
+        });
         let hostile_clients = rehearsal.requests.attack.map_or(0, CallerAttack::connections);
         (0..hostile_clients)
             .for_each(|slot| events.add(start + OPENING + RAMP_UP, Event::Ask(slot)));
@@ -104,7 +112,9 @@ impl Clients {
             hostile_clients,
             hostile_requests: 0,
             requests: 0,
-            chats_begun: 0,
+            hides_lengths: rehearsal.requests.hides_lengths,
+            start,
+            chats_begun: Vec::new(),
             measured_chats: warm_up..warm_up + streams.div_ceil(turns) as u64,
             timings: Vec::new(),
             all_started: start + OPENING + RAMP_UP,
@@ -120,8 +130,9 @@ impl Clients {
         now: Instant,
     ) -> (StreamRequest, OwnedStream) {
         let hostile = slot < self.hostile_clients;
-        if !hostile && let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
-            events.add(next, Event::Ask(self.slots.len()));
+        let begins_a_chat = !hostile && self.slots[slot].is_none();
+        if begins_a_chat && let Some(next) = self.arrivals.as_mut().and_then(Iterator::next) {
+            events.add(self.start + next, Event::Ask(self.slots.len()));
             self.slots.push(None);
         }
         let tokenizer = self.model.tokenizer();
@@ -137,18 +148,21 @@ impl Clients {
                 self.workload.follow_up(&request, &String::from_utf8_lossy(&bytes))
             }
             _ => {
-                self.chats_begun += 1;
-                self.workload.request(self.chats_begun - 1)
+                self.chats_begun.push(now - self.start);
+                self.workload.request(self.chats_begun.len() as u64 - 1)
             }
         };
-        let prepared = request.chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
+        let mut chat = request.chat.clone();
+        if self.hides_lengths {
+            chat.max_tokens = chat.max_tokens.max(Some(DEFAULT_MAX_TOKENS));
+        }
+        let prepared = chat.prepare(&*tokenizer, self.model.context_tokens(), 0);
         let prepared = prepared.expect("the workload fits the context");
         self.requests += 1;
         // The low half of a stream's id is its client's slot.
         let stream = StreamId(u128::from(self.requests) << 64 | slot as u128);
         let privacy = if request.private { Privacy::Private } else { Privacy::Open };
-        let opening =
-            OpenStream::new(stream, CallerId(request.caller as u64), request.chat.clone());
+        let opening = OpenStream::new(stream, CallerId(request.caller as u64), chat);
         let submitted = StreamRequest::new(&OpenStream { privacy, ..opening }, prepared.clone(), 0);
         let owned = OwnedStream {
             account: AccountId(request.caller as u64),
@@ -160,8 +174,22 @@ impl Clients {
         (submitted, owned)
     }
 
+    /// Ends a reply whose length was hidden from its anchor, as the model would, if these tokens bring
+    /// it to that length. Returns whether they do.
+    pub(super) fn end_at_its_length(&self, verified: &mut Append) -> bool {
+        let client = self.slots[slot_of(verified)].as_ref().expect("it has asked");
+        let length = client.request.chat.max_tokens.expect("the workload sets every length");
+        let left = length as usize - client.reply.len();
+        let ends = verified.finish.is_none() && verified.tokens.len() >= left;
+        if ends {
+            verified.tokens.truncate(left);
+            verified.finish = Some((Finish::Length, Default::default()));
+        }
+        ends
+    }
+
     pub(super) fn receive(&mut self, verified: Append, events: &mut EventQueue, now: Instant) {
-        let slot = verified.stream.0 as u64 as usize;
+        let slot = slot_of(&verified);
         let client = self.slots[slot].as_mut().expect("tokens come only to those who asked");
         let (first, latest) = client.heard.unwrap_or((now, now));
         client.heard = Some((first, now));
@@ -208,6 +236,10 @@ impl Clients {
             self.windows.iter().map(|&(waited, tokens)| waited / tokens as f64).collect(),
         )
     }
+}
+
+fn slot_of(verified: &Append) -> usize {
+    verified.stream.0 as u64 as usize
 }
 
 fn milliseconds(duration: Duration) -> f64 {
