@@ -69,6 +69,14 @@ pub fn smaller_copy(target: &Path, folder: Option<PathBuf>) -> Result<Option<Pat
     Ok(hub::smaller_copy(target, &copy)?.then_some(copy))
 }
 
+/// Every file that an anchor with these models would offer to terminals, smallest first.
+pub fn offered(target: &Path, draft_models: &[PathBuf], share: Share) -> Vec<PathBuf> {
+    let mut files = [draft_models, &share.files(target, || smaller_copy(target, None))].concat();
+    files.sort_by_key(|file| model_bytes(file));
+    files.dedup();
+    files
+}
+
 /// Checks the number of an operator's draft models, and [resolves](crate::models::resolve) each.
 pub fn resolve(flag: &str, models: &mut [PathBuf]) -> Result<()> {
     ensure!(models.len() <= MAX_DRAFT_MODELS, "give at most {MAX_DRAFT_MODELS} draft models");

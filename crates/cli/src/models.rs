@@ -231,6 +231,11 @@ pub fn drafter(
     hardware.load(path, Arc::default(), || false).with_context(|| unusable(path))
 }
 
+/// AVX2, which is what most desktops have, if this machine has it too.
+pub fn desktop_instructions() -> Option<InstructionSet> {
+    instructions("avx2").ok()
+}
+
 /// How many threads each of `sharers` models on this machine should have. A model's threads wait
 /// for each other many times a pass, so having one more than there are cores costs far more than
 /// having one too few.
