@@ -3,8 +3,10 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// The time of a pass by its size, at one typical length of context.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Curve {
     /// How many streams each decoded one token, and the seconds that took. Both increase.
     points: Vec<(f64, f64)>,
@@ -63,6 +65,26 @@ impl Curve {
     /// Learns what prompts cost from a large pass that held nothing else.
     pub fn fit_prompts(&mut self, tokens: usize, time: Duration) {
         self.prompt_weight = self.size_of(time).max(0.0) / tokens as f64;
+    }
+
+    /// Makes every pass take `factor` times as long.
+    pub fn stretch(&mut self, factor: f64) {
+        self.points.iter_mut().for_each(|(_, seconds)| *seconds *= factor);
+    }
+
+    /// What a draft token costs, in decoded tokens.
+    pub fn draft_weight(&self) -> f64 {
+        self.draft_weight
+    }
+
+    /// Whether a curve that was read from a file could have been measured.
+    pub fn is_sound(&self) -> bool {
+        let figures = self.points.iter().flat_map(|&(size, seconds)| [size - 1.0, seconds]);
+        let mut figures = figures.chain([self.draft_weight, self.prompt_weight]);
+        self.points.len() >= 2
+            && self.points.is_sorted_by(|a, b| a.0 + 1.0 <= b.0 && 0.0 < a.1 && a.1 < b.1)
+            && figures.all(|figure| (0.0..1e4).contains(&figure))
+            && (0.0..1.0).contains(&self.noise)
     }
 
     /// The time of a pass with so many tokens of each kind.

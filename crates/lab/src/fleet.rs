@@ -7,11 +7,13 @@
 mod cohort;
 mod file;
 mod hostile;
+mod recorded;
 mod simulated;
 mod sockets;
 mod wire;
 
+pub use self::recorded::RecordedDrafter;
+pub use self::simulated::{Output, SimulatedPeer};
 pub use cohort::Cohort;
 pub use file::{Behaviour, Class, Cover, Drafter, Fleet};
-pub use simulated::{Output, SimulatedPeer};
 pub use sockets::{Settings, Shard, run};

@@ -1,22 +1,23 @@
-//! Predicts what drafts will do for a pair of real models, with no cluster and no peers.
+//! Predicts what drafts will do for a real model, with no cluster and no peers.
 //!
-//! It measures the pair on this machine, and then rehearses an evening in virtual time. There the
-//! real scheduler serves the stand-in, whose passes take the measured times and whose draft model
-//! has the measured agreement.
+//! It measures the target and its drafters on this machine, and then rehearses an evening in virtual
+//! time. There the real scheduler serves the stand-in, whose passes take the measured times and whose
+//! drafters replay the real ones' choices.
 
-mod agreement;
 mod passes;
+mod recording;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use cost::Cost;
+use cost::{Cost, Curve};
+use serde::{Deserialize, Serialize};
 use speculation::Policy;
 
-pub(crate) use self::agreement::{agreement, usual_questions};
 pub(crate) use self::passes::{Shape, time_draft_model, time_target};
+pub(crate) use self::recording::{answer, record};
 use crate::bench::Arm;
-use crate::fleet::{Class, Fleet};
+use crate::fleet::{Behaviour, Class, Drafter, Fleet, RecordedDrafter};
 use crate::load::Traffic;
 use crate::rehearsal::{Measured, Rehearsal};
 use crate::workload::{Dataset, Requests};
@@ -24,69 +25,141 @@ use crate::workload::{Dataset, Requests};
 /// Enough replies for a steady median.
 const MEASURED_STREAMS: usize = 90;
 
-/// The median time per output token, in ms, when one anchor has `streams` running and, if the arm
-/// has peers, `peers` of them.
-pub(crate) fn tpot_ms(
-    measured: &Arc<Measured>,
-    shape: Shape,
-    streams: usize,
-    arm: Arm,
-    peers: &Class,
-) -> f64 {
-    let peers = vec![peers.clone()];
-    let dataset = Dataset::Around { prompt: shape.prompt_tokens, reply: shape.reply_tokens };
-    let rehearsal = Rehearsal {
-        anchors: 1,
-        traffic: Traffic::Closed { clients: streams, turns: 1 },
-        requests: Requests { dataset: Some(dataset), ..Requests::default() },
-        streams: MEASURED_STREAMS.max(2 * streams),
-        fleet: arm.has_peers().then_some(Fleet { churn_per_minute: 0.0, peers }),
-        fleet_delay: Duration::ZERO,
-        cost: Cost { cache_tokens: 4 * streams * shape.context_tokens() + 65_536, ..Cost::FREE },
-        measured: Some(measured.clone()),
-        policy: Policy { self_draft: arm.self_drafts(), ..Policy::default() },
-        seed: 0,
-    };
-    rehearsal.run().tpot_ms(0.5)
+/// All that a prediction needs to know of the models and the machine.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    pub(crate) shape: Shape,
+    pub(crate) target: Curve,
+    /// The passes of the first drafter on an anchor, which runs that one for its own drafts.
+    pub(crate) own_drafter: Curve,
+    /// Smallest first, with their passes on a peer.
+    pub(crate) drafters: Vec<RecordedDrafter>,
+}
+
+/// The load on one anchor.
+#[derive(Clone, Copy)]
+pub(crate) struct Evening {
+    pub(crate) streams: usize,
+    pub(crate) peers: usize,
+    pub(crate) round_trip_ms: f64,
+}
+
+impl Measurements {
+    /// Whether these can be rehearsed. Those from a file may not be.
+    pub(crate) fn are_complete(&self) -> bool {
+        let curves = self.drafters.iter().map(|it| &it.passes);
+        (1..=protocol::drafting::MAX_DRAFTERS).contains(&self.drafters.len())
+            && self.drafters.iter().all(|it| it.recording.is_complete())
+            && curves.chain([&self.target, &self.own_drafter]).all(Curve::is_sound)
+            && Shape::PROMPT_TOKENS.contains(&(self.shape.prompt_tokens as i64))
+            && Shape::REPLY_TOKENS.contains(&(self.shape.reply_tokens as i64))
+    }
+
+    /// The median time per output token, in ms.
+    pub(crate) fn tpot_ms(&self, evening: Evening, arm: Arm) -> f64 {
+        let (shape, streams, own) = (self.shape, evening.streams, &self.drafters[0].recording);
+        let measured = Measured {
+            agreement: own.agreement(None),
+            recording: Some(own.clone()),
+            target: self.target.clone(),
+            draft_model: self.own_drafter.clone(),
+        };
+        let peers = vec![self.peers(evening)];
+        let dataset = Dataset::Around { prompt: shape.prompt_tokens, reply: shape.reply_tokens };
+        let cache_tokens = 4 * streams * shape.context_tokens() + 65_536;
+        let rehearsal = Rehearsal {
+            anchors: 1,
+            traffic: Traffic::Closed { clients: streams, turns: 1 },
+            requests: Requests {
+                dataset: Some(dataset),
+                hides_lengths: true,
+                ..Requests::default()
+            },
+            streams: MEASURED_STREAMS.max(2 * streams),
+            fleet: arm.has_peers().then_some(Fleet { churn_per_minute: 0.0, peers }),
+            fleet_delay: Duration::ZERO,
+            cost: Cost { cache_tokens, ..Cost::FREE },
+            measured: Some(Arc::new(measured)),
+            policy: Policy { self_draft: arm.self_drafts(), ..Policy::default() },
+            seed: 0,
+        };
+        rehearsal.run().tpot_ms(0.5)
+    }
+
+    fn peers(&self, evening: Evening) -> Class {
+        let mut larger_drafters: Vec<_> = self.drafters.iter().map(|it| self.summary(it)).collect();
+        let Drafter { agreement, tokens_per_s, prefill_tokens_per_s, windows_keep } =
+            larger_drafters.remove(0);
+        Class {
+            name: "peer".into(),
+            count: evening.peers,
+            agreement,
+            tokens_per_s,
+            prefill_tokens_per_s,
+            windows_keep,
+            larger_drafters,
+            recorded: self.drafters.clone(),
+            round_trip_ms: evening.round_trip_ms,
+            behaviour: Behaviour::Honest,
+            turn_at_s: None,
+            cover: None,
+        }
+    }
+
+    /// A drafter's figures, as a fleet file would give them.
+    pub(crate) fn summary(&self, drafter: &RecordedDrafter) -> Drafter {
+        let prompt = self.shape.prompt_tokens;
+        Drafter {
+            agreement: drafter.recording.agreement(None),
+            tokens_per_s: 1.0 / drafter.passes.pass(1, 0, 0).as_secs_f64(),
+            prefill_tokens_per_s: prompt as f64 / drafter.passes.pass(0, 0, prompt).as_secs_f64(),
+            windows_keep: None,
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use cost::Curve;
+    use model::{Chat, Message, Role};
+    use stand_in::{StandInBatchDraft, Target, Weights};
 
     use super::*;
-    use crate::fleet::Behaviour;
 
-    /// With no drafts and with peers, for a target that takes 50 ms for one token and this long for 64.
-    fn predict(ms_for_64: u64) -> [f64; 2] {
+    /// With no drafts and with a peer, for a target that takes 50 ms for one token and `ms_for_64` for
+    /// 64. Each of the peer's drafters has an agreement, and the ms that a step takes.
+    fn predict(ms_for_64: u64, drafters: &[(f32, u64)]) -> [f64; 2] {
         let curve =
             |ms: [u64; 2]| Curve::new([1, 64].into_iter().zip(ms.map(Duration::from_millis)));
-        let (target, draft_model) = (curve([50, ms_for_64]), curve([5, 10]));
-        let measured = Arc::new(Measured { agreement: 0.8, target, draft_model });
-        let peer = Class {
-            name: "peer".into(),
-            count: 1,
-            agreement: 0.8,
-            tokens_per_s: 200.0,
-            prefill_tokens_per_s: 2000.0,
-            round_trip_ms: 2.0,
-            behaviour: Behaviour::Honest,
-            windows_keep: None,
-            larger_drafters: Vec::new(),
-            turn_at_s: None,
-            cover: None,
+        let chats = vec![Chat::new(vec![Message::new(Role::User, "Can I print?")]); 8];
+        let answers = answer(&mut Target::new(Weights::built_in()), &chats, 64).unwrap();
+        let drafter = |&(agreement, ms): &(f32, u64)| {
+            let mut model = StandInBatchDraft::new(Weights::built_in(), agreement);
+            let recording = record(&mut model, &answers).into();
+            RecordedDrafter { name: String::new(), recording, passes: curve([ms, 6 * ms]) }
         };
-        let shape = Shape { prompt_tokens: 32, reply_tokens: 60, streams: 1 };
-        [Arm::NoPeers, Arm::Mesh].map(|arm| tpot_ms(&measured, shape, 1, arm, &peer))
+        let measurements = Measurements {
+            shape: Shape { prompt_tokens: 32, reply_tokens: 60, streams: 1 },
+            target: curve([50, ms_for_64]),
+            own_drafter: curve([5, 10]),
+            drafters: drafters.iter().map(drafter).collect(),
+        };
+        let evening = Evening { streams: 1, peers: 1, round_trip_ms: 2.0 };
+        [Arm::NoPeers, Arm::Mesh].map(|arm| measurements.tpot_ms(evening, arm))
     }
 
     #[test]
     fn peers_are_predicted_to_help_only_where_further_tokens_are_cheap() {
-        let [alone, helped] = predict(60);
+        let [alone, helped] = predict(60, &[(0.8, 5)]);
         assert!((50.0..52.0).contains(&alone) && helped < alone / 2.0, "{alone} {helped}");
-        let [alone, helped] = predict(64 * 50);
+        let [alone, helped] = predict(64 * 50, &[(0.8, 5)]);
         assert!(helped > 0.95 * alone, "{alone} {helped}");
+    }
+
+    #[test]
+    fn a_better_drafter_is_predicted_to_help_only_if_a_peer_can_run_it_fast_enough() {
+        let [_, small] = predict(60, &[(0.6, 5)]);
+        let [_, fast] = predict(60, &[(0.6, 5), (0.95, 6)]);
+        let [_, slow] = predict(60, &[(0.6, 5), (0.95, 200)]);
+        assert!(fast < 0.75 * small && slow > 0.95 * small, "{small} {fast} {slow}");
     }
 }

@@ -60,6 +60,7 @@ impl Mesh {
             behaviour,
             windows_keep: None,
             larger_drafters: Vec::new(),
+            recorded: Vec::new(),
             turn_at_s: None,
             cover: None,
         };

@@ -27,6 +27,7 @@ fn class(behaviour: Behaviour) -> Class {
         behaviour,
         windows_keep: None,
         larger_drafters: Vec::new(),
+        recorded: Vec::new(),
         turn_at_s: None,
         cover: None,
     }

@@ -9,12 +9,14 @@ use model::{
 };
 
 use crate::draft::StandInDraft;
+use crate::recording::Recording;
 use crate::weights::Weights;
 
 /// One [`StandInDraft`] for each text. It counts the work that a transformer would have done.
 pub struct StandInBatchDraft {
     weights: Arc<Weights>,
     agreement: f32,
+    recording: Option<Arc<Recording>>,
     sequences: BTreeMap<SequenceId, Sequence>,
     /// The sequence and the paths of each segment of the last pass.
     last_pass: Vec<(SequenceId, Vec<Vec<Token>>)>,
@@ -34,7 +36,18 @@ impl StandInBatchDraft {
 
     /// A model with an empty cache. See [`StandInDraft::new`].
     pub fn new(weights: Arc<Weights>, agreement: f32) -> Self {
-        Self { weights, agreement, sequences: BTreeMap::new(), last_pass: Vec::new() }
+        Self {
+            weights,
+            agreement,
+            recording: None,
+            sequences: BTreeMap::new(),
+            last_pass: Vec::new(),
+        }
+    }
+
+    /// See [`StandInDraft::replaying`].
+    pub fn replaying(self, recording: Option<Arc<Recording>>) -> Self {
+        Self { recording, ..self }
     }
 }
 
@@ -69,7 +82,8 @@ impl BatchDraftModel for StandInBatchDraft {
         let mut work = DraftWork::default();
         for segment in batch {
             let sequence = self.sequences.entry(segment.sequence).or_insert_with(|| Sequence {
-                model: StandInDraft::new(Arc::clone(&self.weights), self.agreement),
+                model: StandInDraft::new(Arc::clone(&self.weights), self.agreement)
+                    .replaying(self.recording.clone()),
                 length: 0,
                 drafted: BTreeSet::new(),
             });

@@ -4,6 +4,7 @@ use std::iter;
 use std::sync::Arc;
 
 use crate::calibration::{Errors, Handicap, WEAKEST_BLURRED, margin};
+use crate::recording::Recording;
 use crate::weights::{Entry, Weights};
 use model::{DraftModel, DraftToken, Logits, Sampler, Token, Vocabulary};
 use model::{best_first, keep_best};
@@ -17,7 +18,7 @@ const CONFIDENCE_SCALE: f32 = 0.88;
 const FALLOFF: f32 = 1.6;
 
 /// Sizes of window, narrowest first.
-const WINDOWS: [usize; 4] = [64, 128, 256, 512];
+pub const WINDOWS: [usize; 4] = [64, 128, 256, 512];
 /// The factor by which the benchmark reduces agreement for a window of at least each of those sizes.
 const WINDOWS_KEEP: [f32; 4] = [0.84, 0.88, 0.90, 0.94];
 
@@ -30,6 +31,7 @@ pub struct StandInDraft {
     /// Its agreement when it has the whole text.
     full_agreement: f32,
     windows_keep: [f32; 4],
+    recording: Option<Arc<Recording>>,
     /// The selected lane, its number, and the other lane.
     lane: Lane,
     selected: u8,
@@ -45,6 +47,8 @@ struct Lane {
     /// It covers the skipped tokens too, since the target's logits depend on them.
     context: Vec<Entry>,
     skipped: usize,
+    /// The size of the window, which counts only while some tokens are skipped.
+    window: usize,
 }
 
 impl StandInDraft {
@@ -53,12 +57,13 @@ impl StandInDraft {
     pub fn new(weights: Arc<Weights>, agreement: f32) -> Self {
         let agreement = if agreement > 0.0 { agreement.min(1.0) } else { 0.0 };
         let handicap = weights.calibration().handicap(agreement);
-        let lane = Lane { agreement, handicap, context: Vec::new(), skipped: 0 };
+        let lane = Lane { agreement, handicap, context: Vec::new(), skipped: 0, window: 0 };
         let (other_lane, logits) = (lane.clone(), Logits::new());
         Self {
             weights,
             full_agreement: agreement,
             windows_keep: WINDOWS_KEEP,
+            recording: None,
             lane,
             selected: 0,
             other_lane,
@@ -72,6 +77,11 @@ impl StandInDraft {
         Self { windows_keep: shares.unwrap_or(WINDOWS_KEEP), ..self }
     }
 
+    /// If a recording is given, the model makes that one's hits and misses in place of its own.
+    pub fn replaying(self, recording: Option<Arc<Recording>>) -> Self {
+        Self { recording, ..self }
+    }
+
     fn set_window(&mut self, skipped: usize, agreement_kept: f32) {
         (self.lane.skipped, self.lane.agreement) = (skipped, self.full_agreement * agreement_kept);
         self.lane.handicap = self.weights.calibration().handicap(self.lane.agreement);
@@ -82,6 +92,13 @@ impl StandInDraft {
         let root = self.lane.context.last().copied().unwrap_or_else(|| self.weights.start());
         let mut entry = path.iter().fold(root, |entry, &token| self.weights.advance(entry, token));
         self.weights.logits(entry, &mut self.logits);
+        if let Some(recording) = &self.recording {
+            let (sampling, logits) = sampler.process(path, &self.logits, index);
+            let leaders = sampling.leaders(&logits, index, MAX_CANDIDATES + 1);
+            let window = (self.lane.skipped > 0).then_some(self.lane.window);
+            let step = recording.step(sampling.key, window, entry.reply_tokens);
+            return step.replay(leaders.into_iter().map(|(token, _)| token).collect());
+        }
         if self.is_lost(sampler, path, index) {
             // At such a position the model drafts for an unrelated text, with no less confidence.
             (entry, index) = (self.weights.elsewhere(entry), !index);
@@ -136,8 +153,10 @@ impl DraftModel for StandInDraft {
     }
 
     fn skip(&mut self, tokens: &[Token], window: usize) {
+        self.lane.window = window;
         let size = WINDOWS.iter().rposition(|&least| window >= least);
         self.set_window(tokens.len(), size.map_or(0.0, |size| self.windows_keep[size]));
+        self.weights.extend(&mut self.lane.context, tokens);
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {

@@ -12,12 +12,14 @@ mod calibration;
 mod draft;
 mod merges;
 mod ngrams;
+mod recording;
 mod skills;
 mod subwords;
 mod target;
 mod weights;
 
 pub use batch_draft::StandInBatchDraft;
-pub use draft::StandInDraft;
+pub use draft::{StandInDraft, WINDOWS};
+pub use recording::{RecordedStep, Recording, Track};
 pub use target::Target;
 pub use weights::{UnusableCorpus, Weights};

@@ -48,7 +48,7 @@ pub(crate) struct Entry {
     /// The last two tokens that the corpus knows.
     recent: [Token; 2],
     /// Tokens since the assistant last began to speak.
-    reply_tokens: u32,
+    pub(crate) reply_tokens: u32,
     mode: Mode,
 }
 

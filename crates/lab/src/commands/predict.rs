@@ -1,16 +1,17 @@
-//! `draftmesh predict`: whether drafts will help a pair of real models on this machine.
+//! `draftmesh predict`: whether drafts will help a real model on this machine.
 
 use std::num::NonZero;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use cli::drafters::{self, Share};
 use cli::models::Choice;
+use model::{BatchDraftModel, Chat, Fingerprint, Message, Role};
 
 use crate::bench::Arm;
-use crate::fleet::{Behaviour, Class};
-use crate::prediction::{self, Shape};
-use crate::rehearsal::Measured;
+use crate::fleet::RecordedDrafter;
+use crate::prediction::{self, Evening, Measurements, Shape};
+use crate::questions::Questions;
 
 const ARMS: [(Arm, &str); 4] = [
     (Arm::NoPeers, "no drafts"),
@@ -20,29 +21,35 @@ const ARMS: [(Arm, &str); 4] = [
 ];
 /// A smaller gain than this is within the prediction's error.
 const CLEAR_GAIN: f64 = 1.15;
+/// This many replies give a drafter's agreement to within about 0.02.
+const USUAL_QUESTIONS: u64 = 16;
 /// More would add time, and little precision.
 const MOST_QUESTIONS: usize = 32;
+const MOST_RECORDED_TOKENS: u16 = 256;
 
 #[derive(clap::Args)]
-#[command(mut_arg("model", |model| model.required(true).help("The target model")))]
+#[command(mut_arg("model", |model| model.required_unless_present("from").help("The target model")))]
 #[command(mut_arg("corpus", |corpus| corpus.hide(true)))]
 pub(crate) struct Flags {
     #[command(flatten)]
     choice: Choice,
-    /// A smaller model with the same vocabulary
-    #[arg(long, value_name = "MODEL")]
-    draft_model: PathBuf,
+    /// A smaller model with the same vocabulary. Give this once for each
+    #[arg(long, value_name = "MODEL", required_unless_present = "from")]
+    draft_model: Vec<PathBuf>,
+    /// Whether peers may also draft with the target's own weights
+    #[arg(long, value_name = "WHAT", default_value_t)]
+    share_model: Share,
     /// The loads to predict, as streams that are running on each anchor
     #[arg(long, value_delimiter = ',', default_value = "1,4,16", value_name = "N,..")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
     streams: Vec<u16>,
     /// The mean length of a prompt
     #[arg(long, default_value_t = 200, value_name = "N")]
-    #[arg(value_parser = clap::value_parser!(u16).range(32..=4000))]
+    #[arg(value_parser = clap::value_parser!(u16).range(Shape::PROMPT_TOKENS))]
     prompt_tokens: u16,
     /// The mean length of a reply
     #[arg(long, default_value_t = 320, value_name = "N")]
-    #[arg(value_parser = clap::value_parser!(u16).range(16..=1000))]
+    #[arg(value_parser = clap::value_parser!(u16).range(Shape::REPLY_TOKENS))]
     reply_tokens: u16,
     /// Measure the agreement on these questions, one on each line [default: built-in ones]
     #[arg(long, value_name = "FILE")]
@@ -50,7 +57,8 @@ pub(crate) struct Flags {
     /// The peers that each anchor has [default: one for each stream]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     peers: Option<u16>,
-    /// How many tokens a second a peer drafts [default: as many as --peer-threads do here]
+    /// How many tokens a second a peer drafts with the smallest model [default: as many as
+    /// --peer-threads do here, with AVX2]
     #[arg(long, value_name = "N")]
     peer_tokens_per_s: Option<NonZero<u16>>,
     /// The threads of a peer
@@ -59,121 +67,163 @@ pub(crate) struct Flags {
     /// The round trip between a peer and its anchor
     #[arg(long, default_value_t = 2, value_name = "MS")]
     round_trip_ms: u16,
+    /// Write the measured times and the recorded drafts to this file
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    /// Load no model, and predict from a file that --save wrote
+    #[arg(long, value_name = "FILE")]
+    #[arg(conflicts_with_all = ["model", "draft_model", "share_model", "questions", "threads"])]
+    #[arg(conflicts_with_all = ["prompt_tokens", "reply_tokens", "peer_threads"])]
+    from: Option<PathBuf>,
 }
 
 pub(crate) fn run(mut flags: Flags) -> Result<()> {
-    flags.choice.resolve()?;
-    cli::models::resolve("--draft-model", [&mut flags.draft_model])?;
-    let shape = Shape {
-        prompt_tokens: flags.prompt_tokens.into(),
-        reply_tokens: flags.reply_tokens.into(),
-        streams: flags.streams.iter().max().map_or(1, |&most| most.into()),
+    let mut measured = match &flags.from {
+        Some(path) => {
+            read(path).with_context(|| format!("--from: cannot use {}", path.display()))?
+        }
+        None => flags.measure()?,
     };
-    let measured = Arc::new(flags.measure(shape)?);
-    let peer = flags.peer(shape, measured.agreement)?;
-    describe(&measured, &peer, shape);
-
-    println!("\nExpected time per output token, as the median over replies:\n");
-    let headings = ARMS.map(|(_, heading)| format!("{heading:>20}")).concat();
-    println!("streams  peers{headings}");
-    let mut helped = Vec::new();
-    for &streams in &flags.streams {
-        let peers = Class { count: flags.peers.unwrap_or(streams).into(), ..peer.clone() };
-        let predict = |arm| prediction::tpot_ms(&measured, shape, streams.into(), arm, &peers);
-        let times = ARMS.map(|(arm, _)| predict(arm));
-        let cells =
-            times.map(|ms| format!("{:>20}", format!("{ms:.1} ms ({:.2}x)", times[0] / ms)));
-        println!("{streams:>7}{:>7}{}", peers.count, cells.concat());
-        let [_, own, _, both] = times;
-        helped.extend((own / both >= CLEAR_GAIN).then(|| streams.to_string()));
+    if let Some(path) = &flags.save {
+        std::fs::write(path, serde_json::to_string(&measured)?)
+            .with_context(|| format!("--save: cannot write {}", path.display()))?;
     }
-    println!(
-        "\nStreams and peers are for each anchor. An anchor needs no peers for its own drafts."
-    );
-    match helped.join(", ").as_str() {
-        "" => println!("Peers would make no clear difference at these loads."),
-        loads => println!("Peers would clearly help with this many streams: {loads}."),
+    if let Some(speed) = flags.peer_tokens_per_s {
+        // Such a peer is taken to be as much faster or slower than this machine at all its work.
+        let factor = measured.summary(&measured.drafters[0]).tokens_per_s / f64::from(speed.get());
+        measured.drafters.iter_mut().for_each(|drafter| drafter.passes.stretch(factor));
     }
+    describe(&measured, flags.round_trip_ms);
+    flags.predict(&measured);
     Ok(())
 }
 
+fn read(path: &Path) -> Result<Measurements> {
+    let measured: Measurements = serde_json::from_str(&text_file::read(path)?)?;
+    ensure!(measured.are_complete(), "some of its measurements are missing or impossible");
+    Ok(measured)
+}
+
 impl Flags {
-    fn measure(&self, shape: Shape) -> Result<Measured> {
-        let questions = self.questions()?;
+    fn measure(&mut self) -> Result<Measurements> {
+        let shape = Shape {
+            prompt_tokens: self.prompt_tokens.into(),
+            reply_tokens: self.reply_tokens.into(),
+            streams: self.streams.iter().max().map_or(1, |&most| most.into()),
+        };
+        let (chats, files) = (self.chats()?, self.resolve_drafters()?);
         eprintln!("Loading the models. Keep this machine otherwise idle for a few minutes.");
         let mut target = self.choice.load(None)?.model;
-        let (mut draft_model, vocabulary) = self.load_draft_model(&self.choice)?;
-        ensure!(
-            vocabulary == target.tokenizer().fingerprint(),
-            "--draft-model has another vocabulary than --model; choose one of the same family"
-        );
+        let vocabulary = target.tokenizer().fingerprint();
         ensure!(
             shape.prompt_tokens + shape.reply_tokens + 2 * target.block_tokens()
                 <= target.context_tokens(),
             "--prompt-tokens and --reply-tokens do not fit in this model's context"
         );
-        eprintln!("Measuring their agreement...");
-        let agreement = prediction::agreement(&mut *target, &mut *draft_model, &questions)?;
-        eprintln!("Timing their passes...");
-        Ok(Measured {
-            agreement,
-            target: prediction::time_target(&mut *target, shape),
-            draft_model: prediction::time_draft_model(&mut *draft_model, shape),
-        })
+        let time = |hardware, file, shape| {
+            anyhow::Ok(prediction::time_draft_model(&mut *load(hardware, file, vocabulary)?, shape))
+        };
+        let own_drafter = time(&self.choice, &files[0], shape)?;
+        eprintln!("Answering the questions, and timing the target...");
+        let tokens = self.reply_tokens.min(MOST_RECORDED_TOKENS);
+        let answers = prediction::answer(&mut *target, &chats, tokens.into())?;
+        let passes = prediction::time_target(&mut *target, shape);
+        drop(target);
+
+        let peer = Choice {
+            threads: Some(self.peer_threads),
+            instructions: cli::models::desktop_instructions(),
+            ..self.choice.clone()
+        };
+        let mut drafters = Vec::new();
+        for file in &files {
+            let name = model::name(Some(file));
+            eprintln!("Recording and timing the drafts of {name}...");
+            let recording =
+                prediction::record(&mut *load(&self.choice, file, vocabulary)?, &answers);
+            let passes = time(&peer, file, Shape { streams: 1, ..shape })?;
+            drafters.push(RecordedDrafter { name, recording: recording.into(), passes });
+        }
+        Ok(Measurements { shape, target: passes, own_drafter, drafters })
     }
 
-    fn load_draft_model(
-        &self,
-        hardware: &Choice,
-    ) -> Result<(Box<dyn model::BatchDraftModel>, model::Fingerprint)> {
-        let loaded = hardware.load_draft_model(Some(&self.draft_model));
-        loaded.with_context(|| format!("cannot use --draft-model {}", self.draft_model.display()))
+    /// Fetches the models. Returns the files that peers would be offered, smallest first.
+    fn resolve_drafters(&mut self) -> Result<Vec<PathBuf>> {
+        self.choice.resolve()?;
+        drafters::resolve("--draft-model", &mut self.draft_model)?;
+        let target = self.choice.model.as_deref().context("give --model")?;
+        Ok(drafters::offered(target, &self.draft_model, self.share_model))
     }
 
-    fn questions(&self) -> Result<Vec<String>> {
-        let Some(path) = &self.questions else { return Ok(prediction::usual_questions()) };
+    fn chats(&self) -> Result<Vec<Chat>> {
+        let Some(path) = &self.questions else {
+            let questions = Questions::new(0, MOST_RECORDED_TOKENS.into());
+            return Ok((0..USUAL_QUESTIONS).map(|number| questions.request(number).chat).collect());
+        };
         let text = text_file::read(path).context("cannot read --questions")?;
-        let lines = text.lines().filter(|line| !line.trim().is_empty());
-        let questions: Vec<_> = lines.take(MOST_QUESTIONS).map(String::from).collect();
-        ensure!(!questions.is_empty(), "--questions is empty");
-        Ok(questions)
+        let lines = text.lines().filter(|line| !line.trim().is_empty()).take(MOST_QUESTIONS);
+        let chats: Vec<_> = lines.map(|it| Chat::new(vec![Message::new(Role::User, it)])).collect();
+        ensure!(!chats.is_empty(), "--questions is empty");
+        Ok(chats)
     }
 
-    /// A peer of a given speed is taken to prefill as much faster or slower than this machine as
-    /// it drafts.
-    fn peer(&self, shape: Shape, agreement: f32) -> Result<Class> {
-        let hardware = Choice { threads: Some(self.peer_threads), ..self.choice.clone() };
-        let (mut model, _) = self.load_draft_model(&hardware)?;
-        let here = prediction::time_draft_model(&mut *model, Shape { streams: 1, ..shape });
-        let step_s = here.pass(1, 0, 0).as_secs_f64();
-        let prompt_s = here.pass(0, 0, shape.prompt_tokens).as_secs_f64();
-        let tokens_per_s = self.peer_tokens_per_s.map_or(1.0 / step_s, |speed| speed.get().into());
-        Ok(Class {
-            name: "peer".into(),
-            count: 1,
-            agreement,
-            tokens_per_s,
-            prefill_tokens_per_s: tokens_per_s * step_s * shape.prompt_tokens as f64 / prompt_s,
-            round_trip_ms: self.round_trip_ms.into(),
-            behaviour: Behaviour::Honest,
-            windows_keep: None,
-            larger_drafters: Vec::new(),
-            turn_at_s: None,
-            cover: None,
-        })
+    fn predict(&self, measured: &Measurements) {
+        println!("\nExpected time per output token, as the median over replies:\n");
+        let headings = ARMS.map(|(_, heading)| format!("{heading:>20}")).concat();
+        println!("streams  peers{headings}");
+        let mut helped = Vec::new();
+        for &streams in &self.streams {
+            let (streams, peers) = (streams.into(), self.peers.unwrap_or(streams).into());
+            let evening = Evening { streams, peers, round_trip_ms: self.round_trip_ms.into() };
+            let times = ARMS.map(|(arm, _)| measured.tpot_ms(evening, arm));
+            let cells =
+                times.map(|ms| format!("{:>20}", format!("{ms:.1} ms ({:.2}x)", times[0] / ms)));
+            println!("{streams:>7}{peers:>7}{}", cells.concat());
+            let [_, own, _, both] = times;
+            helped.extend((own / both >= CLEAR_GAIN).then(|| streams.to_string()));
+        }
+        println!(
+            "\nStreams and peers are for each anchor. An anchor needs no peers for its own drafts."
+        );
+        match helped.join(", ").as_str() {
+            "" => println!("Peers would make no clear difference at these loads."),
+            loads => println!("Peers would clearly help with this many streams: {loads}."),
+        }
     }
 }
 
-fn describe(measured: &Measured, peer: &Class, shape: Shape) {
-    let Shape { prompt_tokens, reply_tokens, .. } = shape;
-    println!(
-        "\nThe draft model's first choice is right {:.0}% of the time.",
-        100.0 * measured.agreement
+fn load(hardware: &Choice, file: &Path, wanted: Fingerprint) -> Result<Box<dyn BatchDraftModel>> {
+    let name = file.display();
+    let (model, vocabulary) = hardware
+        .load_draft_model(Some(file))
+        .with_context(|| format!("cannot use --draft-model {name}"))?;
+    ensure!(
+        vocabulary == wanted,
+        "--draft-model {name} has another vocabulary than --model; choose one of the same family"
     );
-    for (name, curve) in [("target", &measured.target), ("draft model", &measured.draft_model)] {
+    Ok(model)
+}
+
+fn describe(measured: &Measurements, round_trip_ms: u16) {
+    let Shape { prompt_tokens, reply_tokens, .. } = measured.shape;
+    println!();
+    for drafter in &measured.drafters {
+        let figures = measured.summary(drafter);
+        println!(
+            "{} is right {:.0}% of the time, or {:.0}% from a window of 64 tokens. Peers draft {:.0} \
+             tokens a second with it, and prefill {:.0}.",
+            drafter.name,
+            100.0 * figures.agreement,
+            100.0 * drafter.recording.agreement(Some(64)),
+            figures.tokens_per_s,
+            figures.prefill_tokens_per_s,
+        );
+    }
+    for (name, curve) in [("target", &measured.target), ("smallest", &measured.own_drafter)] {
         let ms = |streams, prompt| 1e3 * curve.pass(streams, 0, prompt).as_secs_f64();
         println!(
-            "A pass of the {name} takes {:.1} ms for 1 stream, {:.1} for 4 and {:.1} for 16. A prompt takes {:.0} ms.",
+            "An anchor's pass of the {name} takes {:.1} ms for 1 stream, {:.1} for 4 and {:.1} for 16. \
+             A prompt takes {:.0} ms.",
             ms(1, 0),
             ms(4, 0),
             ms(16, 0),
@@ -181,8 +231,9 @@ fn describe(measured: &Measured, peer: &Class, shape: Shape) {
         );
     }
     println!(
-        "Assumed: anchors like this machine; prompts of about {prompt_tokens} tokens and replies of {reply_tokens};\n\
-         honest peers that draft {:.0} tokens a second, prefill {:.0} a second, and are {} ms away.",
-        peer.tokens_per_s, peer.prefill_tokens_per_s, peer.round_trip_ms
+        "In a large pass, an accepted draft token costs {:.2} of what a decoded token does.\n\
+         Assumed: anchors like this machine; prompts of about {prompt_tokens} tokens and replies of \
+         {reply_tokens}; honest peers that are {round_trip_ms} ms away.",
+        measured.target.draft_weight()
     );
 }

@@ -8,6 +8,8 @@ use protocol::drafting::MAX_DRAFTERS;
 use serde::{Deserialize, Serialize};
 use speculation::StepWork;
 
+use super::RecordedDrafter;
+
 /// Each tree node after the first adds this share of a step's time.
 const FURTHER_NODE: f64 = 0.55;
 
@@ -42,6 +44,9 @@ pub struct Class {
     /// The other draft models that such a peer has ready, smallest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub larger_drafters: Vec<Drafter>,
+    /// In a prediction, the real models that the drafters imitate, in place of the figures above.
+    #[serde(skip)]
+    pub recorded: Vec<RecordedDrafter>,
     /// Half of this delays each direction.
     pub round_trip_ms: f64,
     /// What it does.

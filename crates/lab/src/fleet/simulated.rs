@@ -13,7 +13,7 @@ use speculation::Slots;
 use stand_in::{StandInDraft, Weights};
 
 use super::hostile::{Adversary, Imposture};
-use super::{Class, Cohort, Drafter};
+use super::{Class, Cohort, Drafter, RecordedDrafter};
 
 /// What reaches the anchor.
 #[derive(Clone, Debug, PartialEq)]
@@ -41,6 +41,7 @@ enum Event {
 pub struct SimulatedPeer {
     /// Its models, in the order of their ids.
     drafters: Vec<Drafter>,
+    recorded: Vec<RecordedDrafter>,
     weights: Arc<Weights>,
     one_way: Duration,
     drafting: Slots,
@@ -67,11 +68,13 @@ impl SimulatedPeer {
     ) -> Self {
         let (drafters, mut drafting) = (Vec::from_iter(class.drafters()), Slots::default());
         for (id, drafter) in (0..).map(DrafterId).zip(&drafters) {
-            let model = StandInDraft::new(weights.clone(), drafter.agreement);
+            let model = StandInDraft::new(weights.clone(), drafter.agreement)
+                .replaying(class.recorded.get(id.0 as usize).map(|it| it.recording.clone()));
             drafting.insert(id, Box::new(model.with_windows_that_keep(drafter.windows_keep)));
         }
         Self {
             drafters,
+            recorded: class.recorded.clone(),
             weights: weights.clone(),
             one_way: class.one_way(),
             imposture: Imposture::of(class.behaviour, drafting.ready()),
@@ -161,8 +164,13 @@ impl SimulatedPeer {
         self.outbound.extend(outputs.map(|output| (now + self.one_way, output)));
         if self.busy_until.is_none() && self.adversaries.iter().any(|it| it.runs_a_model(now)) {
             let step = self.drafting.begin_step(now);
-            self.busy_until = step.map(|(id, work)| now + self.drafters[id.0 as usize].price(work));
+            self.busy_until = step.map(|(id, work)| now + self.price(id.0 as usize, work));
         }
+    }
+
+    fn price(&self, drafter: usize, work: speculation::StepWork) -> Duration {
+        let recorded = self.recorded.get(drafter);
+        recorded.map_or_else(|| self.drafters[drafter].price(work), |it| it.price(work))
     }
 
     fn take_job(&mut self) {

@@ -1,13 +1,14 @@
 //! Times real models' passes as an anchor would run them: with a KV cache of a typical length for
 //! each stream, and with the sampling that follows.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant};
 
 use cost::Curve;
 use model::{BatchDraftModel, BlockId, DraftNode, Model, Sampling, Segment, SequenceId, Token};
+use serde::{Deserialize, Serialize};
 
-use super::agreement::draft_after;
+use super::recording::draft_after;
 
 /// Each size of pass is timed this often. The mean is taken, and not the median, because a reply
 /// waits for the slow passes too.
@@ -21,7 +22,7 @@ const SAMPLING: Sampling =
     Sampling { key: 0, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
 
 /// The load that passes are timed for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Shape {
     pub(crate) prompt_tokens: usize,
     pub(crate) reply_tokens: usize,
@@ -30,6 +31,9 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
+    pub(crate) const PROMPT_TOKENS: RangeInclusive<i64> = 32..=4000;
+    pub(crate) const REPLY_TOKENS: RangeInclusive<i64> = 16..=1000;
+
     /// What a stream has cached halfway through its reply.
     pub(crate) fn context_tokens(self) -> usize {
         self.prompt_tokens + self.reply_tokens / 2
@@ -78,17 +82,17 @@ pub(crate) fn time_target(model: &mut dyn Model, shape: Shape) -> Curve {
     curve
 }
 
-/// Runs a pass, and samples as if the first draft token of each stream were right.
+/// Runs a pass, and samples as if every draft token were right.
 fn run(model: &mut dyn Model, batch: &[Segment]) -> Duration {
     let began = Instant::now();
     model.forward(batch);
-    for (index, segment) in batch.iter().enumerate() {
-        SAMPLING.sample(model.logits(index, None), 0);
-        if !segment.drafts.is_empty() {
-            SAMPLING.sample(model.logits(index, Some(0)), 0);
-            model.keep(index, &[0]);
+    model.verify_each(batch, &|index, logits| {
+        let path = Vec::from_iter(0..batch[index].drafts.len());
+        for node in [None].into_iter().chain(path.iter().copied().map(Some)) {
+            SAMPLING.sample(logits.after(node), 0);
         }
-    }
+        path
+    });
     model.synchronize();
     began.elapsed()
 }
@@ -100,7 +104,8 @@ pub(crate) fn time_draft_model(model: &mut dyn BatchDraftModel, shape: Shape) ->
         let segment = |id| draft_after(id as u64, &text(id..id + tokens));
         let (batch, began) = (sequences.map(segment).collect::<Vec<_>>(), Instant::now());
         model.forward(&batch);
-        (0..batch.len()).for_each(|index| drop(model.candidates(index, &mut SAMPLING.into())));
+        let mut samplers: Vec<_> = batch.iter().map(|_| SAMPLING.into()).collect();
+        model.all_candidates(samplers.iter_mut().collect());
         model.synchronize();
         began.elapsed()
     };

@@ -1,11 +1,12 @@
 //! One anchor of a rehearsal: the real engine and the charged stand-in, with no thread between them.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cost::{Charged, ChargedDraft, Cost, Curve, Pacing, TransferCost};
 use model::{Clock, Model, SimulatedClock};
 use speculation::{DraftOutput, Engine, KvCache, PassOutput, Policy, ProbeText, Progress};
-use stand_in::{StandInBatchDraft, Target, Weights};
+use stand_in::{Recording, StandInBatchDraft, Target, Weights};
 
 /// How long a real anchor's model waits for its next pass to be planned: this much, and this much
 /// more for each stream. Together they come to the 1.8 ms that was measured at the peak.
@@ -17,6 +18,8 @@ const PLANNING_A_STREAM: Duration = Duration::from_micros(12);
 pub struct Measured {
     /// How often the draft model's first choice is right.
     pub agreement: f32,
+    /// Its choices, if they were recorded. They are then replayed.
+    pub recording: Option<Arc<Recording>>,
     /// The times of the target's passes.
     pub target: Curve,
     /// The times of the draft model's passes, on an anchor.
@@ -48,7 +51,8 @@ impl Anchor {
         let simulated = SimulatedClock::default();
         let (pacing, clock) = (Pacing::Simulated(simulated.clone()), Clock::Simulated(simulated));
         let agreement = measured.map_or(StandInBatchDraft::AGREEMENT, |it| it.agreement);
-        let draft_model = StandInBatchDraft::new(Weights::built_in(), agreement);
+        let draft_model = StandInBatchDraft::new(Weights::built_in(), agreement)
+            .replaying(measured.and_then(|it| it.recording.clone()));
         let mut draft_model = ChargedDraft::new(Box::new(draft_model), cost, pacing.clone())
             .following(measured.map(|it| it.draft_model.clone()));
         let self_draft = policy.self_draft;

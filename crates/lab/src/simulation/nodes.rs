@@ -210,6 +210,7 @@ pub(super) fn peers(setup: Setup, random: &mut StdRng) -> impl Future<Output = (
         behaviour,
         windows_keep: None,
         larger_drafters: Vec::new(),
+        recorded: Vec::new(),
         turn_at_s: None,
         cover,
     };

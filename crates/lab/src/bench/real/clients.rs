@@ -22,7 +22,7 @@ use crate::workload::SampleRequest;
 const MOST_STARTING: u64 = 3;
 /// The clients' first replies are cut to lengths that are spread evenly up to this, which is about
 /// a usual reply's. From the start, replies then end at nearly the rate of the steady state.
-const LONGEST_FIRST_REPLY: usize = 400;
+const LONGEST_FIRST_REPLY: usize = 450;
 /// The chats from this number on time prefill. No load reaches it.
 const PREFILL_CHATS: u64 = CYCLE << 32;
 

@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use cli::drafters::Share;
 
 use super::cores::Cores;
 use super::rival::Rival;
@@ -21,6 +22,9 @@ pub(crate) struct Options {
         default_value = "HuggingFaceTB/SmolLM2-135M-Instruct,HuggingFaceTB/SmolLM2-360M-Instruct"
     )]
     pub(super) draft_model: Vec<PathBuf>,
+    /// Whether peers may also draft with the target's own weights
+    #[arg(long, value_name = "WHAT", default_value_t)]
+    pub(super) share_model: Share,
     /// The loads, as numbers of clients that each ask again when a reply ends
     #[arg(long, value_name = "N,..", value_delimiter = ',', default_value = "1,8,32,128")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=4096))]
@@ -52,6 +56,9 @@ pub(crate) struct Options {
     /// The cores for the anchor and its gateway, or for a rival, such as 0-7 [default: all]
     #[arg(long, value_name = "FIRST-LAST")]
     pub(super) cores: Option<Cores>,
+    /// The threads of the anchor, or of a rival [default: one for each of those cores]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
     /// Start peers on these cores: three for every two clients, or as many as fit
     #[arg(long, value_name = "FIRST-LAST")]
     pub(super) peer_cores: Option<Cores>,
@@ -103,7 +110,7 @@ impl Options {
             cli::models::resolve("--model", [&mut self.model])?;
         }
         if !is_attached && self.arm.iter().any(|&arm| arm != Arm::NoPeers) {
-            cli::models::resolve("--draft-model", &mut self.draft_model)?;
+            cli::drafters::resolve("--draft-model", &mut self.draft_model)?;
         }
         Ok(())
     }
@@ -123,6 +130,6 @@ impl Options {
     }
 
     pub(super) fn threads(&self) -> usize {
-        Cores::count_or_all(self.cores.as_ref())
+        self.threads.map_or_else(|| Cores::count_or_all(self.cores.as_ref()), NonZero::get)
     }
 }

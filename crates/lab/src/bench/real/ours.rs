@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use cli::drafters::Share;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,8 @@ use crate::scrape::Metrics;
 const CONTEXT_TOKENS: usize = 2_048;
 /// Peers may first have to fetch gigabytes of draft models.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(900);
+/// The longest wait for peers to pass their probes. A slow or lying one never does.
+const PROBE_WAIT: Duration = Duration::from_secs(20);
 
 pub(super) struct Ours<'a> {
     options: &'a Options,
@@ -44,12 +47,15 @@ impl<'a> Ours<'a> {
         let cluster = if let Some(manifest) = &options.cluster {
             Cluster::attach(manifest).context("--cluster")?
         } else {
+            let Options { model, draft_model, share_model, .. } = options;
+            let offered = || cli::drafters::offered(model, draft_model, *share_model);
             let settings = Settings {
                 anchors: 1,
                 fleet: None,
                 cost: "free".into(),
-                model: Some(options.model.clone()),
-                draft_model: (arm != Arm::NoPeers).then(|| options.draft_model[0].clone()),
+                model: Some(model.clone()),
+                draft_models: if arm == Arm::NoPeers { Vec::new() } else { draft_model.clone() },
+                peer_models: if peers.is_empty() { Vec::new() } else { offered() },
                 real_peers: peers.len(),
                 peer_threads: options.peer_threads.try_into().context("--peer-threads")?,
                 anchor_flags: anchor_flags(options, arm, clients),
@@ -115,16 +121,23 @@ impl<'a> Ours<'a> {
     }
 
     async fn until_probed(&self, peers: usize) {
-        while self.metrics().await.sum_where("draftmesh_peers", "\"idle\"") < peers as f64 {
-            sleep(POLL).await;
-        }
+        let until_all_are = async |state| {
+            while self.metrics().await.sum_where("draftmesh_peers", state) < peers as f64 {
+                sleep(POLL).await;
+            }
+        };
+        until_all_are("").await;
+        let _ = timeout(PROBE_WAIT, until_all_are("\"idle\"")).await;
     }
 }
 
 fn anchor_flags(options: &Options, arm: Arm, clients: usize) -> Vec<String> {
     let mut policy = options.policy.clone();
     policy.insert("self_draft".into(), arm.self_drafts().into());
+    // Peers on this machine read the models in place, so only those elsewhere need them offered.
+    let is_fetched = arm.has_peers() && options.remote_peers > 0;
     vec![
+        format!("--share-model={}", if is_fetched { options.share_model } else { Share::None }),
         format!("--policy={}", Value::Object(policy)),
         format!("--threads={}", options.threads()),
         format!("--context-tokens={CONTEXT_TOKENS}"),
@@ -154,6 +167,8 @@ fn rewire(
         if let (Some(address), Some(public)) = (node.flag_mut(address_flag), public) {
             *address = public.to_string();
         }
+        let instructions = cli::models::desktop_instructions().filter(|_| node.role == Role::Peer);
+        node.command.extend(instructions.map(|set| format!("--instructions={}", set.name())));
         node.command.splice(..0, cores.into_iter().flat_map(Cores::taskset));
     }
     Ok(())

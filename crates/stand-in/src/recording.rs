@@ -1,0 +1,119 @@
+//! A real draft model's choices at each position of some real replies, for a stand-in to replay.
+//!
+//! A recording holds no tokens, only where the target's token ranked among the candidates and how
+//! sure the model was of each. Replayed over other text, it keeps what the scheduler depends on: how
+//! misses cluster, how well confidence foretells them, and which of them two models share.
+
+use model::{DraftToken, Token};
+use serde::{Deserialize, Serialize};
+
+/// One draft model's choices for several replies. Recordings of the same replies stay in step when
+/// they are replayed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recording {
+    /// For each reply, one track for each window that leaves out part of its prompt, narrowest first,
+    /// and last a track for the whole text.
+    pub replies: Vec<Vec<Track>>,
+}
+
+/// The choices at every position of one reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Track {
+    /// How many of the prompt's last tokens the model read, unless it read them all.
+    pub window: Option<usize>,
+    /// One for each token of the reply.
+    pub steps: Vec<RecordedStep>,
+}
+
+/// The place of the target's token among four candidates, which is 4 if it was none of them. Then
+/// each one's confidence, in percent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordedStep(u8, [u8; 4]);
+
+impl RecordedStep {
+    /// The step in which a model offered `candidates`, and the target chose `truth`.
+    pub fn new(candidates: &[DraftToken], truth: Token) -> Self {
+        let rank = candidates.iter().position(|it| it.token == truth).unwrap_or(4);
+        let percent = |at| candidates.get(at).map_or(0.0, |it: &DraftToken| 100.0 * it.confidence);
+        Self(rank as u8, std::array::from_fn(|at| percent(at).round() as u8))
+    }
+
+    /// The same step with other tokens. `leaders` begin with the one that the target will choose.
+    pub(crate) fn replay(self, mut leaders: Vec<Token>) -> Vec<DraftToken> {
+        let Self(rank, percents) = self;
+        let truth = leaders.remove(0);
+        if usize::from(rank) <= leaders.len() {
+            leaders.insert(rank.into(), truth);
+        }
+        let candidate =
+            |(token, percent)| DraftToken { token, confidence: f32::from(percent) / 100.0 };
+        leaders.into_iter().zip(percents).map(candidate).collect()
+    }
+}
+
+impl Recording {
+    /// Whether it has a step for every reply and window, as replaying requires.
+    pub fn is_complete(&self) -> bool {
+        let has_steps = |tracks: &Vec<Track>| {
+            !tracks.is_empty() && tracks.iter().all(|track| !track.steps.is_empty())
+        };
+        !self.replies.is_empty() && self.replies.iter().all(has_steps)
+    }
+
+    /// How often the first choice was right, with this window or with the whole text.
+    pub fn agreement(&self, window: Option<usize>) -> f32 {
+        let steps = || self.replies.iter().flat_map(|tracks| &track(tracks, window).steps);
+        steps().filter(|step| step.0 == 0).count() as f32 / steps().count() as f32
+    }
+
+    /// The step for the `position`th token of the reply whose noise has this key.
+    pub(crate) fn step(&self, key: u64, window: Option<usize>, position: u32) -> RecordedStep {
+        let steps = &track(&self.replies[key as usize % self.replies.len()], window).steps;
+        steps[position as usize % steps.len()]
+    }
+}
+
+/// The track with the narrowest window that is at least `window`.
+fn track(tracks: &[Track], window: Option<usize>) -> &Track {
+    let is_wide_enough = |track: &&Track| window.is_some() && track.window >= window;
+    tracks.iter().find(is_wide_enough).or(tracks.last()).expect("a reply has a track")
+}
+
+#[cfg(test)]
+mod tests {
+    use model::{DraftModel, Message, Role, Sampling};
+
+    use super::*;
+    use crate::{StandInDraft, Weights};
+
+    #[test]
+    fn a_replay_puts_the_targets_token_where_the_recorded_model_had_it() {
+        let track = |window, ranks: [u8; 4]| Track {
+            window,
+            steps: ranks.map(|rank| RecordedStep(rank, [70, 20, 10, 0])).into(),
+        };
+        let tracks = vec![track(Some(64), [4, 4, 0, 2]), track(None, [0, 1, 4, 0])];
+        let recording = std::sync::Arc::new(Recording { replies: vec![tracks.clone()] });
+        assert_eq!([None, Some(64), Some(128)].map(|it| recording.agreement(it)), [0.5, 0.25, 0.5]);
+
+        let weights = Weights::built_in();
+        let prompt = weights.tokenizer().encode_chat(&[Message::new(Role::User, "Can I print?")]);
+        let sampling = Sampling { key: 3, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
+        for Track { window, steps } in tracks {
+            let mut target = StandInDraft::new(weights.clone(), 1.0);
+            let mut replay =
+                StandInDraft::new(weights.clone(), 0.5).replaying(Some(recording.clone()));
+            let skipped = window.map_or(0, |_| 2);
+            window.into_iter().for_each(|window| replay.skip(&prompt[..skipped], window));
+            target.prefill(0, &prompt);
+            replay.prefill(prompt.len(), &prompt[skipped..]);
+            let mut path = [Vec::new()];
+            for step in steps {
+                let truth = target.draft(&path, &mut sampling.into())[0][0].token;
+                let candidates = &replay.draft(&path, &mut sampling.into())[0];
+                assert_eq!(RecordedStep::new(candidates, truth), step);
+                path[0].push(truth);
+            }
+        }
+    }
+}
