@@ -138,6 +138,7 @@ impl DraftModel for StandInDraft {
     fn skip(&mut self, tokens: &[Token], window: usize) {
         let size = WINDOWS.iter().rposition(|&least| window >= least);
         self.set_window(tokens.len(), size.map_or(0.0, |size| self.windows_keep[size]));
+        self.weights.extend(&mut self.lane.context, tokens);
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
