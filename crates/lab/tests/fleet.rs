@@ -58,6 +58,8 @@ impl Mesh {
             prefill_tokens_per_s: 1000.0,
             round_trip_ms: 10.0,
             behaviour,
+            windows_keep: None,
+            larger_drafters: Vec::new(),
             turn_at_s: None,
             cover: None,
         };
@@ -122,6 +124,7 @@ impl Mesh {
             PeerEvent::Drafted { peer, .. } => {
                 self.answers.push(self.outboxes[&(anchor, peer)].0.elapsed());
             }
+            PeerEvent::Ready { .. } => {}
             PeerEvent::Left { peer } => drop(self.outboxes.remove(&(anchor, peer))),
         }
     }

@@ -1,9 +1,8 @@
-//! Every number that shapes how an anchor uses peers.
+//! Every number that shapes how an anchor uses peers. Each comment begins with where the number comes
+//! from, in the terms of [`crate::constants`].
 
 /// Which peer drafts for which stream.
 pub(crate) mod assignment {
-    use std::time::Duration;
-
     use crate::seconds::Seconds;
 
     /// Chosen. The price that the assignment puts on one message to or from a peer. It decides how
@@ -17,14 +16,44 @@ pub(crate) mod assignment {
     pub(crate) const MAX_BIDS: usize = 64;
     /// Bound. The most peers that a stream considers taking from other streams.
     pub(crate) const MAX_DONORS: usize = 3;
-    /// Measured on a real draft model. For each window, in tokens, the share of its accuracy that
-    /// it keeps when it has read only that much of the end of a text.
-    pub(crate) const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.94)];
     /// Chosen. A peer is expected to stay with a stream for this share of the rest of its reply. The
     /// smaller it is, the more a quick start counts against a high yield later.
     pub(crate) const TENURE: f32 = 0.4;
-    /// Chosen. Idle peers are ranked by what they would add to a reply that lasts this long.
-    pub(crate) const RANKING_REPLY: Duration = Duration::from_millis(500);
+    /// Chosen. A peer changes its drafter or its window only for one that promises this many times as much.
+    pub(crate) const WORTH_CHANGING: f32 = 1.1;
+    /// Chosen. Idle peers are ranked by what they would add to passes of this length.
+    pub(crate) const RANKING_PASS: Seconds = Seconds(0.04);
+    /// Chosen. Or to passes this many times as long as the model's shortest, if that is longer. A slow
+    /// model can use peers that would add nothing to a quick one.
+    pub(crate) const RANKING_STRETCH: f32 = 1.5;
+    /// Chosen. They are ranked for a reply that lasts this many passes.
+    pub(crate) const RANKING_REPLY_PASSES: f32 = 12.5;
+}
+
+/// Peers that have two jobs at once.
+pub(crate) mod sharing {
+    /// Measured. A step takes this many times as long if it extends a leaf of each of two jobs.
+    pub(crate) const IN_ONE_STEP: f32 = 1.55;
+    /// Derived. Jobs that cannot share a step take turns, so each takes this many times as long.
+    pub(crate) const IN_TURNS: f32 = 2.0;
+    /// Chosen. The fewest right tokens that a peer must have drafted before it is given a second job.
+    pub(crate) const LEAST_SERVED: u32 = 100;
+    /// Bound. The most peers that a stream considers sharing with other streams.
+    pub(crate) const MAX_HOSTS: usize = 2;
+}
+
+/// What a draft model loses by reading only a window of a text.
+pub(crate) mod windows {
+    /// Measured on a real draft model. For each window, in tokens, the share of its accuracy that it
+    /// keeps at best when it has read only that much of the end of a text.
+    pub(crate) const WINDOWS: [(u32, f32); 4] = [(64, 0.84), (128, 0.88), (256, 0.90), (512, 0.94)];
+    /// Measured. No real draft model kept less than 0.7 with any window.
+    pub(crate) const LEAST_KEPT: f32 = 0.65;
+    /// Chosen. A more accurate drafter has more to lose, so the share is learnt separately for bands of
+    /// accuracy, which end at these values.
+    pub(crate) const ACCURACY_BANDS: [f32; 1] = [0.85];
+    /// Chosen. About how many draft tokens each estimate remembers.
+    pub(crate) const MEMORY: f32 = 1000.0;
 }
 
 /// How good peers are spread over the anchors.
@@ -82,6 +111,8 @@ pub(crate) mod trust {
     pub(crate) const USUAL_ACCURACY: f32 = 0.65;
     /// Measured. How often a good draft model's first choice is right.
     pub(crate) const GOOD_ACCURACY: f32 = 0.8;
+    /// Chosen. No drafter is expected to be right more often than this.
+    pub(crate) const MAX_ACCURACY: f32 = 0.95;
     /// Chosen. The tests for failure suppose that a failed peer delivers this share of what it did.
     pub(crate) const AFTER_FAILURE: f32 = 0.1;
     /// Derived. The evidence, in nats, on which a peer is quarantined. An honest peer amasses this
@@ -141,6 +172,12 @@ pub(crate) mod probes {
     /// Chosen. Those timeouts suit a model whose shortest pass takes this long or less. A slower
     /// model can use slower peers, so the timeouts grow in proportion.
     pub(crate) const QUICK_PASS: Duration = Duration::from_millis(50);
+    /// Chosen. A peer's larger drafters have this many times as long as its smallest. They are meant
+    /// for a busy anchor, whose passes are far longer than its shortest.
+    pub(crate) const LARGER_DRAFTER: u32 = 3;
+    /// Chosen. A drafter that fails its probe, on a peer that has others, is probed again after the
+    /// peer has had this many jobs.
+    pub(crate) const JOBS_BEFORE_RETRY: u32 = 20;
     /// Chosen. A probe counts as busy while its rounds take less than this on average.
     pub(crate) const BUSY_ROUND: Duration = Duration::from_millis(400);
     /// Bound. The most busy probes at once. It limits the messages that probes make.
