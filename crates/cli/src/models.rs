@@ -32,8 +32,9 @@ pub struct Choice {
     /// The threads that run --model [default: one for each core, up to 32]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<u16>>,
-    /// The SIMD instructions for --model. They change no text [default: the best that there are]
-    #[arg(long, value_name = "avx512|avx2|portable", value_parser = instructions)]
+    /// The SIMD instructions for --model. They change no text. The code for amx has never been run on
+    /// a processor that has it [default: the best of the others]
+    #[arg(long, value_name = "amx|avx512|avx2|portable", value_parser = instructions)]
     pub instructions: Option<InstructionSet>,
     /// The text of the chat template. If this is set, --chat-template is not read.
     #[arg(skip)]
@@ -167,10 +168,8 @@ fn cpu_target(
 }
 
 fn instructions(name: &str) -> Result<InstructionSet, String> {
-    let available = InstructionSet::available();
-    let names: Vec<_> = available.iter().map(|set| set.name()).collect();
-    let found = available.into_iter().find(|set| set.name() == name);
-    found.ok_or_else(|| format!("this machine has only {}", names.join(", ")))
+    let names = Vec::from_iter(InstructionSet::available().into_iter().map(InstructionSet::name));
+    InstructionSet::named(name).ok_or_else(|| format!("this machine has only {}", names.join(", ")))
 }
 
 /// The stand-in model that `--corpus` describes, or else the built-in one.

@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let mut hardware = Hardware::new(threads.parse()?);
     if let Ok(name) = std::env::var("INSTRUCTIONS") {
-        let found = InstructionSet::available().into_iter().find(|set| set.name() == name);
+        let found = InstructionSet::named(&name);
         hardware.instructions = found.ok_or("this machine lacks those instructions")?;
     }
     let model = CpuTarget::load(file.as_ref(), &Settings::default(), hardware)?;

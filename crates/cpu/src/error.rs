@@ -34,6 +34,12 @@ pub enum Error {
     /// The context asked for is out of range.
     #[error("--context-tokens must be from {} to this model's {}", .0.start(), .0.end())]
     Context(std::ops::RangeInclusive<usize>),
+    /// The kernels for these instructions disagree with the portable ones.
+    #[error(
+        "this machine's {0} instructions give other results than the portable ones; choose others with \
+         --instructions, and report this"
+    )]
+    WrongKernels(&'static str),
     /// The weights do not fit.
     #[error("there is not enough memory for its weights: {0}")]
     NoMemory(std::io::Error),

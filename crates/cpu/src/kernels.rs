@@ -8,6 +8,8 @@
 macro_rules! dispatch {
     ($set:expr, $simd:ident => $body:expr) => {
         match $set.0 {
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            $crate::kernels::Level::Amx($simd, _) => $body,
             #[cfg(target_arch = "x86_64")]
             $crate::kernels::Level::Avx512($simd) => $body,
             #[cfg(target_arch = "x86_64")]
@@ -28,19 +30,26 @@ macro_rules! vectorize {
     };
 }
 
+#[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+mod amx;
 pub(crate) mod attention;
 mod checksum;
 pub(crate) mod elementwise;
 pub(crate) mod fit;
 mod instructions;
 pub(crate) mod matmul;
-pub(crate) mod rotated_matmul;
+mod rotated_matmul;
+#[cfg(test)]
+mod rotated_tests;
 pub(crate) mod rotation;
+#[cfg(any(test, all(target_arch = "x86_64", target_os = "linux")))]
+mod tile_matmul;
 
 use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
+use self::checksum::Fletcher;
 pub(crate) use self::checksum::checksum;
 use self::instructions::{Instructions, Portable, portable};
 
@@ -78,6 +87,9 @@ pub struct InstructionSet(Level);
 
 #[derive(Clone, Copy, Debug)]
 enum Level {
+    /// AVX-512, with tiles for the products of rotated weights.
+    #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+    Amx(fearless_simd::Avx512, amx::Amx),
     #[cfg(target_arch = "x86_64")]
     Avx512(fearless_simd::Avx512),
     #[cfg(target_arch = "x86_64")]
@@ -86,7 +98,7 @@ enum Level {
 }
 
 impl InstructionSet {
-    /// Every set that this machine has, fastest first.
+    /// Every set that this machine has, fastest first, apart from AMX. See [`Self::named`].
     pub fn available() -> Vec<Self> {
         let levels = [
             #[cfg(target_arch = "x86_64")]
@@ -103,13 +115,34 @@ impl InstructionSet {
         Self::available()[0]
     }
 
+    /// The set with this [name](Self::name), if this machine has it.
+    ///
+    /// This is the only way to get `amx`. A prototype in C multiplied two to three times as fast with
+    /// it as with AVX-512, from 128 tokens up, but this code has never been run on a processor that has
+    /// it. Try it on a Xeon from Sapphire Rapids on. `journal/rotated-weights.md` has more.
+    pub fn named(name: &str) -> Option<Self> {
+        #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+        if name == "amx" {
+            return Some(Self(Level::Amx(instructions::avx512()?, amx::Amx::request()?)));
+        }
+        Self::available().into_iter().find(|set| set.name() == name)
+    }
+
+    pub(crate) fn portable() -> Self {
+        Self(Level::Portable(portable()))
+    }
+
     /// Whether it is the set that every machine has, which is several times slower than the others.
     pub fn is_portable(self) -> bool {
         matches!(self.0, Level::Portable(_))
     }
 
-    /// `avx512`, `avx2` or `portable`.
+    /// `amx`, `avx512`, `avx2` or `portable`.
     pub fn name(self) -> &'static str {
+        #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+        if let Level::Amx(..) = self.0 {
+            return "amx";
+        }
         dispatch!(self, simd => simd.name())
     }
 }
@@ -138,6 +171,30 @@ impl Line {
     fn widen<S: Instructions>(&self, simd: S, half: usize) -> f32x16<S> {
         simd.widen_f16(&bytemuck::cast_ref::<Self, [[u16; 16]; 2]>(self)[half])
     }
+}
+
+/// Multiplies by a strip of rotated weights. `outputs` has an entry for each token. `inputs` has one for
+/// each token of the strip's first block, then for each token of its second, and so on.
+///
+/// If it `verifies`, it returns the strip's [`checksum()`], as of each line's last use. The lines are in
+/// registers then, so that costs next to nothing.
+pub(crate) fn multiply_rotated(
+    set: InstructionSet,
+    strip: &[Line],
+    inputs: &[rotation::Rounded],
+    outputs: &mut [Floats],
+    verifies: bool,
+) -> Option<u64> {
+    let mut checksum = verifies.then(Fletcher::default);
+    let sums = checksum.as_mut();
+    match set.0 {
+        #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+        Level::Amx(simd, amx) => {
+            tile_matmul::multiply(simd, &mut amx.configure(), strip, inputs, outputs, sums);
+        }
+        _ => dispatch!(set, simd => rotated_matmul::multiply(simd, strip, inputs, outputs, sums)),
+    }
+    checksum.map(Fletcher::finish)
 }
 
 /// Asks the processor to fetch all of `value` into its cache.

@@ -19,7 +19,7 @@ use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, matmul};
 use crate::threads::Threads;
 
 /// How a matrix's weights are quantized.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Encoding {
     Gguf(Format),
     /// As [`rotated`] describes.

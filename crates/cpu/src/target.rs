@@ -95,8 +95,12 @@ impl CpuTarget {
         digest
             .update(&(context_tokens as u64).to_le_bytes())
             .update(template.unwrap_or("").as_bytes());
+        let runtime = Runtime { verifies: true, ..runtime? };
+        if !runtime.agrees_with_portable_kernels() {
+            return Err(Error::WrongKernels(hardware.instructions.name()));
+        }
         Ok(Self {
-            transformer: Transformer::new(Runtime { verifies: true, ..runtime? }),
+            transformer: Transformer::new(runtime),
             vocabulary,
             tokenizer,
             context_tokens,

@@ -5,6 +5,7 @@ mod experts;
 mod grid;
 mod inputs;
 mod ops;
+mod self_check;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -9,148 +9,162 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
 use super::checksum::Fletcher;
-use super::rotation::Rounded;
-use super::{Floats, InstructionSet, Instructions, Line};
+use super::rotation::{BLOCK_GROUPS, Rounded};
+use super::{Floats, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block, GROUP_LINES};
 
-/// Fills `outputs`, which has an entry for each token. `inputs` has one for each token of the
-/// strip's first block, then for each token of its second, and so on.
-///
-/// If it `verifies`, it returns the strip's [`checksum`](super::checksum), as of each line's last
-/// use. The lines are in registers then, so that costs next to nothing.
-pub(crate) fn multiply(
-    set: InstructionSet,
+/// See [`multiply_rotated`](super::multiply_rotated).
+pub(super) fn multiply<S: Instructions>(
+    simd: S,
     strip: &[Line],
     inputs: &[Rounded],
     outputs: &mut [Floats],
-    verifies: bool,
-) -> Option<u64> {
-    outputs.fill(Floats::default());
-    let mut checksum = verifies.then(Fletcher::default);
-    for (lines, inputs) in strip.chunks(BLOCK_LINES).zip(inputs.chunks_exact(outputs.len())) {
-        dispatch!(set, simd => add_block(simd, Block::new(lines), inputs, outputs, &mut checksum));
+    mut checksum: Option<&mut Fletcher>,
+) {
+    let blocks = strip.chunks(BLOCK_LINES).map(Block::new).zip(inputs.chunks_exact(outputs.len()));
+    for (index, (block, inputs)) in blocks.enumerate() {
+        add_block(simd, block, index == 0, inputs, outputs, checksum.as_deref_mut());
     }
-    checksum.map(Fletcher::finish)
 }
 
-/// The block stays in the L1 cache while the tiles of tokens take their turns. Each tile prefetches
-/// its share of the next block, so a pass takes the greater of its memory time and its arithmetic
-/// time.
+/// The block stays in the L1 cache while the tiles of tokens take their turns. Each tile prefetches its
+/// share of the next block, so a pass takes the greater of its memory time and its arithmetic time.
 #[inline(always)]
-fn add_block<S: Instructions>(
+pub(super) fn add_block<S: Instructions>(
     simd: S,
     block: Block,
+    is_first: bool,
     inputs: &[Rounded],
     outputs: &mut [Floats],
-    checksum: &mut Option<Fletcher>,
+    checksum: Option<&mut Fletcher>,
 ) {
     let tiles = inputs.len().div_ceil(S::TILE_TOKENS);
-    let mut ahead = Prefetch::after(block, tiles);
-    let chunks = inputs.chunks(S::TILE_TOKENS).zip(outputs.chunks_mut(S::TILE_TOKENS));
-    for (number, (inputs, outputs)) in (1..).zip(chunks) {
-        let checksum = checksum.as_mut().filter(|_| number == tiles);
-        macro_rules! by_tokens {
-            ($($tokens:literal)*) => {
-                match (inputs.len(), checksum.is_some()) {
-                    $(
-                        ($tokens, true) if const { $tokens <= S::TILE_TOKENS } => {
-                            add_tile::<S, $tokens, true>
-                        }
-                        ($tokens, false) if const { $tokens <= S::TILE_TOKENS } => {
-                            add_tile::<S, $tokens, false>
-                        }
-                    )*
-                    _ => unreachable!(),
-                }
-            };
-        }
-        by_tokens!(1 2 3 4 5 6 7 8)(simd, &block, inputs, outputs, &mut ahead, checksum);
-    }
+    let (sweep, last) = (&mut Sweep::new(block, is_first, tiles), (tiles - 1) * S::TILE_TOKENS);
+    kernel(S::TILE_TOKENS, false)(simd, sweep, &inputs[..last], &mut outputs[..last], None);
+    let add_last_tile = kernel(inputs.len() - last, checksum.is_some());
+    add_last_tile(simd, sweep, &inputs[last..], &mut outputs[last..], checksum);
 }
 
-fn add_tile<S: Instructions, const TOKENS: usize, const VERIFIES: bool>(
+type Kernel<S> = fn(S, &mut Sweep, &[Rounded], &mut [Floats], Option<&mut Fletcher>);
+
+/// [`add_tiles`], compiled for tiles of this many tokens.
+fn kernel<S: Instructions>(tokens: usize, verifies: bool) -> Kernel<S> {
+    macro_rules! by_tokens {
+        ($($tokens:literal)*) => {
+            match tokens {
+                $($tokens if const { $tokens <= S::TILE_TOKENS } => match verifies {
+                    true => add_tiles::<S, $tokens, true>,
+                    false => add_tiles::<S, $tokens, false>,
+                },)*
+                _ => unreachable!(),
+            }
+        };
+    }
+    by_tokens!(1 2 3 4 5 6 7 8)
+}
+
+/// Adds a block's products to `outputs`, which are a whole number of tiles.
+fn add_tiles<S: Instructions, const TOKENS: usize, const VERIFIES: bool>(
     simd: S,
-    block: &Block,
+    shared: &mut Sweep,
     inputs: &[Rounded],
     outputs: &mut [Floats],
-    ahead: &mut Prefetch,
     checksum: Option<&mut Fletcher>,
 ) {
     vectorize!(simd, {
-        let (block, inputs, outputs) = (*block, &inputs[..TOKENS], &mut outputs[..TOKENS]);
-        let mut checksum = checksum.filter(|_| VERIFIES);
+        // The compiler keeps these copies in registers.
+        let (mut sweep, checksum) = (*shared, checksum.filter(|_| VERIFIES));
         let mut running = checksum.as_deref().copied().unwrap_or_default().load(simd);
-        for line in block.header {
+        for line in sweep.block.header {
             running.add(line.words(simd));
         }
-        let mut dots = [[offsets(simd, block, 0), offsets(simd, block, 1)]; TOKENS];
-        for (group, quads) in block.groups.iter().enumerate() {
-            ahead.fetch(simd);
-            for (quad, [low, high]) in quads.iter().enumerate() {
-                let (low, high) = (low.words(simd), high.words(simd));
-                if VERIFIES {
-                    running.add(low);
-                    running.add(high);
-                }
-                for (dots, input) in dots.iter_mut().zip(inputs) {
-                    let input = input.quads[group][quad];
-                    *dots =
-                        [simd.add_quad(dots[0], input, low), simd.add_quad(dots[1], input, high)];
+        let outputs = outputs.as_chunks_mut::<TOKENS>().0;
+        for (inputs, outputs) in inputs.as_chunks::<TOKENS>().0.iter().zip(outputs) {
+            let mut dots = [sweep.offsets(simd); TOKENS];
+            for (group, quads) in (0..BLOCK_GROUPS).zip(sweep.block.groups) {
+                sweep.prefetch(simd);
+                for (quad, [low, high]) in quads.iter().enumerate() {
+                    let (low, high) = (low.words(simd), high.words(simd));
+                    if VERIFIES {
+                        running.add(low);
+                        running.add(high);
+                    }
+                    for (dots, input) in dots.iter_mut().zip(inputs) {
+                        let input = input.quads[group][quad];
+                        *dots = [
+                            simd.add_quad(dots[0], input, low),
+                            simd.add_quad(dots[1], input, high),
+                        ];
+                    }
                 }
             }
+            for token in 0..TOKENS {
+                sweep.add_scaled(dots[token], &inputs[token], &mut outputs[token]);
+            }
         }
-        for ((dots, input), output) in dots.into_iter().zip(inputs).zip(outputs) {
-            add_scaled(block, dots, input, output);
-        }
-        if let Some(checksum) = &mut checksum {
+        *shared = sweep;
+        if let Some(checksum) = checksum {
             checksum.store(running);
         }
     });
 }
 
-/// What corrects the dot products of rows 0 to 15, or 16 to 31, for inputs that are stored plus 128.
-#[inline(always)]
-pub(super) fn offsets<S: Simd>(simd: S, block: Block, half: usize) -> i32x16<S> {
-    (block.header[half].words(simd) << 16) >> (16 - 7)
+/// One block's turn with all the tokens.
+#[derive(Clone, Copy)]
+pub(super) struct Sweep<'a> {
+    pub(super) block: Block<'a>,
+    /// The first block overwrites the outputs. Clearing them beforehand would wait for the cores that
+    /// last read them.
+    is_first: bool,
+    next_prefetch: *const Line,
+    lines_per_prefetch: usize,
 }
 
-/// Adds one token's dot products with a block to its outputs.
-#[inline(always)]
-pub(super) fn add_scaled<S: Simd>(
-    block: Block,
-    dots: [i32x16<S>; 2],
-    input: &Rounded,
-    output: &mut Floats,
-) {
-    let simd = dots[0].simd;
-    let mut sums = output.load(simd);
-    for half in 0..2 {
-        let scales: f32x16<S> = (block.header[half].words(simd) & !0xffff).bitcast();
-        let dots: f32x16<S> = dots[half].to_float();
-        sums[half] = dots.mul_add_precise(scales * input.scale, sums[half]);
-    }
-    output.store(sums);
-}
-
-/// Prefetches the lines after a block, a few at a time.
-pub(super) struct Prefetch {
-    next: *const Line,
-    lines_each: usize,
-}
-
-impl Prefetch {
-    /// Spreads a block's worth of lines over the groups of this many `sweeps` of `block`.
+impl<'a> Sweep<'a> {
+    /// Each of the `tiles` is to call [`Self::prefetch`] once for each group.
     #[inline(always)]
-    pub(super) fn after(block: Block, sweeps: usize) -> Self {
-        let next = block.header.as_ptr().wrapping_add(BLOCK_LINES);
-        Self { next, lines_each: (GROUP_LINES + 1).div_ceil(sweeps) }
-    }
-
-    #[inline(always)]
-    pub(super) fn fetch<S: Instructions>(&mut self, simd: S) {
-        for line in 0..self.lines_each {
-            simd.prefetch(self.next.wrapping_add(line));
+    pub(super) fn new(block: Block<'a>, is_first: bool, tiles: usize) -> Self {
+        let next_prefetch = block.header.as_ptr().wrapping_add(BLOCK_LINES);
+        Self {
+            block,
+            is_first,
+            next_prefetch,
+            lines_per_prefetch: (GROUP_LINES + 1).div_ceil(tiles),
         }
-        self.next = self.next.wrapping_add(self.lines_each);
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch<S: Instructions>(&mut self, simd: S) {
+        let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch);
+        while self.next_prefetch < end {
+            simd.prefetch(self.next_prefetch);
+            self.next_prefetch = self.next_prefetch.wrapping_add(1);
+        }
+    }
+
+    /// What corrects each row's dot product for inputs that are stored plus 128.
+    #[inline(always)]
+    pub(super) fn offsets<S: Simd>(&self, simd: S) -> [i32x16<S>; 2] {
+        let [low, high] = self.block.header;
+        [(low.words(simd) << 16) >> (16 - 7), (high.words(simd) << 16) >> (16 - 7)]
+    }
+
+    /// Adds one token's dot products to its outputs.
+    #[inline(always)]
+    pub(super) fn add_scaled<S: Simd>(
+        &self,
+        dots: [i32x16<S>; 2],
+        input: &Rounded,
+        output: &mut Floats,
+    ) {
+        let simd = dots[0].simd;
+        let mut sums =
+            if self.is_first { [f32x16::splat(simd, 0.0); 2] } else { output.load(simd) };
+        for half in 0..2 {
+            let scales: f32x16<S> = (self.block.header[half].words(simd) & !0xffff).bitcast();
+            let dots: f32x16<S> = dots[half].to_float();
+            sums[half] = dots.mul_add_precise(scales * input.scale, sums[half]);
+        }
+        output.store(sums);
     }
 }

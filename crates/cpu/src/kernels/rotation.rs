@@ -4,7 +4,7 @@
 //! share a scale. The rotation spreads each value evenly over its block. It changes no dot product,
 //! as long as the weights are rotated too.
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
@@ -15,12 +15,13 @@ pub(crate) const BLOCK_GROUPS: usize = 8;
 pub(crate) const BLOCK: usize = BLOCK_GROUPS * GROUP;
 
 /// One block of one token's activations, rotated and rounded for a matrix product.
-#[derive(Clone, Copy, Zeroable)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 pub(crate) struct Rounded {
     /// The values, from -127 to 127, plus 128. They are packed four to a word.
     pub(super) quads: [[i32; GROUP / 4]; BLOCK_GROUPS],
     pub(super) scale: f32,
+    padding: [u8; 60],
 }
 
 impl Default for Rounded {

@@ -10,7 +10,7 @@
 use gguf_rs_lib::format::GGUFTensorType;
 
 /// A tensor's type, by the name that GGUF gives it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Format {
     Q4_0,
     Q4_1,

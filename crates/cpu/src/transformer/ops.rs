@@ -4,7 +4,7 @@ use super::Runtime;
 use super::grid::Grid;
 use super::inputs::Inputs;
 use crate::kernels::rotation::BLOCK_GROUPS;
-use crate::kernels::{Floats, GROUP, elementwise, matmul, rotated_matmul};
+use crate::kernels::{Floats, GROUP, elementwise, matmul, multiply_rotated};
 use crate::matrix::{Encoding, Matrix, Strip};
 use crate::weights::Projection;
 
@@ -134,7 +134,7 @@ impl Ops<'_> {
                 let groups = &matrix.groups;
                 let blocks = groups.start / BLOCK_GROUPS..groups.end.div_ceil(BLOCK_GROUPS);
                 let inputs = inputs.blocks.cells(blocks);
-                let found = rotated_matmul::multiply(set, lines, inputs, cells, self.0.verifies);
+                let found = multiply_rotated(set, lines, inputs, cells, self.0.verifies);
                 self.0.verify(|_| found == Some(matrix.checksums[index]));
             }
         }

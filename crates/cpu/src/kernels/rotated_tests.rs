@@ -1,0 +1,121 @@
+//! The products of rotated weights, against plain arithmetic and against each other.
+
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+use model::noise::{bell, hash};
+
+use super::checksum::Fletcher;
+use super::rotation::{self, BLOCK_GROUPS, Rounded};
+use super::tile_matmul::{self, TILE_ROW_BYTES, TILE_ROWS, Tiles};
+use super::{Floats, GROUP, InstructionSet, Line, checksum, multiply_rotated};
+use crate::matrix::Encoding;
+use crate::round_to_rotated;
+
+/// AMX's instructions, as Intel's manual defines them.
+struct SoftwareTiles([[[u8; TILE_ROW_BYTES]; TILE_ROWS]; 8]);
+
+impl Tiles for SoftwareTiles {
+    fn zero<const TILE: usize>(&mut self) {
+        self.0[TILE] = Zeroable::zeroed();
+    }
+
+    fn load<const TILE: usize, const STRIDE: usize>(&mut self, bytes: &[u8]) {
+        for (index, row) in self.0[TILE].iter_mut().enumerate() {
+            row.copy_from_slice(&bytes[index * STRIDE..][..TILE_ROW_BYTES]);
+        }
+    }
+
+    fn store<const TILE: usize, const STRIDE: usize>(&mut self, bytes: &mut [u8]) {
+        for (index, row) in self.0[TILE].iter().enumerate() {
+            bytes[index * STRIDE..][..TILE_ROW_BYTES].copy_from_slice(row);
+        }
+    }
+
+    fn add_product<const SUMS: usize, const UNSIGNED: usize, const SIGNED: usize>(&mut self) {
+        assert!(SUMS != UNSIGNED && SUMS != SIGNED && UNSIGNED != SIGNED);
+        let (unsigned, signed) = (self.0[UNSIGNED], self.0[SIGNED]);
+        for (sums, unsigned) in self.0[SUMS].iter_mut().zip(unsigned) {
+            for (word, sum) in sums.as_chunks_mut().0.iter_mut().enumerate() {
+                let weight = |byte: usize| signed[byte / 4][4 * word + byte % 4].cast_signed();
+                let product = |byte| i32::from(unsigned[byte]) * i32::from(weight(byte));
+                let dot: i32 = (0..TILE_ROW_BYTES).map(product).sum();
+                *sum = i32::from_le_bytes(*sum).wrapping_add(dot).to_le_bytes();
+            }
+        }
+    }
+}
+
+/// A strip, from its rows as a file has them.
+fn pack(rows: &[u8], groups: usize) -> Vec<Line> {
+    let mut strip = vec![Line::zeroed(); Encoding::Rotated.strip_lines(groups)];
+    for (row, bytes) in rows.chunks(rows.len() / GROUP).enumerate() {
+        Encoding::Rotated.pack_row(bytes, row, &mut strip);
+    }
+    strip
+}
+
+/// The product, on which every kernel must agree. Each must also find the strip's checksum.
+fn product(strip: &[Line], inputs: &[Rounded], tokens: usize) -> Vec<Floats> {
+    let (stale, mut results) = (vec![Floats([f32::NAN; GROUP]); tokens], Vec::new());
+    for set in InstructionSet::available().into_iter().chain(InstructionSet::named("amx")) {
+        let (mut checked, mut unchecked) = (stale.clone(), stale.clone());
+        assert_eq!(
+            multiply_rotated(set, strip, inputs, &mut checked, true),
+            Some(checksum(set, strip))
+        );
+        assert_eq!(multiply_rotated(set, strip, inputs, &mut unchecked, false), None);
+        results.extend([checked, unchecked]);
+    }
+    let (set, mut modelled, mut sums) = (InstructionSet::best(), stale, Fletcher::default());
+    let tiles = &mut SoftwareTiles([[[0x5a; TILE_ROW_BYTES]; TILE_ROWS]; 8]);
+    dispatch!(set, simd => {
+        tile_matmul::multiply(simd, tiles, strip, inputs, &mut modelled, Some(&mut sums));
+    });
+    assert_eq!(sums.finish(), checksum(set, strip));
+    assert!(results.iter().all(|it| cast_slice::<_, u32>(it) == cast_slice::<_, u32>(&modelled)));
+    modelled
+}
+
+#[test]
+fn every_kernel_gives_the_same_product_and_it_is_near_that_of_floats_despite_an_outlier() {
+    let groups = (1..=9).chain([18, 30]).cycle();
+    for (tokens, groups) in
+        (1..=66).flat_map(|tokens| [tokens; 2]).zip(groups.flat_map(|it| [it, 19]))
+    {
+        let columns = groups * GROUP;
+        let weights = Vec::from_iter((0..GROUP * columns).map(|it| bell(hash(1, it as u64))));
+        let value = |token: usize, column: usize| {
+            bell(hash(2, (token * columns + column) as u64)) * if column == 7 { 300.0 } else { 1.0 }
+        };
+        let cell =
+            |it| Floats(std::array::from_fn(|lane| value(it % tokens, it / tokens * GROUP + lane)));
+        let values = Vec::from_iter((0..groups * tokens).map(cell));
+        let mut inputs = vec![Rounded::zeroed(); groups.div_ceil(BLOCK_GROUPS) * tokens];
+        for (values, inputs) in values.chunks(BLOCK_GROUPS * tokens).zip(inputs.chunks_mut(tokens))
+        {
+            rotation::round(InstructionSet::best(), values, inputs, tokens);
+        }
+
+        let outputs = product(&pack(&round_to_rotated(&weights, columns), groups), &inputs, tokens);
+        for (token, outputs) in outputs.iter().enumerate() {
+            let values = Vec::from_iter((0..columns).map(|column| value(token, column)));
+            let dot = |row: &[f32]| row.iter().zip(&values).map(|(a, b)| a * b).sum::<f32>();
+            let errors =
+                weights.chunks(columns).zip(outputs.0).map(|(row, found)| found - dot(row));
+            let squares = errors.map(|error| error * error).sum::<f32>() / GROUP as f32;
+            assert!((squares / dot(&values)).sqrt() < 0.025, "{tokens} tokens, {groups} groups");
+        }
+    }
+}
+
+#[test]
+fn the_largest_pairs_of_weights_times_the_largest_inputs_are_exact() {
+    let mut input = Rounded::zeroed();
+    cast_slice_mut(&mut input.quads).fill(u8::MAX);
+    input.scale = 1.0;
+    for pair in [[127_i8, 1], [64, 64], [-128, 0], [-64, -64], [127, -128]] {
+        let row = [&half::bf16::ONE.to_le_bytes(), cast_slice(&[pair; 128])].concat();
+        let expected = 128.0 * 127.0 * (f32::from(pair[0]) + f32::from(pair[1]));
+        let outputs = product(&pack(&row.repeat(GROUP), BLOCK_GROUPS), &[input; 5], 5);
+        assert!(outputs.iter().all(|it| it.0 == [expected; GROUP]), "{pair:?}");
+    }
+}
