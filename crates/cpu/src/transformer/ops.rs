@@ -4,7 +4,7 @@ use super::Runtime;
 use super::grid::Grid;
 use super::inputs::Inputs;
 use crate::kernels::rotation::BLOCK_GROUPS;
-use crate::kernels::{Floats, GROUP, elementwise, matmul, rotated_matmul};
+use crate::kernels::{Floats, GROUP, elementwise, matmul, multiply_rotated};
 use crate::matrix::{Encoding, Matrix, Strip};
 use crate::weights::Projection;
 
@@ -54,7 +54,8 @@ impl Ops<'_> {
 
     pub(super) fn embed(self, token: model::Token, row: &mut [Floats]) {
         let (weights, index) = (&*self.0.weights, token.0 as usize);
-        weights.arena.unpack_row(self.0.instructions, &weights.embedding, index, row);
+        let strip = weights.arena.strip(&weights.embedding, index / GROUP);
+        weights.embedding.encoding.unpack_row(self.0.instructions, strip, index % GROUP, row);
         let values = bytemuck::cast_slice_mut::<_, f32>(row);
         values.iter_mut().for_each(|value| *value *= weights.architecture.embedding_scale);
         self.verify_strip(&weights.embedding, index / GROUP);
@@ -133,7 +134,7 @@ impl Ops<'_> {
                 let groups = &matrix.groups;
                 let blocks = groups.start / BLOCK_GROUPS..groups.end.div_ceil(BLOCK_GROUPS);
                 let inputs = inputs.blocks.cells(blocks);
-                let found = rotated_matmul::multiply(set, lines, inputs, cells, self.0.verifies);
+                let found = multiply_rotated(set, lines, inputs, cells, self.0.verifies);
                 self.0.verify(|_| found == Some(matrix.checksums[index]));
             }
         }
