@@ -49,7 +49,8 @@ use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
-pub(crate) use self::checksum::{Fletcher, checksum};
+use self::checksum::Fletcher;
+pub(crate) use self::checksum::checksum;
 use self::instructions::{Instructions, Portable, portable};
 
 /// The values that share a scale. Every dimension of a model is a multiple of this.

@@ -2,10 +2,11 @@
 //!
 //! A block has a page for each layer and KV head, in the layer's [`Precision`].
 //!
-//! In a target model each page has a checksum, which is verified after the page is read and before it
+//! In a target model each page has checksums, which are verified after the page is read and before it
 //! is changed. So damage reaches no token, and no copy that is exported.
 
 mod layout;
+mod pages;
 mod slabs;
 
 use std::collections::BTreeSet;
@@ -14,12 +15,12 @@ use std::sync::Arc;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use model::{BlockId, NotABlock};
-use protocol::integrity::verify;
 
 use self::layout::Layout;
+use self::pages::{PageMut, Pages};
 use self::slabs::Slabs;
 use crate::kernels::attention::Precision;
-use crate::kernels::{GROUP, InstructionSet, Line, checksum, prefetch};
+use crate::kernels::{GROUP, InstructionSet, Line};
 use crate::threads::Threads;
 use crate::weights::Weights;
 
@@ -75,64 +76,6 @@ pub(crate) struct KvCache {
     threads: Arc<Threads>,
 }
 
-/// A page that is lent out to be read.
-#[derive(Clone, Copy)]
-pub(crate) struct Page<'a> {
-    pub(crate) lines: &'a [Line],
-    checksum: &'a Option<u64>,
-    checks: Option<InstructionSet>,
-}
-
-impl Page<'_> {
-    /// Stops this node if the page has gone bad.
-    fn verify(self) {
-        self.verify_reading(self.checks.map(|set| checksum(set, self.lines)));
-    }
-
-    /// Whether a reader must take the checksum of what it reads.
-    pub(crate) fn is_checked(self) -> bool {
-        self.checks.is_some()
-    }
-
-    /// Stops this node unless that checksum is the page's own.
-    pub(crate) fn verify_reading(self, found: Option<u64>) {
-        verify(found == self.checks.map(|_| self.checksum.unwrap_or(0)));
-    }
-
-    /// Fetches the page's own checksum, which is stored apart from it.
-    pub(crate) fn prefetch_checksum(self) {
-        self.checks.inspect(|&set| prefetch(set, self.checksum));
-    }
-}
-
-/// A page that is lent out to be changed.
-pub(crate) struct PageMut<'a> {
-    lines: &'a mut [Line],
-    checksum: &'a mut Option<u64>,
-    checks: Option<InstructionSet>,
-}
-
-impl PageMut<'_> {
-    /// Fetches the page for a later [`Self::edit`].
-    pub(crate) fn prefetch(&self, set: InstructionSet) {
-        prefetch(set, self.lines);
-        prefetch(set, self.checksum);
-    }
-
-    /// Verifies the page first, so that damage never gets a checksum of its own.
-    pub(crate) fn edit(&mut self, edit: impl FnOnce(&mut [Line])) {
-        match *self.checksum {
-            Some(_) => {
-                Page { lines: self.lines, checksum: self.checksum, checks: self.checks }.verify()
-            }
-            // Reading new memory before writing it would cost a second page fault.
-            None => bytemuck::fill_zeroes(self.lines),
-        }
-        edit(self.lines);
-        *self.checksum = Some(self.checks.map_or(0, |set| checksum(set, self.lines)));
-    }
-}
-
 impl KvCache {
     pub(crate) fn new(
         weights: &Weights,
@@ -152,10 +95,10 @@ impl KvCache {
         self.layout.layers[layer].precision
     }
 
-    /// One head's keys and values. Verify the page after reading it.
-    pub(crate) fn page(&self, block: Block, layer: usize, head: usize) -> Page<'_> {
+    /// Some KV heads' keys and values. Verify the pages after reading them.
+    pub(crate) fn pages(&self, block: Block, layer: usize, heads: Range<usize>) -> Pages<'_> {
         let slabs = if block.is_in_pool() { &self.pool } else { &self.scratch };
-        page_of(slabs.get(block.index()), &self.layout, layer, head, self.checks)
+        Pages::new(slabs.get(block.index()), &self.layout, layer, heads, self.checks)
     }
 
     /// Lends out one layer's pages of `blocks`, which ascend: each block's heads in turn.
@@ -164,7 +107,7 @@ impl KvCache {
         let (in_pool, in_scratch) = indices.split_at(blocks.partition_point(|it| it.is_in_pool()));
         let mut memory = self.pool.lend(in_pool);
         memory.extend(self.scratch.lend(in_scratch));
-        pages_of(memory, &self.layout, layer..layer + 1, self.checks)
+        PageMut::all(memory, &self.layout, layer..layer + 1, self.checks)
     }
 
     /// Copies draft tokens from the scratch space to their places in block tables.
@@ -183,13 +126,20 @@ impl KvCache {
         let sources = BTreeSet::from_iter(moves.iter().map(|(from, _)| from.block.index()));
         let heads = layout.kv_heads;
         for layer in 0..layout.layers.len() {
-            let source = |block, head| page_of(scratch.get(block), layout, layer, head, *checks);
-            let mut pages = pages_of(pool.lend(&targets), layout, layer..layer + 1, *checks);
+            let source = |block, head| {
+                Pages::new(scratch.get(block), layout, layer, head..head + 1, *checks)
+            };
+            let mut pages = PageMut::all(pool.lend(&targets), layout, layer..layer + 1, *checks);
             threads.for_each_chunk(&mut pages, 1, |index, page| {
-                page[0].edit(|target| {
+                page[0].edit(|[keys, values]| {
                     for (from, to) in by_target[index / heads] {
                         let lines = source(from.block.index(), index % heads).lines;
-                        layout.layers[layer].precision.copy(lines, from.offset, target, to.offset);
+                        layout.layers[layer].precision.copy(
+                            lines,
+                            from.offset,
+                            [keys, values],
+                            to.offset,
+                        );
                     }
                 });
             });
@@ -207,18 +157,22 @@ impl KvCache {
         self.scratch.clear();
     }
 
+    /// Each page's keys and then its values. Anchors of different releases exchange these bytes.
     pub(crate) fn export(&self, block: BlockId) -> Vec<u8> {
         let mut bytes = vec![0; self.block_bytes()];
         let (mut rest, mut copies) = (&mut bytes[..], Vec::new());
         for layer in 0..self.layout.layers.len() {
             for head in 0..self.layout.kv_heads {
-                let page = self.page(Block::Pool(block), layer, head);
-                copies
-                    .push((page, rest.split_off_mut(..size_of_val(page.lines)).expect("it fits")));
+                let page = self.pages(Block::Pool(block), layer, head..head + 1);
+                let copy =
+                    page.lines.map(|it| rest.split_off_mut(..size_of_val(it)).expect("it fits"));
+                copies.push((page, copy));
             }
         }
         self.threads.run_each(&mut copies, |_, (page, copy)| {
-            copy.copy_from_slice(cast_slice(page.lines));
+            for (copy, lines) in copy.iter_mut().zip(page.lines) {
+                copy.copy_from_slice(cast_slice(lines));
+            }
             page.verify();
         });
         bytes
@@ -230,11 +184,16 @@ impl KvCache {
         }
         let (memory, layers) = (self.pool.lend(&[block.0 as usize]), 0..self.layout.layers.len());
         let mut copies = Vec::new();
-        for page in pages_of(memory, &self.layout, layers, self.checks) {
-            copies.push((bytes.split_off(..size_of_val(page.lines)).expect("it fits"), page));
+        for page in PageMut::all(memory, &self.layout, layers, self.checks) {
+            let sizes = page.lines.each_ref().map(|lines| size_of_val(*lines));
+            copies.push((sizes.map(|size| bytes.split_off(..size).expect("it fits")), page));
         }
         self.threads.run_each(&mut copies, |_, (copy, page)| {
-            page.edit(|lines| cast_slice_mut(lines).copy_from_slice(copy));
+            page.edit(|page| {
+                for (lines, copy) in page.into_iter().zip(*copy) {
+                    cast_slice_mut(lines).copy_from_slice(copy);
+                }
+            });
         });
         Ok(())
     }
@@ -243,39 +202,6 @@ impl KvCache {
     #[cfg(test)]
     pub(crate) fn damage(&mut self, block: Block) {
         let page = self.pages_mut(&[block], self.layout.layers.len() - 1).pop();
-        page.expect("a layer has pages").lines[0].0[0] ^= 1;
+        page.expect("a layer has pages").lines[0][0].0[0] ^= 1;
     }
-}
-
-fn page_of<'a>(
-    (lines, checksums): slabs::BlockRef<'a>,
-    layout: &Layout,
-    layer: usize,
-    head: usize,
-    checks: Option<InstructionSet>,
-) -> Page<'a> {
-    let layout::Layer { first_line, page_lines, .. } = layout.layers[layer];
-    let lines = &lines[first_line + head * page_lines..][..page_lines];
-    Page { lines, checksum: &checksums[layer * layout.kv_heads + head], checks }
-}
-
-/// Each block's pages of some layers, block by block.
-fn pages_of<'a>(
-    blocks: Vec<slabs::BlockMut<'a>>,
-    layout: &Layout,
-    layers: Range<usize>,
-    checks: Option<InstructionSet>,
-) -> Vec<PageMut<'a>> {
-    let mut pages = Vec::with_capacity(blocks.len() * layers.len() * layout.kv_heads);
-    for (lines, checksums) in blocks {
-        let mut rest = &mut lines[layout.layers[layers.start].first_line..];
-        let checksums = checksums.chunks_mut(layout.kv_heads).skip(layers.start);
-        for (layer, checksums) in layout.layers[layers.clone()].iter().zip(checksums) {
-            for checksum in checksums {
-                let lines = rest.split_off_mut(..layer.page_lines).expect("a block has every page");
-                pages.push(PageMut { lines, checksum, checks });
-            }
-        }
-    }
-    pages
 }

@@ -1,20 +1,23 @@
 //! The two formats of a page of the KV cache, and the attention kernel of each.
 //!
-//! A page holds one KV head's keys and then its values, for the 32 tokens of a block. With either
+//! A page holds one KV head's keys and values, for the 32 tokens of a block. With either
 //! format, a result depends only on which keys a query sees and on their positions in the text. It
 //! does not matter where a key is stored, or what is stored beside it.
 
 mod half;
 mod int8;
 mod int8_page;
+mod sweep;
 
-use std::ops::Range;
+use std::cell::RefCell;
 
-use fearless_simd::prelude::*;
-use fearless_simd::{f32x16, mask32x16};
+use super::{Floats, GROUP, InstructionSet, Line};
 
-pub(crate) use self::int8::Workspace;
-use super::{Fletcher, Floats, GROUP, InstructionSet, Instructions, Line};
+thread_local! {
+    /// Room for a job's scores, and the kernels' other buffers, which are too costly to allocate for
+    /// each job.
+    static BUFFERS: RefCell<(Vec<Floats>, int8::Buffers)> = RefCell::default();
+}
 
 /// How a layer's keys and values are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,46 +28,37 @@ pub(crate) enum Precision {
     Int8,
 }
 
-/// A page that some queries read.
-pub(crate) struct MaskedPage<'a> {
-    pub(crate) lines: &'a [Line],
-    /// For each query, a bit for each token that it may see.
+/// What the queries of one or more neighbouring KV heads attend to.
+pub(crate) struct Job<'a> {
+    /// In the order of the text.
+    pub(crate) blocks: &'a [MaskedBlock<'a>],
+    pub(crate) kv_heads: usize,
+    /// For each block and head, the kernel puts here the checksums of the keys and of the values,
+    /// taken just after their last use. It takes none if this is empty.
+    pub(crate) checksums: &'a mut [[u64; 2]],
+}
+
+/// One block's share of a [`Job`].
+pub(crate) struct MaskedBlock<'a> {
+    /// Each head's keys, and each head's values.
+    pub(crate) lines: [&'a [Line]; 2],
+    /// For each query of one head, a bit for each token that it may see.
     pub(crate) masks: &'a [u32],
     /// Which span of the text those tokens are in. See [`Precision::span_tokens`].
     pub(crate) span: usize,
-    /// A page that will be read soon. Pages lie far apart, so the processor cannot foresee which,
-    /// and the kernel prefetches that one while it works on this one.
-    pub(crate) upcoming: &'a [Line],
-    /// If this is given, the kernel adds the whole page to it.
-    pub(crate) checksum: Option<Fletcher>,
 }
 
-impl MaskedPage<'_> {
-    /// A kernel calls this when a tile of queries has finished with some of the page's lines, and
-    /// takes the lines in order.
-    ///
-    /// The first tile is the one that waits for memory, so it prefetches. The last one adds the lines
-    /// to the checksum, which so finds damage that came before any use of them. Doing both in small
-    /// pieces keeps memory busy all the time.
-    #[inline(always)]
-    fn was_read<S: Instructions>(&mut self, simd: S, tile: Range<usize>, lines: Range<usize>) {
-        if tile.start == 0 {
-            for line in &self.upcoming[lines.clone()] {
-                simd.prefetch(line);
-            }
-        }
-        if tile.end == self.masks.len()
-            && let Some(checksum) = &mut self.checksum
-        {
-            checksum.add_lines(simd, &self.lines[lines]);
-        }
+impl Job<'_> {
+    fn queries(&self) -> usize {
+        self.kv_heads * self.blocks[0].masks.len()
     }
 }
 
 impl Precision {
-    pub(crate) fn page_lines(self, head_width: usize) -> usize {
+    /// The size of a page's keys, and of its values.
+    pub(crate) fn page_lines(self, head_width: usize) -> [usize; 2] {
         match self {
-            Self::Half => 2 * head_width,
+            Self::Half => [head_width; 2],
             Self::Int8 => int8_page::lines(head_width / GROUP),
         }
     }
@@ -86,7 +80,7 @@ impl Precision {
         self,
         set: InstructionSet,
         [key, value]: [&mut [Floats]; 2],
-        page: &mut [Line],
+        page: [&mut [Line]; 2],
         offset: usize,
     ) {
         match self {
@@ -98,50 +92,29 @@ impl Precision {
     }
 
     /// Copies the token at offset `from` of one page to offset `to` of another.
-    pub(crate) fn copy(self, source: &[Line], from: usize, target: &mut [Line], to: usize) {
+    pub(crate) fn copy(
+        self,
+        source: [&[Line]; 2],
+        from: usize,
+        target: [&mut [Line]; 2],
+        to: usize,
+    ) {
         match self {
             Self::Half => half::copy(source, from, target, to),
             Self::Int8 => int8_page::copy(source, from, target, to),
         }
     }
 
-    /// Replaces each query in `heads`, which is already scaled, by its attention over `pages`. Those
-    /// are in the order of the text.
-    pub(crate) fn attend(
-        self,
-        set: InstructionSet,
-        heads: &mut [Floats],
-        pages: &mut [MaskedPage],
-        workspace: &mut Workspace,
-    ) {
-        match self {
-            Self::Half => dispatch!(set, simd => half::attend(simd, heads, pages)),
-            Self::Int8 => {
-                dispatch!(set, simd => int8::attend(simd, heads, pages, workspace))
-            }
-        }
+    /// Replaces each query in `heads` by its result. The queries are already scaled, and those of one
+    /// KV head are together.
+    pub(crate) fn attend(self, set: InstructionSet, heads: &mut [Floats], job: Job) {
+        BUFFERS.with_borrow_mut(|(scores, buffers)| {
+            dispatch!(set, simd => match self {
+                Self::Half => vectorize!(simd, half::attend(simd, heads, job, scores)),
+                Self::Int8 => vectorize!(simd, int8::attend(simd, heads, job, scores, buffers)),
+            });
+        });
     }
-}
-
-/// The keys of a page, and its values.
-#[inline(always)]
-fn keys_and_values(page: &[Line]) -> (&[Line], &[Line]) {
-    page.split_at(page.len() / 2)
-}
-
-#[inline(always)]
-fn keys_and_values_mut(page: &mut [Line]) -> (&mut [Line], &mut [Line]) {
-    page.split_at_mut(page.len() / 2)
-}
-
-/// Gives a score of minus infinity to each token that is not in `mask`.
-#[inline(always)]
-fn hide<S: Simd>(simd: S, scores: &mut Floats, mask: u32) {
-    let ([low, high], hidden) = (scores.load(simd), f32x16::splat(simd, f32::NEG_INFINITY));
-    scores.store([
-        mask32x16::from_bitmask(simd, mask.into()).select(low, hidden),
-        mask32x16::from_bitmask(simd, (mask >> 16).into()).select(high, hidden),
-    ]);
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ const EVEN: u64 = 0x9e37_79b9_7f4a_7c16;
 
 /// The sums of the lines so far, in arrays or in registers.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Fletcher<Lanes = [u64; 8]> {
+pub(super) struct Fletcher<Lanes = [u64; 8]> {
     sums: Lanes,
     sums_of_sums: Lanes,
 }
@@ -45,7 +45,8 @@ impl Fletcher {
         self.store(running);
     }
 
-    pub(crate) fn finish(self) -> u64 {
+    #[inline(always)]
+    pub(super) fn finish(self) -> u64 {
         // One word moves its lane's two sums by `d` and `n * d`. With these factors the result moves
         // by an odd multiple of `d`, which is never zero.
         let lane =

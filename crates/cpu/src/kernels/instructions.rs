@@ -35,6 +35,10 @@ pub(super) trait Instructions: Simd {
     /// Prefetches a cache line. The address need not be valid.
     #[inline(always)]
     fn prefetch(self, _address: *const Line) {}
+
+    /// The same for a line that is needed so soon that it should go all the way to the L1 cache.
+    #[inline(always)]
+    fn prefetch_near(self, _address: *const Line) {}
 }
 
 /// The instructions that every processor of this architecture has.
@@ -160,7 +164,12 @@ mod x86 {
 
         #[inline(always)]
         fn prefetch(self, address: *const Line) {
-            prefetch_512(self, address);
+            prefetch_512(self, address, false);
+        }
+
+        #[inline(always)]
+        fn prefetch_near(self, address: *const Line) {
+            prefetch_512(self, address, true);
         }
     }
 
@@ -214,7 +223,12 @@ mod x86 {
 
         #[inline(always)]
         fn prefetch(self, address: *const Line) {
-            prefetch_256(self, address);
+            prefetch_256(self, address, false);
+        }
+
+        #[inline(always)]
+        fn prefetch_near(self, address: *const Line) {
+            prefetch_256(self, address, true);
         }
     }
 
@@ -262,15 +276,21 @@ mod x86 {
 
     kernel!(
         #[inline(always)]
-        fn prefetch_512(simd: Avx512, address: *const Line) {
-            _mm_prefetch::<_MM_HINT_T1>(address.cast());
+        fn prefetch_512(simd: Avx512, address: *const Line, is_near: bool) {
+            match is_near {
+                true => _mm_prefetch::<_MM_HINT_T0>(address.cast()),
+                false => _mm_prefetch::<_MM_HINT_T1>(address.cast()),
+            }
         }
     );
 
     kernel!(
         #[inline(always)]
-        fn prefetch_256(simd: Avx2, address: *const Line) {
-            _mm_prefetch::<_MM_HINT_T1>(address.cast());
+        fn prefetch_256(simd: Avx2, address: *const Line, is_near: bool) {
+            match is_near {
+                true => _mm_prefetch::<_MM_HINT_T0>(address.cast()),
+                false => _mm_prefetch::<_MM_HINT_T1>(address.cast()),
+            }
         }
     );
 }

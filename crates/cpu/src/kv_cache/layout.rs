@@ -15,12 +15,13 @@ pub(super) struct Layout {
     pub(super) block_lines: usize,
 }
 
-/// A layer has a page for each KV head, one after another.
+/// A layer has the keys of all its pages, one for each KV head, and then their values.
 #[derive(Clone, Copy)]
 pub(super) struct Layer {
     pub(super) precision: Precision,
     pub(super) first_line: usize,
-    pub(super) page_lines: usize,
+    /// The size of one page's keys, and of its values.
+    pub(super) page_lines: [usize; 2],
 }
 
 impl Layout {
@@ -33,7 +34,7 @@ impl Layout {
             let precision = if is_int8 { Precision::Int8 } else { Precision::Half };
             let page_lines = precision.page_lines(sizes.head_width);
             layers.push(Layer { precision, first_line: block_lines, page_lines });
-            block_lines += sizes.kv_heads * page_lines;
+            block_lines += sizes.kv_heads * (page_lines[0] + page_lines[1]);
         }
         Self { layers, kv_heads: sizes.kv_heads, block_lines }
     }

@@ -1,7 +1,7 @@
 //! The memory of KV blocks.
 //!
-//! Attention reads a few kilobytes from each of thousands of blocks, which with small pages would
-//! miss the TLB every time. So neighbouring blocks share a mapping, a slab, that gets huge pages.
+//! Attention reads a little from each of thousands of blocks, which with small pages would miss
+//! the TLB every 4 kB. So neighbouring blocks share a mapping, a slab, that gets huge pages.
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
@@ -11,9 +11,11 @@ use crate::kernels::Line;
 /// A slab is at least this large, so that little of it is left outside whole huge pages.
 const SLAB_BYTES: usize = 32 << 20;
 
-/// A block's lines, and the checksum of each of its pages that has been written.
-pub(super) type BlockRef<'a> = (&'a [Line], &'a [Option<u64>]);
-pub(super) type BlockMut<'a> = (&'a mut [Line], &'a mut [Option<u64>]);
+/// The checksums of a page's keys and of its values, or `None` if it has not been written.
+pub(super) type Checksums = Option<[u64; 2]>;
+/// A block's lines, and the checksums of each of its pages.
+pub(super) type BlockRef<'a> = (&'a [Line], &'a [Checksums]);
+pub(super) type BlockMut<'a> = (&'a mut [Line], &'a mut [Checksums]);
 
 /// Blocks by their indices. The system commits memory only as it is written, and gets a slab back
 /// when all its blocks are free.
@@ -28,7 +30,7 @@ pub(super) struct Slabs {
 struct Slab {
     memory: MmapMut,
     /// For each block. Those of a free block are empty.
-    checksums: Vec<Vec<Option<u64>>>,
+    checksums: Vec<Vec<Checksums>>,
 }
 
 impl Slabs {

@@ -1,6 +1,6 @@
 //! Attention over paged blocks and draft trees, and how the threads share it.
 //!
-//! One job computes all the queries that a run of one sequence's tokens has for one KV head. A
+//! One job computes all the queries that a run of one sequence's tokens has for some KV heads. A
 //! stream's draft tree is usually one run, so its cache is read from memory, and verified, once.
 
 mod visibility;
@@ -13,20 +13,19 @@ use super::Input;
 use super::grid::Grid;
 use super::ops::Ops;
 use crate::architecture::Architecture;
-use crate::kernels::attention::{MaskedPage, Workspace};
-use crate::kernels::{Fletcher, Floats, GROUP, even_ranges, prefetch};
-use crate::kv_cache::{Block, KvCache};
+use crate::kernels::attention::{Job, MaskedBlock};
+use crate::kernels::{Floats, GROUP, even_ranges, prefetch};
+use crate::kv_cache::{BLOCK_TOKENS, Block, KvCache};
 use crate::rope::Rotation;
 
-/// The most queries in one job, unless a single token has more. Larger jobs would read and verify a
-/// long prompt's cache less often, but would be harder to share evenly.
-const JOB_QUERIES: usize = 48;
-/// How many pages ahead of the arithmetic the cache is fetched.
-const PREFETCH_PAGES: usize = 8;
-
-/// A thread takes neighbouring jobs together, so that it can prefetch for the next and reuse its
-/// buffers. A step is cut into about this many such chunks for each thread.
-const CHUNKS_PER_THREAD: usize = 12;
+/// The most queries that a run has for one KV head, unless a single token has more. Longer runs would
+/// read and verify a long prompt's cache less often, but would be harder to share evenly.
+const RUN_QUERIES: usize = 48;
+/// A job takes no further KV head once it has this many scores in a span, so that they stay in the
+/// L2 cache.
+const JOB_SCORES: usize = 32 << 10;
+/// A step has at least this many jobs for each thread if it can, so that the threads end together.
+const JOBS_PER_THREAD: usize = 8;
 
 /// The projections, in the order in which a layer has them.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,8 +48,8 @@ pub(super) struct Plan<'a> {
     /// The distinct reaches of the layers.
     reaches: Vec<Reach>,
     runs: Vec<Run>,
-    /// The run and the KV head of each job. Jobs that read the same pages are neighbours.
-    jobs: Vec<(usize, usize)>,
+    /// The run and the KV heads of each job. Jobs that read the same pages are neighbours.
+    jobs: Vec<(usize, Range<usize>)>,
 }
 
 /// Consecutive tokens of one sequence.
@@ -84,19 +83,8 @@ impl<'a> Plan<'a> {
         }
 
         let sharing = sizes.heads_per_kv_head();
-        let for_each_thread = batch.len() * sizes.kv_heads / threads.count();
-        let longest_run = (JOB_QUERIES / sharing).min(for_each_thread).max(1);
-        let (mut runs, mut jobs) = (Vec::<Run>::new(), Vec::new());
-        for sequence in batch.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
-            let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
-            for run in even_ranges(sequence.len(), longest_run) {
-                let tokens = first + run.start..first + run.end;
-                runs.push(Run { tokens, visibilities: Vec::new() });
-            }
-            for head in 0..sizes.kv_heads {
-                jobs.extend((first_run..runs.len()).map(|run| (run, head)));
-            }
-        }
+        let longest_span = reaches.iter().map(|reach| reach.span_tokens).max().unwrap_or(1);
+        let (mut runs, jobs) = divide(batch, sizes, threads.count(), longest_span);
         threads.for_each_chunk(&mut runs, 1, |_, run| {
             let inputs = &batch[run[0].tokens.clone()];
             let visibilities = reaches.iter().map(|&reach| Visibility::new(inputs, sharing, reach));
@@ -110,7 +98,7 @@ impl<'a> Plan<'a> {
         let (heads, groups) = (self.sizes.kv_heads, self.sizes.head_width / GROUP);
         let (set, precision) = (self.ops.0.instructions, cache.precision(layer));
         let mut pages = cache.pages_mut(&self.blocks, layer);
-        let size = self.chunk_size(pages.len());
+        let size = pages.len().div_ceil(JOBS_PER_THREAD * self.ops.0.threads.count());
         self.ops.0.threads.for_each_chunk(&mut pages, size, |chunk, pages| {
             let writers = |page: usize| {
                 let index = chunk * size + page;
@@ -124,11 +112,16 @@ impl<'a> Plan<'a> {
             }
             for page in 0..pages.len() {
                 pages.get(page + 1).inspect(|next| next.prefetch(set));
-                pages[page].edit(|lines| {
+                pages[page].edit(|[keys, values]| {
                     for head @ [token, _] in writers(page) {
                         self.read_head(layer, qkv, Part::Key, head, key);
                         self.read_head(layer, qkv, Part::Value, head, value);
-                        precision.store(set, [key, value], lines, self.batch[token].slot().offset);
+                        precision.store(
+                            set,
+                            [key, value],
+                            [keys, values],
+                            self.batch[token].slot().offset,
+                        );
                     }
                 });
             }
@@ -145,46 +138,45 @@ impl<'a> Plan<'a> {
     ) {
         let (tokens, sharing) = (self.batch.len(), self.sizes.heads_per_kv_head());
         let groups = self.sizes.head_width / GROUP;
-        // A job gets its run's cells in each group of each query head that shares its KV head.
-        let job_groups = sharing * groups;
+        // A job gets its run's cells in each group of each query head that shares one of its KV heads.
+        let each = sharing * groups;
         let cells = output.reshape(self.sizes.heads * groups, tokens);
         let mut unclaimed = Vec::from_iter(cells.chunks_mut(tokens));
-        let mut outputs = Vec::with_capacity(self.jobs.len() * job_groups);
-        for &(run, head) in &self.jobs {
-            for cells in &mut unclaimed[head * job_groups..][..job_groups] {
-                let cells = cells.split_off_mut(..self.runs[run].tokens.len());
-                outputs.push(cells.expect("the runs cover the batch"));
-            }
+        let mut claimed = Vec::with_capacity(self.runs.len() * unclaimed.len());
+        for (run, heads) in &self.jobs {
+            let tokens = self.runs[*run].tokens.len();
+            let groups = unclaimed[heads.start * each..heads.end * each].iter_mut();
+            claimed
+                .extend(groups.map(|it| it.split_off_mut(..tokens).expect("runs cover the batch")));
         }
-        let size = self.chunk_size(self.jobs.len());
-        self.ops.0.threads.for_each_chunk(&mut outputs, size * job_groups, |chunk, outputs| {
-            let jobs = chunk * size..chunk * size + outputs.len() / job_groups;
-            let mut heads = self.read_queries(layer, qkv, &self.jobs[jobs.clone()]);
-            self.run_jobs(layer, jobs, cache, &mut heads);
-            let mut results = heads.chunks(job_groups);
-            for outputs in outputs.chunks_mut(job_groups) {
-                for (token, results) in (0..outputs[0].len()).zip(&mut results) {
+        let mut rest = &mut claimed[..];
+        let outputs =
+            self.jobs.iter().flat_map(|(_, heads)| rest.split_off_mut(..heads.len() * each));
+        self.ops.0.threads.for_each_chunk(&mut Vec::from_iter(outputs), 1, |job, outputs| {
+            let (run, kv_heads) = (&self.runs[self.jobs[job].0], &self.jobs[job].1);
+            let mut heads = self.read_queries(layer, qkv, run, kv_heads.clone());
+            self.run_job(layer, cache, run, kv_heads.clone(), &mut heads);
+            let mut results = heads.chunks(each);
+            for outputs in outputs[0].chunks_mut(each) {
+                for (token, results) in (0..run.tokens.len()).zip(&mut results) {
                     outputs.iter_mut().zip(results).for_each(|(cells, it)| cells[token] = *it);
                 }
             }
         });
     }
 
-    fn chunk_size(&self, jobs: usize) -> usize {
-        jobs.div_ceil(CHUNKS_PER_THREAD * self.ops.0.threads.count())
-    }
-
-    /// The queries of some jobs: by job, then by token, and then by head.
+    /// The queries of a job: by KV head, then by token, and then by head.
     fn read_queries(
         &self,
         layer: usize,
         qkv: &Grid<Floats>,
-        jobs: &[(usize, usize)],
+        run: &Run,
+        kv_heads: Range<usize>,
     ) -> Vec<Floats> {
         let (sharing, groups) = (self.sizes.heads_per_kv_head(), self.sizes.head_width / GROUP);
-        let mut heads = Vec::new();
-        for &(run, kv_head) in jobs {
-            for token in self.runs[run].tokens.clone() {
+        let mut heads = Vec::with_capacity(kv_heads.len() * run.tokens.len() * sharing);
+        for kv_head in kv_heads {
+            for token in run.tokens.clone() {
                 heads.extend((0..sharing).map(|head| [token, kv_head * sharing + head]));
             }
         }
@@ -197,47 +189,32 @@ impl<'a> Plan<'a> {
         queries
     }
 
-    /// Replaces some jobs' queries by their results, and verifies the pages that they have read.
-    fn run_jobs(
+    /// Replaces a job's queries by their results, and verifies the pages that it has read.
+    fn run_job(
         &self,
         layer: usize,
-        jobs: Range<usize>,
         cache: &KvCache,
-        mut heads: &mut [Floats],
+        run: &Run,
+        kv_heads: Range<usize>,
+        heads: &mut [Floats],
     ) {
         let reach = self.reaches.iter().position(|&it| it == reach(self.sizes, cache, layer));
-        let reach = reach.expect("every layer's reach is listed");
-        let visibility = |run: usize| &self.runs[run].visibilities[reach];
-        // This goes on beyond these jobs, since the thread is likely to take the next ones too.
-        let mut unread = self.jobs[jobs.start..].iter().flat_map(|&(run, head)| {
-            visibility(run).blocks.iter().map(move |&(block, _)| cache.page(block, layer, head))
+        let Visibility { blocks, masks } = &run.visibilities[reach.expect("every reach is listed")];
+        let pages = blocks.iter().map(|&(block, _)| cache.pages(block, layer, kv_heads.clone()));
+        let pages = Vec::from_iter(pages.inspect(|pages| pages.prefetch_checksums()));
+        let masked = blocks.iter().zip(&pages).zip(masks.chunks(masks.len() / blocks.len()));
+        let masked = masked.map(|((&(_, span), pages), masks)| MaskedBlock {
+            lines: pages.lines,
+            masks,
+            span,
         });
-        let (mut pages, mut masked, mut workspace) = (Vec::new(), Vec::new(), Workspace::default());
-        for &(run, _) in &self.jobs[jobs] {
-            let Visibility { blocks, masks } = visibility(run);
-            let new = unread.by_ref().take(blocks.len() + PREFETCH_PAGES - pages.len());
-            pages.extend(new.inspect(|page| page.prefetch_checksum()));
-            let queries = masks.len() / blocks.len();
-            masked.clear();
-            for (index, (&(_, span), masks)) in blocks.iter().zip(masks.chunks(queries)).enumerate()
-            {
-                let upcoming = pages.get(index + PREFETCH_PAGES).unwrap_or(&pages[index]).lines;
-                let (lines, checksum) =
-                    (pages[index].lines, pages[index].is_checked().then(Fletcher::default));
-                masked.push(MaskedPage { lines, masks, span, upcoming, checksum });
-            }
-            let cells = queries * self.sizes.head_width / GROUP;
-            let heads = heads.split_off_mut(..cells).expect("each job has its queries");
-            cache.precision(layer).attend(
-                self.ops.0.instructions,
-                heads,
-                &mut masked,
-                &mut workspace,
-            );
-            for (page, read) in pages.drain(..blocks.len()).zip(&masked) {
-                page.verify_reading(read.checksum.map(Fletcher::finish));
-            }
-        }
+        let (blocks, kv_heads) = (&Vec::from_iter(masked), kv_heads.len());
+        let checksums =
+            &mut vec![[0; 2]; usize::from(self.ops.0.verifies) * blocks.len() * kv_heads];
+        let job = Job { blocks, kv_heads, checksums };
+        cache.precision(layer).attend(self.ops.0.instructions, heads, job);
+        let mut found = checksums.iter().copied();
+        pages.iter().for_each(|pages| pages.compare(found.by_ref().take(kv_heads)));
     }
 
     /// The cells of `qkv` that hold one head of one token.
@@ -285,4 +262,32 @@ impl<'a> Plan<'a> {
 
 fn reach(sizes: &Architecture, cache: &KvCache, layer: usize) -> Reach {
     Reach { window: sizes.window(layer), span_tokens: cache.precision(layer).span_tokens() }
+}
+
+/// Cuts a batch into runs, which have no visibilities yet, and into jobs.
+fn divide(
+    batch: &[Input],
+    sizes: &Architecture,
+    threads: usize,
+    longest_span: usize,
+) -> (Vec<Run>, Vec<(usize, Range<usize>)>) {
+    let sharing = sizes.heads_per_kv_head();
+    let for_each_thread = batch.len() * sizes.kv_heads / threads;
+    let longest_run = (RUN_QUERIES / sharing).min(for_each_thread).max(1);
+    let (mut runs, mut jobs) = (Vec::<Run>::new(), Vec::new());
+    for sequence in batch.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
+        let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
+        for run in even_ranges(sequence.len(), longest_run) {
+            let tokens = first + run.start..first + run.end;
+            runs.push(Run { tokens, visibilities: Vec::new() });
+        }
+        let run = sequence.len().min(longest_run);
+        let context = sequence[sequence.len() - 1].position() + BLOCK_TOKENS;
+        let that_fit = JOB_SCORES / (run * sharing * context.min(longest_span));
+        let most = that_fit.min(for_each_thread / (run * JOBS_PER_THREAD)).max(1);
+        for heads in even_ranges(sizes.kv_heads, most) {
+            jobs.extend((first_run..runs.len()).map(|run| (run, heads.clone())));
+        }
+    }
+    (runs, jobs)
 }

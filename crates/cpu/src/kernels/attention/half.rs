@@ -6,20 +6,23 @@
 //! Every sum over keys runs through them one at a time, in the order of the text. A masked key adds
 //! an exact zero.
 
+use std::array::from_fn;
+
 use bytemuck::{cast_mut, cast_ref, cast_slice};
 use fearless_simd::f32x16;
 use fearless_simd::prelude::*;
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 
-use super::{MaskedPage, hide, keys_and_values, keys_and_values_mut};
+use super::Job;
+use super::sweep::{Kernel, Tile, highest, sweep};
 use crate::kernels::elementwise::{EXP_LIMIT, exp};
-use crate::kernels::{Floats, GROUP, Instructions, Line, even_ranges};
+use crate::kernels::{Floats, GROUP, Instructions, Line};
 
 type Halves = [f16; GROUP];
 
-pub(super) fn store(key: &[Floats], value: &[Floats], page: &mut [Line], offset: usize) {
-    let (keys, values) = keys_and_values_mut(page);
+pub(super) fn store(key: &[Floats], value: &[Floats], page: [&mut [Line]; 2], offset: usize) {
+    let [keys, values] = page;
     for (lines, group) in keys.chunks_mut(GROUP).zip(key) {
         for (line, half) in lines.iter_mut().zip(to_halves(group)) {
             halves_mut(line)[offset] = half;
@@ -34,9 +37,8 @@ pub(super) fn store(key: &[Floats], value: &[Floats], page: &mut [Line], offset:
     }
 }
 
-pub(super) fn copy(source: &[Line], from: usize, target: &mut [Line], to: usize) {
-    let (keys, values) = keys_and_values(source);
-    let (target_keys, target_values) = keys_and_values_mut(target);
+pub(super) fn copy(source: [&[Line]; 2], from: usize, target: [&mut [Line]; 2], to: usize) {
+    let ([keys, values], [target_keys, target_values]) = (source, target);
     for (source, target) in keys.iter().zip(target_keys) {
         halves_mut(target)[to] = cast_ref::<_, Halves>(source)[from];
     }
@@ -59,73 +61,60 @@ fn to_halves(group: &Floats) -> Halves {
     halves
 }
 
-pub(super) fn attend<S: Instructions>(simd: S, heads: &mut [Floats], pages: &mut [MaskedPage]) {
-    let count = pages[0].masks.len();
-    let groups = heads.len() / count;
-    for tile in even_ranges(count, S::TILE_QUERIES) {
-        let heads = &mut heads[tile.start * groups..tile.end * groups];
-        macro_rules! by_size {
-            ($($size:literal)*) => {
-                match tile.len() {
-                    $($size if const { $size <= S::TILE_QUERIES } => vectorize!(simd, {
-                        let mut weights = score::<S, $size>(simd, heads, tile.start, pages);
-                        let totals = softmax(simd, &mut weights);
-                        mix(simd, &weights, totals, tile.start, pages, heads);
-                    }),)*
-                    _ => unreachable!(),
-                }
-            };
+#[inline(always)]
+pub(super) fn attend<S: Instructions>(
+    simd: S,
+    heads: &mut [Floats],
+    job: Job,
+    scores: &mut Vec<Floats>,
+) {
+    let (groups, totals) = (heads.len() / job.queries(), vec![0.0; job.queries()]);
+    let mut kernel =
+        Half { sums: vec![Floats::default(); heads.len()], queries: heads, groups, totals };
+    sweep(simd, &mut kernel, job, scores);
+    let Half { sums, totals, .. } = kernel;
+    for ((head, sums), total) in heads.chunks_mut(groups).zip(sums.chunks(groups)).zip(totals) {
+        for (group, sums) in head.iter_mut().zip(sums) {
+            let [low, high] = sums.load(simd);
+            group.store([low / total, high / total]);
         }
-        by_size!(1 2 3 4 5 6);
     }
 }
 
-/// For each page and query, the dot product with each key, or minus infinity where it is masked.
-/// `first` is the index of the first query in each page's masks.
-#[inline(always)]
+/// `queries` and `sums` have each query's groups in turn.
+struct Half<'a> {
+    queries: &'a [Floats],
+    groups: usize,
+    /// The weighted sums of the values, and the sums of the weights.
+    sums: Vec<Floats>,
+    totals: Vec<f32>,
+}
+
 #[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
-fn score<S: Instructions, const QUERIES: usize>(
-    simd: S,
-    queries: &[Floats],
-    first: usize,
-    pages: &mut [MaskedPage],
-) -> Vec<[Floats; QUERIES]> {
-    let queries: &[f32] = cast_slice(queries);
-    let width = queries.len() / QUERIES;
-    let by_dimension: Vec<[f32; QUERIES]> = (0..width)
-        .map(|dimension| std::array::from_fn(|query| queries[query * width + dimension]))
-        .collect();
-    let mut scores = vec![[Floats::default(); QUERIES]; pages.len()];
-    for (page, scores) in pages.iter_mut().zip(&mut scores) {
+impl<S: Instructions> Kernel<S> for Half<'_> {
+    const TILE_QUERIES: usize = S::TILE_QUERIES;
+
+    #[inline(always)]
+    fn score<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
         let mut sums = [[f32x16::splat(simd, 0.0); 2]; QUERIES];
-        let keys = keys_and_values(page.lines).0;
-        for (keys, &factors) in keys.iter().zip(&by_dimension) {
-            add_scaled(simd, keys, factors, &mut sums);
+        for (group, keys) in tile.lines.as_chunks::<GROUP>().0.iter().enumerate() {
+            let queries: [_; QUERIES] =
+                from_fn(|query| &self.queries[(tile.first_query + query) * self.groups + group]);
+            for (line, keys) in keys.iter().enumerate() {
+                simd.prefetch_near(tile.upcoming.wrapping_add(group * GROUP + line));
+                add_scaled(simd, keys, from_fn(|query| queries[query].0[line]), &mut sums);
+            }
         }
-        page.was_read(simd, first..first + QUERIES, 0..keys.len());
         for query in 0..QUERIES {
-            scores[query].store(sums[query]);
-            hide(simd, &mut scores[query], page.masks[first + query]);
+            tile.scores[query * tile.stride].store(sums[query]);
         }
     }
-    scores
-}
 
-/// Turns scores into weights of at most 1, and returns each query's total.
-#[inline(always)]
-fn softmax<S: Simd, const QUERIES: usize>(
-    simd: S,
-    scores: &mut [[Floats; QUERIES]],
-) -> [f32; QUERIES] {
-    for query in 0..QUERIES {
-        let mut highest = f32x16::splat(simd, f32::NEG_INFINITY);
-        for page in &*scores {
-            let [low, high] = page[query].load(simd);
-            highest = highest.max(low.max(high));
-        }
-        let highest = highest.reduce_max();
-        for page in &mut *scores {
-            let mut halves = page[query].load(simd);
+    #[inline(always)]
+    fn weigh(&mut self, simd: S, _: usize, _: usize, scores: &mut [Floats]) {
+        let highest = highest(simd, scores);
+        for page in scores {
+            let mut halves = page.load(simd);
             for half in &mut halves {
                 let below = *half - highest;
                 // `exp` would turn a NaN into a number. Adding zero times the score keeps the NaN,
@@ -133,48 +122,32 @@ fn softmax<S: Simd, const QUERIES: usize>(
                 let weight = below.mul_add_precise(0.0, exp(below));
                 *half = below.simd_lt(-EXP_LIMIT).select(f32x16::splat(simd, 0.0), weight);
             }
-            page[query].store(halves);
+            page.store(halves);
         }
     }
-    // Add up the weights key by key and not lane by lane, since which lane a draft token is in
-    // depends on the shape of its tree.
-    let mut totals = [0.0; QUERIES];
-    for page in &*scores {
-        for token in 0..GROUP {
-            for query in 0..QUERIES {
-                totals[query] += page[query].0[token];
-            }
-        }
-    }
-    totals
-}
 
-/// The weighted mean of the values.
-#[inline(always)]
-fn mix<S: Instructions, const QUERIES: usize>(
-    simd: S,
-    weights: &[[Floats; QUERIES]],
-    totals: [f32; QUERIES],
-    first: usize,
-    pages: &mut [MaskedPage],
-    outputs: &mut [Floats],
-) {
-    let groups = outputs.len() / QUERIES;
-    for group in 0..groups {
-        let mut sums = [[f32x16::splat(simd, 0.0); 2]; QUERIES];
-        for (page, weights) in pages.iter_mut().zip(weights) {
-            let seen = page.masks[first..][..QUERIES].iter().fold(0, |seen, mask| seen | mask);
-            let start = page.lines.len() / 2 + group * GROUP;
-            let values = &page.lines[start..][..GROUP - seen.leading_zeros() as usize];
-            for (token, values) in values.iter().enumerate() {
-                let factors = std::array::from_fn(|query| weights[query].0[token]);
-                add_scaled(simd, values, factors, &mut sums);
+    #[inline(always)]
+    fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
+        let weights: [_; QUERIES] = from_fn(|query| &tile.scores[query * tile.stride]);
+        let tokens = GROUP - tile.seen.leading_zeros() as usize;
+        for (group, values) in tile.lines.as_chunks::<GROUP>().0.iter().enumerate() {
+            let cell = |query: usize| (tile.first_query + query) * self.groups + group;
+            let mut sums = [[f32x16::splat(simd, 0.0); 2]; QUERIES];
+            for query in 0..QUERIES {
+                sums[query] = self.sums[cell(query)].load(simd);
             }
-            page.was_read(simd, first..first + QUERIES, start..start + GROUP);
+            for (token, values) in values[..tokens].iter().enumerate() {
+                simd.prefetch_near(tile.upcoming.wrapping_add(group * GROUP + token));
+                add_scaled(simd, values, from_fn(|query| weights[query].0[token]), &mut sums);
+            }
+            for query in 0..QUERIES {
+                self.sums[cell(query)].store(sums[query]);
+            }
         }
-        for query in 0..QUERIES {
-            let ([low, high], total) = (sums[query], totals[query]);
-            outputs[query * groups + group].store([low / total, high / total]);
+        // Add up the weights key by key and not lane by lane, since which lane a draft token is in
+        // depends on the shape of its tree.
+        for (total, weights) in self.totals[tile.first_query..].iter_mut().zip(weights) {
+            *total = weights.0.iter().fold(*total, |total, weight| total + weight);
         }
     }
 }

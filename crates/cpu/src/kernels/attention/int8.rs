@@ -4,20 +4,24 @@
 //! over keys is a sum of integers, so its order cannot change a bit. The spans' results are then
 //! added as floats, in the order of the text.
 
+use std::array::from_fn;
 use std::f32::consts::LOG2_E;
-use std::ops::Range;
 
+use bytemuck::cast_slice;
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16};
 
-use super::int8_page::{ROUNDER, Rounding, Square, lines_of, magnitude_bits, parts};
-use super::{MaskedPage, hide, keys_and_values};
+use super::Job;
+use super::int8_page::{
+    ROUNDER, Rounding, SCALE_LINES, SQUARE_LINES, Square, magnitude_bits, parts,
+};
+use super::sweep::{Kernel, Tile, highest, sweep};
 use crate::kernels::rotation::{hadamard, hadamard_points};
-use crate::kernels::{Floats, GROUP, Instructions, even_ranges};
+use crate::kernels::{Floats, GROUP, Instructions, Line};
 
-/// A span is short enough that its sums fit in 32 bits and its pages in the L1 cache. Its weights
-/// are rounded with a scale of their own, so a long text's many small weights are not lost beside
-/// one large one. Changing this changes the last bits of the logits.
+/// A span is short enough that its sums fit in 32 bits. Its weights are rounded with a scale of their
+/// own, so a long text's many small weights are not lost beside one large one. Changing this changes
+/// the last bits of the logits.
 pub(super) const SPAN_TOKENS: usize = 256;
 /// The largest magnitude in a rounded query. A dot product fits in 32 bits for 2,048 dimensions.
 const QUERY_LIMIT: f32 = 8191.0;
@@ -38,226 +42,175 @@ struct Softmax {
     /// The score that has a weight of one. It is a whole number, and no score is higher.
     ceiling: f32,
     total: f32,
+    /// When the current span ends, these multiply the sums so far and the span's own sums.
+    factors: [f32; 2],
 }
 
-/// Buffers that are kept from one call to the next, to avoid allocating them again.
 #[derive(Default)]
-pub(crate) struct Workspace {
+pub(super) struct Buffers {
+    /// Each query's groups in turn.
     queries: Vec<Pairs>,
     softmaxes: Vec<Softmax>,
-    scores: Vec<Floats>,
+    /// Those of each page of the current span.
+    value_scales: Vec<Floats>,
+    /// The span's weighted sums of the values. These hold the bits of integers.
+    span_sums: Vec<Floats>,
 }
 
-/// What a few queries need and yield. `queries` and `sums` have each query's groups in turn.
-struct Tile<'a> {
-    /// The index of its first query, in each page's masks.
-    first: usize,
-    queries: &'a [Pairs],
-    softmaxes: &'a mut [Softmax],
-    /// The weighted sums of the values.
+struct Int8<'a> {
+    buffers: &'a mut Buffers,
+    groups: usize,
+    /// The weighted sums of the values in the spans that have ended.
     sums: &'a mut [Floats],
-    /// Room for the scores of each page of a span and each query, which then become weights.
-    scores: &'a mut [Floats],
-}
-
-pub(super) fn attend<S: Instructions>(
-    simd: S,
-    heads: &mut [Floats],
-    pages: &mut [MaskedPage],
-    Workspace { queries, softmaxes, scores }: &mut Workspace,
-) {
-    let count = pages[0].masks.len();
-    let groups = heads.len() / count;
-    let most = if S::IS_WIDE { 8 } else { 4 };
-    vectorize!(simd, round_queries(simd, heads, groups, queries, softmaxes));
-    heads.fill(Floats::default());
-
-    for span in pages.chunk_by_mut(|left, right| left.span == right.span) {
-        scores.resize(scores.len().max(span.len() * most.min(count)), Floats::default());
-        for range in even_ranges(count, most) {
-            let cells = range.start * groups..range.end * groups;
-            let tile = Tile {
-                first: range.start,
-                queries: &queries[cells.clone()],
-                softmaxes: &mut softmaxes[range],
-                sums: &mut heads[cells],
-                scores,
-            };
-            macro_rules! by_size {
-                ($($size:literal)*) => {
-                    match tile.softmaxes.len() {
-                        $($size if const { S::IS_WIDE || $size <= 4 } => {
-                            vectorize!(simd, tile.add_span::<S, $size>(simd, span))
-                        })*
-                        _ => unreachable!(),
-                    }
-                };
-            }
-            by_size!(1 2 3 4 5 6 7 8);
-        }
-    }
-
-    vectorize!(simd, {
-        for (head, softmax) in heads.chunks_exact_mut(groups).zip(&*softmaxes) {
-            hadamard(simd, head);
-            let factor = (softmax.total * hadamard_points(groups) as f32).recip();
-            for group in head {
-                let [low, high] = group.load(simd);
-                group.store([low * factor, high * factor]);
-            }
-        }
-    });
 }
 
 #[inline(always)]
-fn round_queries<S: Simd>(
+pub(super) fn attend<S: Instructions>(
     simd: S,
     heads: &mut [Floats],
-    groups: usize,
-    queries: &mut Vec<Pairs>,
-    softmaxes: &mut Vec<Softmax>,
+    job: Job,
+    scores: &mut Vec<Floats>,
+    buffers: &mut Buffers,
 ) {
-    queries.clear();
-    softmaxes.clear();
-    let factor = LOG2_E / hadamard_points(groups) as f32;
+    let groups = heads.len() / job.queries();
+    let points = hadamard_points(groups) as f32;
+    buffers.queries.clear();
+    buffers.softmaxes.clear();
+    buffers.span_sums.clear();
+    buffers.span_sums.resize(heads.len(), Floats::default());
     for head in heads.chunks_exact_mut(groups) {
         hadamard(simd, head);
         let rounding = Rounding::of(simd, head, QUERY_LIMIT);
         for group in head {
-            queries.push(rounding.pairs(group.load(simd)).to_array());
+            buffers.queries.push(rounding.pairs(std::mem::take(group).load(simd)).to_array());
         }
-        let query_scale = rounding.scale * factor;
-        softmaxes.push(Softmax { query_scale, ceiling: f32::MIN, total: 0.0 });
+        // The scale must be above zero, so that a hidden key's score stays at minus infinity.
+        let query_scale = rounding.scale * (LOG2_E / points) + f32::MIN_POSITIVE;
+        let softmax = Softmax { query_scale, ceiling: f32::MIN, total: 0.0, factors: [0.0; 2] };
+        buffers.softmaxes.push(softmax);
+    }
+
+    sweep(simd, &mut Int8 { buffers, groups, sums: heads }, job, scores);
+
+    for (head, softmax) in heads.chunks_exact_mut(groups).zip(&buffers.softmaxes) {
+        hadamard(simd, head);
+        let factor = (softmax.total * points).recip();
+        for group in head {
+            let [low, high] = group.load(simd);
+            group.store([low * factor, high * factor]);
+        }
     }
 }
 
-impl Tile<'_> {
-    #[inline(always)]
-    fn add_span<S: Instructions, const QUERIES: usize>(
-        mut self,
-        simd: S,
-        pages: &mut [MaskedPage],
-    ) {
-        self.score::<S, QUERIES>(simd, pages);
-        let scores = &mut self.scores.as_chunks_mut::<QUERIES>().0[..pages.len()];
-        let mut factors = [[0.0; 2]; QUERIES];
-        for (query, factors) in factors.iter_mut().enumerate() {
-            *factors = self.softmaxes[query].add_span(simd, pages, scores, query);
-        }
-        self.mix(simd, pages, factors);
-    }
+#[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
+impl<S: Instructions> Kernel<S> for Int8<'_> {
+    const TILE_QUERIES: usize = if S::IS_WIDE { 8 } else { 4 };
 
-    /// Scores each key for each query, but for the query's own scale.
+    /// The scores still lack the query's own scale.
     #[inline(always)]
-    fn score<S: Instructions, const QUERIES: usize>(&mut self, simd: S, pages: &mut [MaskedPage]) {
-        let (tile, groups) = (self.first..self.first + QUERIES, self.queries.len() / QUERIES);
-        for (page, scores) in pages.iter_mut().zip(self.scores.as_chunks_mut::<QUERIES>().0) {
-            let (scales, squares) = parts(keys_and_values(page.lines).0);
-            for from in (0..2).step_by(halves::<S>()) {
-                let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
-                for (group, square) in squares.iter().enumerate() {
-                    let queries =
-                        std::array::from_fn(|query| &self.queries[query * groups + group]);
-                    add_dots(simd, square, from, queries, &mut dots);
-                }
-                for half in 0..halves::<S>() {
-                    let scales = f32x16::from_slice(simd, &scales.0[16 * (from + half)..][..16]);
-                    for query in 0..QUERIES {
-                        let score = dots[query][half].to_float::<f32x16<S>>() * scales;
-                        score.store_slice(&mut scores[query].0[16 * (from + half)..][..16]);
-                    }
+    fn score<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
+        let Buffers { queries, value_scales, .. } = &mut *self.buffers;
+        let (scales, squares) = parts(tile.lines);
+        for line in 0..SCALE_LINES {
+            simd.prefetch_near(tile.upcoming.wrapping_add(line));
+        }
+        // The values' scales are copied, since they must be used before their checksum is taken.
+        if value_scales.len() <= tile.page {
+            value_scales.resize(tile.page + 1, Floats::default());
+        }
+        value_scales[tile.page] = scales[1];
+        for from in (0..2).step_by(halves::<S>()) {
+            let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
+            for (group, square) in squares.iter().enumerate() {
+                let queries = from_fn(|it| &queries[(tile.first_query + it) * self.groups + group]);
+                let upcoming = tile.upcoming.wrapping_add(SCALE_LINES + group * SQUARE_LINES);
+                add_dots(simd, (square, from), upcoming, queries, &mut dots);
+            }
+            for half in 0..halves::<S>() {
+                let lanes = 16 * (from + half)..16 * (from + half + 1);
+                let scales = f32x16::from_slice(simd, &scales[0].0[lanes.clone()]);
+                for query in 0..QUERIES {
+                    let scores = dots[query][half].to_float::<f32x16<S>>() * scales;
+                    scores.store_slice(&mut tile.scores[query * tile.stride].0[lanes.clone()]);
                 }
             }
-            for (scores, &mask) in scores.iter_mut().zip(&page.masks[tile.clone()]) {
-                if mask != u32::MAX {
-                    hide(simd, scores, mask);
-                }
-            }
-            page.was_read(simd, tile.clone(), 0..page.lines.len() / 2);
         }
     }
 
-    /// Adds the weighted values to the sums. `factors` are what [`Softmax::add_span`] returned.
     #[inline(always)]
-    fn mix<S: Instructions, const QUERIES: usize>(
-        &mut self,
-        simd: S,
-        pages: &mut [MaskedPage],
-        factors: [[f32; 2]; QUERIES],
-    ) {
-        let (tile, groups) = (self.first..self.first + QUERIES, self.queries.len() / QUERIES);
-        for group in 0..groups {
+    fn weigh(&mut self, simd: S, query: usize, first_page: usize, scores: &mut [Floats]) {
+        let Buffers { softmaxes, value_scales, .. } = &mut *self.buffers;
+        softmaxes[query].add_span(simd, scores, &value_scales[first_page..]);
+    }
+
+    #[inline(always)]
+    fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
+        let weights = from_fn(|query| as_pairs(&tile.scores[query * tile.stride]));
+        let (groups, sums) = (self.groups, &mut self.buffers.span_sums[..]);
+        for (group, square) in cast_slice(tile.lines).iter().enumerate() {
             for from in (0..2).step_by(halves::<S>()) {
                 let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
-                for (page, weights) in pages.iter_mut().zip(self.scores.as_chunks::<QUERIES>().0) {
-                    let (keys, values) = keys_and_values(page.lines);
-                    let weights = std::array::from_fn(|query| as_pairs(&weights[query]));
-                    add_dots(simd, &parts(values).1[group], from, weights, &mut dots);
-                    if from + halves::<S>() == 2 {
-                        let Range { start, end } = lines_of(group);
-                        page.was_read(simd, tile.clone(), keys.len() + start..keys.len() + end);
-                    }
-                }
-                for (query, [old, new]) in factors.into_iter().enumerate() {
-                    let sums = self.sums[query * groups + group].0.as_chunks_mut().0;
+                let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
+                add_dots(simd, (square, from), upcoming, weights, &mut dots);
+                for query in 0..QUERIES {
+                    let cell = &mut sums[(tile.first_query + query) * groups + group];
+                    let cell: &mut [[i32; 16]; 2] = bytemuck::cast_mut(cell);
                     for half in 0..halves::<S>() {
-                        let sums = &mut sums[from + half];
-                        let added = dots[query][half].to_float::<f32x16<S>>() * new;
-                        (f32x16::load_array_ref(simd, sums) * old + added).store_array(sums);
+                        let sums = &mut cell[from + half];
+                        (i32x16::load_array_ref(simd, sums) + dots[query][half]).store_array(sums);
                     }
                 }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn end_span(&mut self, simd: S) {
+        let mut cells = self.sums.iter_mut().zip(&mut self.buffers.span_sums);
+        for &Softmax { factors: [old, new], .. } in &self.buffers.softmaxes {
+            for (cell, span_sums) in cells.by_ref().take(self.groups) {
+                let (mut sums, added) = (cell.load(simd), std::mem::take(span_sums).load(simd));
+                for half in 0..2 {
+                    let added: f32x16<S> = added[half].bitcast::<i32x16<S>>().to_float();
+                    sums[half] = sums[half] * old + added * new;
+                }
+                cell.store(sums);
             }
         }
     }
 }
 
 impl Softmax {
-    /// Replaces one query's scores in a span by rounded weights, which include the values' scales.
-    /// Returns the factors for its sums so far, and for the sums that these weights will give.
+    /// Replaces the scores of a span by rounded weights, which include the values' scales.
     ///
-    /// If the query sees nothing of the span, those are one and zero, and nothing else changes.
+    /// If the query sees nothing of the span, its factors are one and zero, and nothing else changes.
     #[inline(always)]
-    fn add_span<S: Simd, const QUERIES: usize>(
-        &mut self,
-        simd: S,
-        pages: &[MaskedPage],
-        scores: &mut [[Floats; QUERIES]],
-        query: usize,
-    ) -> [f32; 2] {
-        let mut highest = f32x16::splat(simd, f32::NEG_INFINITY);
-        for page in &*scores {
-            let [low, high] = page[query].load(simd);
-            highest = highest.max(low.max(high));
-        }
-        // The scale must be above zero, so that a hidden key's score stays at minus infinity.
-        let scale = if self.query_scale == 0.0 { f32::MIN_POSITIVE } else { self.query_scale };
-        let ceiling = (highest.reduce_max() * scale).ceil().max(f32::MIN);
-
+    fn add_span<S: Simd>(&mut self, simd: S, scores: &mut [Floats], value_scales: &[Floats]) {
+        let ceiling = (highest(simd, scores) * self.query_scale).ceil().max(f32::MIN);
         let (mut total, mut largest) = (i32x16::splat(simd, 0), i32x16::splat(simd, 0));
-        for (page, scores) in pages.iter().zip(&mut *scores) {
-            let value_scales = parts(keys_and_values(page.lines).1).0.load(simd);
-            let mut halves = scores[query].load(simd);
-            for (half, value_scales) in halves.iter_mut().zip(value_scales) {
-                let weights = exp2(*half * scale - ceiling);
+        for (page, value_scales) in scores.iter_mut().zip(value_scales) {
+            let mut halves = page.load(simd);
+            for (half, value_scales) in halves.iter_mut().zip(value_scales.load(simd)) {
+                let weights = exp2(*half * self.query_scale - ceiling);
                 total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
                 *half = weights * value_scales;
                 largest = largest.max(magnitude_bits(*half));
             }
-            scores[query].store(halves);
+            page.store(halves);
         }
         let largest = f32::from_bits(largest.reduce_max().cast_unsigned());
         let rounding = Rounding::new(largest, WEIGHT_LIMIT);
         for page in &mut *scores {
-            let weights: f32x16<S> = rounding.pairs(page[query].load(simd)).bitcast();
-            weights.store_slice(&mut page[query].0[..16]);
+            let weights: f32x16<S> = rounding.pairs(page.load(simd)).bitcast();
+            weights.store_slice(&mut page.0[..16]);
         }
 
-        let rounders = ROUNDER.to_bits().wrapping_mul((GROUP * pages.len()) as u32);
+        let rounders = ROUNDER.to_bits().wrapping_mul((GROUP * scores.len()) as u32);
         let total = total.reduce_sum().cast_unsigned().wrapping_sub(rounders) as f32 / UNIT_WEIGHT;
         let highest = self.ceiling.max(ceiling);
         let (old, new) = (power_of_two(self.ceiling - highest), power_of_two(ceiling - highest));
         (self.ceiling, self.total) = (highest, self.total * old + total * new);
-        [old, new * rounding.scale]
+        self.factors = [old, new * rounding.scale];
     }
 }
 
@@ -267,12 +220,12 @@ const fn halves<S: Instructions>() -> usize {
 }
 
 /// Adds the dot product of each query's `factors` with each row in that many halves of a square,
-/// beginning with half number `from`.
+/// beginning with half number `from`. Prefetches the same halves of the `upcoming` square.
 #[inline(always)]
 fn add_dots<S: Instructions, const QUERIES: usize>(
     simd: S,
-    square: &Square,
-    from: usize,
+    (square, from): (&Square, usize),
+    upcoming: *const Line,
     factors: [&Pairs; QUERIES],
     dots: &mut [[i32x16<S>; 2]; QUERIES],
 ) {
@@ -280,6 +233,9 @@ fn add_dots<S: Instructions, const QUERIES: usize>(
     // Taking all the even bytes before the odd ones needs fewer registers, of which AVX2 is short.
     for parity in 0..2 {
         for line in 0..8 {
+            if parity < halves.len() {
+                simd.prefetch_near(upcoming.wrapping_add(8 * (from + parity) + line));
+            }
             let mut columns = [i16x32::splat(simd, 0); 2];
             for (column, lines) in columns.iter_mut().zip(halves) {
                 let bytes: i16x32<S> = i32x16::load_array_ref(simd, &lines[line]).bitcast();

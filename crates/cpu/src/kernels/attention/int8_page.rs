@@ -1,16 +1,13 @@
 //! A page of keys and values in 8 bits.
 //!
 //! A key or a value is rotated by a Hadamard matrix, which spreads any large dimension over all the
-//! others, and then rounded with a scale of its own. Each half of a page has the 32 tokens' scales,
-//! and then a [`Square`] for each group of 32 dimensions.
-
-use std::ops::Range;
+//! others, and then rounded with a scale of its own. A page's keys and its values each have a [`Square`] for each
+//! group of 32 dimensions. The softmax needs the scales of both, so they all come before the keys.
 
 use bytemuck::{cast_mut, cast_ref, cast_slice, cast_slice_mut};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16};
 
-use super::{keys_and_values, keys_and_values_mut};
 use crate::kernels::rotation::hadamard;
 use crate::kernels::{Floats, Line};
 
@@ -21,31 +18,24 @@ use crate::kernels::{Floats, Line};
 /// holds a row, and the even or the odd bytes of a word are two columns that lie 16 apart.
 pub(super) type Square = [[[i32; 16]; 8]; 2];
 
-const SCALE_LINES: usize = size_of::<Floats>() / size_of::<Line>();
+pub(super) const SCALE_LINES: usize = size_of::<[Floats; 2]>() / size_of::<Line>();
+pub(super) const SQUARE_LINES: usize = size_of::<Square>() / size_of::<Line>();
 
-/// The size of a page whose heads have this many groups of dimensions.
-pub(super) fn lines(groups: usize) -> usize {
-    2 * (SCALE_LINES + groups * size_of::<Square>() / size_of::<Line>())
+/// The sizes of a page's keys and of its values, if a head has this many groups of dimensions.
+pub(super) fn lines(groups: usize) -> [usize; 2] {
+    [SCALE_LINES + groups * SQUARE_LINES, groups * SQUARE_LINES]
 }
 
-/// The lines of one square, among a page's keys or its values. The scales go with the first square.
+/// The scales of a page's keys and of its values, and the squares of its keys.
 #[inline(always)]
-pub(super) fn lines_of(group: usize) -> Range<usize> {
-    let start = if group == 0 { 0 } else { lines(group) / 2 };
-    start..lines(group + 1) / 2
-}
-
-/// The scales and the squares of a page's keys, or of its values.
-#[inline(always)]
-pub(super) fn parts(lines: &[Line]) -> (&Floats, &[Square]) {
-    let (scales, squares) = lines.split_first_chunk::<SCALE_LINES>().expect("a page has scales");
+pub(super) fn parts(keys: &[Line]) -> (&[Floats; 2], &[Square]) {
+    let (scales, squares) = keys.split_first_chunk::<SCALE_LINES>().expect("a page has scales");
     (cast_ref(scales), cast_slice(squares))
 }
 
 #[inline(always)]
-fn parts_mut(lines: &mut [Line]) -> (&mut Floats, &mut [Square]) {
-    let (scales, squares) =
-        lines.split_first_chunk_mut::<SCALE_LINES>().expect("a page has scales");
+fn parts_mut(keys: &mut [Line]) -> (&mut [Floats; 2], &mut [Square]) {
+    let (scales, squares) = keys.split_first_chunk_mut::<SCALE_LINES>().expect("a page has scales");
     (cast_mut(scales), cast_slice_mut(squares))
 }
 
@@ -54,11 +44,12 @@ pub(super) fn store<S: Simd>(
     simd: S,
     key: &mut [Floats],
     value: &mut [Floats],
-    page: &mut [Line],
+    page: [&mut [Line]; 2],
     offset: usize,
 ) {
-    let (keys, values) = keys_and_values_mut(page);
-    let ((key_scales, keys), (value_scales, values)) = (parts_mut(keys), parts_mut(values));
+    let [keys, values] = page;
+    let (([key_scales, value_scales], keys), values) =
+        (parts_mut(keys), cast_slice_mut::<_, Square>(values));
     hadamard(simd, key);
     hadamard(simd, value);
     let (for_key, for_value) = (Rounding::of(simd, key, 127.0), Rounding::of(simd, value, 127.0));
@@ -79,18 +70,18 @@ pub(super) fn store<S: Simd>(
     }
 }
 
-pub(super) fn copy(source: &[Line], from: usize, target: &mut [Line], to: usize) {
-    let (source, target) = (keys_and_values(source), keys_and_values_mut(target));
-    let ((scales, keys), (target_scales, target_keys)) = (parts(source.0), parts_mut(target.0));
-    target_scales.0[to] = scales.0[from];
+pub(super) fn copy(source: [&[Line]; 2], from: usize, target: [&mut [Line]; 2], to: usize) {
+    let ([keys, values], [target_keys, target_values]) = (source, target);
+    let ((scales, keys), (target_scales, target_keys)) = (parts(keys), parts_mut(target_keys));
+    scales.iter().zip(target_scales).for_each(|(scales, target)| target.0[to] = scales.0[from]);
     for (square, target) in keys.iter().zip(target_keys) {
         for (line, target) in square[from / 16].iter().zip(&mut target[to / 16]) {
             target[to % 16] = line[from % 16];
         }
     }
-    let ((scales, values), (target_scales, target_values)) = (parts(source.1), parts_mut(target.1));
-    target_scales.0[to] = scales.0[from];
-    for (rows, target) in values.as_flattened().iter().zip(target_values.as_flattened_mut()) {
+    for (rows, target) in
+        cast_slice::<_, [[i32; 16]; 8]>(values).iter().zip(cast_slice_mut(target_values))
+    {
         set_column(target, to, rows[from % 8].map(|word| word >> (from / 8 * 8)));
     }
 }

@@ -22,22 +22,21 @@ fn random_text(tokens: usize, groups: usize) -> Vec<[Head; 2]> {
 /// Stores all of `text`, and returns the attention of `query` to its first `seen` tokens.
 fn attend(precision: Precision, query: &Head, text: &[[Head; 2]], seen: usize) -> Vec<f32> {
     let attend_with = |set| {
-        let page = vec![Line::zeroed(); precision.page_lines(query.len() * GROUP)];
+        let page = precision.page_lines(query.len() * GROUP).map(|it| vec![Line::zeroed(); it]);
         let mut pages = vec![(page, [0]); text.len().div_ceil(GROUP)];
         for (position, [mut key, mut value]) in text.iter().cloned().enumerate() {
-            let (page, [mask]) = &mut pages[position / GROUP];
-            precision.store(set, [&mut key, &mut value], page, position % GROUP);
+            let ([keys, values], [mask]) = &mut pages[position / GROUP];
+            precision.store(set, [&mut key, &mut value], [keys, values], position % GROUP);
             *mask |= u32::from(position < seen) << (position % GROUP);
         }
-        let masked = pages.iter().enumerate().map(|(index, (lines, masks))| {
+        let blocks = Vec::from_iter(pages.iter().enumerate().map(|(index, (page, masks))| {
             let span = index * GROUP / precision.span_tokens();
-            MaskedPage { lines, masks, span, upcoming: lines, checksum: Some(Fletcher::default()) }
-        });
-        let (mut head, workspace) = (query.clone(), &mut Workspace::default());
-        let mut masked = Vec::from_iter(masked);
-        precision.attend(set, &mut head, &mut masked, workspace);
-        for page in masked {
-            assert_eq!(page.checksum.unwrap().finish(), crate::kernels::checksum(set, page.lines));
+            MaskedBlock { lines: [&page[0], &page[1]], masks, span }
+        }));
+        let (mut head, checksums) = (query.clone(), &mut vec![[0; 2]; blocks.len()]);
+        precision.attend(set, &mut head, Job { blocks: &blocks, kv_heads: 1, checksums });
+        for (block, found) in blocks.iter().zip(checksums) {
+            assert_eq!(*found, block.lines.map(|lines| crate::kernels::checksum(set, lines)));
         }
         cast_slice::<_, f32>(&head).to_vec()
     };

@@ -1,0 +1,173 @@
+//! The order in which attention reads the cache, which is the same for both precisions.
+//!
+//! A block has the keys of a layer's KV heads side by side, and then their values. A core reads long
+//! stretches of memory much faster than scattered pages. So the sweep scores several heads' keys
+//! block by block, and then mixes their values block by block.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, mask32x16};
+
+use super::{Job, MaskedBlock};
+use crate::kernels::{Fletcher, Floats, Instructions, Line};
+
+/// How far ahead of the arithmetic the cache is fetched, at least.
+const PREFETCH_LINES: usize = 64;
+
+/// The arithmetic of one precision. It numbers a job's queries by KV head first.
+pub(super) trait Kernel<S: Instructions> {
+    /// The most queries whose sums fit in the registers.
+    const TILE_QUERIES: usize;
+
+    /// Scores a page's keys for a tile of queries.
+    fn score<const QUERIES: usize>(&mut self, simd: S, tile: Tile);
+
+    /// Turns one query's scores for a whole span into weights. `first_page` is the [`Tile::page`]
+    /// of the first of them.
+    fn weigh(&mut self, simd: S, query: usize, first_page: usize, scores: &mut [Floats]);
+
+    /// Adds a page's weighted values to the sums of a tile of queries.
+    fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile);
+
+    /// Called after the last values of a span have been mixed.
+    #[inline(always)]
+    fn end_span(&mut self, _simd: S) {}
+}
+
+/// A few queries, and the keys or the values of one page.
+pub(super) struct Tile<'a> {
+    pub(super) first_query: usize,
+    /// Numbers the pages of a span by KV head first.
+    pub(super) page: usize,
+    pub(super) lines: &'a [Line],
+    /// Keys or values that will be read soon. The kernel prefetches a line of these for each line
+    /// that it reads, because a processor drops prefetches that come in a burst.
+    pub(super) upcoming: *const Line,
+    /// A bit for each token that some query sees.
+    pub(super) seen: u32,
+    /// Each query's scores for the page, or later its weights, at intervals of `stride`.
+    pub(super) scores: &'a mut [Floats],
+    pub(super) stride: usize,
+}
+
+/// Takes a kernel through all of a job's blocks.
+#[inline(always)]
+pub(super) fn sweep<S: Instructions, K: Kernel<S>>(
+    simd: S,
+    kernel: &mut K,
+    Job { blocks, kv_heads, checksums }: Job,
+    scores: &mut Vec<Floats>,
+) {
+    let spans = blocks.chunk_by(|left, right| left.span == right.span);
+    let mut order = Vec::with_capacity(2 * blocks.len() * kv_heads);
+    let page_lines = blocks[0].lines.map(|lines| lines.len() / kv_heads);
+    for span in spans.clone() {
+        for (part, size) in page_lines.into_iter().enumerate() {
+            span.iter().for_each(|block| order.extend(block.lines[part].chunks_exact(size)));
+        }
+    }
+    let ahead = PREFETCH_LINES.div_ceil(page_lines[1]);
+    let mut sweep = Sweep { unread: &order, ahead, kv_heads, checksums, first_block: 0 };
+    let queries = blocks[0].masks.len();
+    for span in spans {
+        // An odd stride spreads a tile's scores over the sets of the processor's cache.
+        let stride = span.len() | 1;
+        scores.resize(scores.len().max(kv_heads * queries * stride), Floats::default());
+        vectorize!(simd, sweep.read::<S, K, KEYS>(simd, kernel, span, scores, stride));
+        for head in 0..kv_heads {
+            for query in head * queries..(head + 1) * queries {
+                let scores = &mut scores[query * stride..][..span.len()];
+                for (scores, block) in scores.iter_mut().zip(span) {
+                    hide(simd, scores, block.masks[query - head * queries]);
+                }
+                kernel.weigh(simd, query, head * span.len(), scores);
+            }
+        }
+        vectorize!(simd, sweep.read::<S, K, VALUES>(simd, kernel, span, scores, stride));
+        kernel.end_span(simd);
+        sweep.first_block += span.len();
+    }
+}
+
+const KEYS: usize = 0;
+const VALUES: usize = 1;
+
+struct Sweep<'a> {
+    /// Each page's keys and each page's values, in the order in which they will be read.
+    unread: &'a [&'a [Line]],
+    /// How many of those lie between the one that is read and the one that is prefetched.
+    ahead: usize,
+    kv_heads: usize,
+    checksums: &'a mut [[u64; 2]],
+    /// The index of the current span's first block.
+    first_block: usize,
+}
+
+impl Sweep<'_> {
+    /// Reads a span's keys or its values.
+    #[inline(always)]
+    fn read<S: Instructions, K: Kernel<S>, const PART: usize>(
+        &mut self,
+        simd: S,
+        kernel: &mut K,
+        span: &[MaskedBlock],
+        scores: &mut [Floats],
+        stride: usize,
+    ) {
+        for (block, MaskedBlock { masks, .. }) in span.iter().enumerate() {
+            let seen = masks.iter().fold(0, |seen, mask| seen | mask);
+            for head in 0..self.kv_heads {
+                let (page, lines) = (head * span.len() + block, self.unread[0]);
+                let upcoming = self.unread.get(self.ahead).unwrap_or(&lines).as_ptr();
+                self.unread = &self.unread[1..];
+                let mut queries = head * masks.len()..(head + 1) * masks.len();
+                while !queries.is_empty() {
+                    let first_query = queries.start;
+                    let scores = &mut scores[first_query * stride + block..];
+                    let tile = Tile { first_query, page, lines, upcoming, seen, scores, stride };
+                    macro_rules! by_size {
+                        ($($size:literal)*) => {
+                            match queries.len().min(K::TILE_QUERIES) {
+                                $($size if const { $size <= K::TILE_QUERIES } => match PART {
+                                    KEYS => kernel.score::<$size>(simd, tile),
+                                    _ => kernel.mix::<$size>(simd, tile),
+                                })*
+                                _ => unreachable!(),
+                            }
+                        };
+                    }
+                    by_size!(1 2 3 4 5 6 7 8);
+                    queries.start += K::TILE_QUERIES;
+                }
+                // The lines are still in the L1 cache, and any damage before their use is found.
+                let index = (self.first_block + block) * self.kv_heads + head;
+                if let Some(checksums) = self.checksums.get_mut(index) {
+                    let mut checksum: Fletcher = Fletcher::default();
+                    checksum.add_lines(simd, lines);
+                    checksums[PART] = checksum.finish();
+                }
+            }
+        }
+    }
+}
+
+/// Gives a score of minus infinity to each token that is not in `mask`.
+#[inline(always)]
+fn hide<S: Simd>(simd: S, scores: &mut Floats, mask: u32) {
+    if mask != u32::MAX {
+        let ([low, high], hidden) = (scores.load(simd), f32x16::splat(simd, f32::NEG_INFINITY));
+        scores.store([
+            mask32x16::from_bitmask(simd, mask.into()).select(low, hidden),
+            mask32x16::from_bitmask(simd, (mask >> 16).into()).select(high, hidden),
+        ]);
+    }
+}
+
+#[inline(always)]
+pub(super) fn highest<S: Simd>(simd: S, scores: &[Floats]) -> f32 {
+    let mut highest = f32x16::splat(simd, f32::NEG_INFINITY);
+    for page in scores {
+        let [low, high] = page.load(simd);
+        highest = highest.max(low.max(high));
+    }
+    highest.reduce_max()
+}
