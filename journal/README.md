@@ -88,6 +88,7 @@ since changed; [a table below](#old-words) translates them.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
+- [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.

@@ -65,7 +65,8 @@ pub(crate) struct Options {
     /// The threads and cores of each of those peers
     #[arg(long, value_name = "N", default_value = "2")]
     pub(super) peer_threads: NonZero<usize>,
-    /// Let peers on other machines join at this address. Their token is DIR/issued/join-token
+    /// Let peers on other machines join at this address of this machine. Their token is the file
+    /// issued/join-token in --data
     #[arg(long, value_name = "ADDR", requires_all = ["data", "remote_peers"])]
     pub(super) peer_listen: Option<SocketAddr>,
     /// How many such peers to wait for

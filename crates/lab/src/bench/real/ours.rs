@@ -157,13 +157,14 @@ fn rewire(
 ) -> Result<()> {
     *nodes[0].flag_mut("--data").context("the anchor comes first")? = data.display().to_string();
     nodes[0].data = Some(data);
+    let public = options.peer_listen.filter(|_| arm.has_peers());
+    nodes[0].command.extend(public.map(|address| format!("--peer-address={address}")));
     let mut peers = peers.iter();
     for node in nodes {
         let (cores, address_flag) = match node.role {
             Role::Peer => (peers.next(), "--join"),
             _ => (options.cores.as_ref(), "--peer-listen"),
         };
-        let public = options.peer_listen.filter(|_| arm.has_peers());
         if let (Some(address), Some(public)) = (node.flag_mut(address_flag), public) {
             *address = public.to_string();
         }
