@@ -16,7 +16,7 @@ use model::{BlockId, Token};
 use self::grid::Grid;
 use self::inputs::Inputs;
 use self::ops::Ops;
-use crate::kernels::{Floats, InstructionSet, even_ranges};
+use crate::kernels::{Floats, InstructionSet};
 use crate::kv_cache::{KvCache, Slot};
 use crate::threads::Threads;
 use crate::weights::{FeedForward, Layer, Weights};
@@ -128,11 +128,11 @@ impl Transformer {
         let Self { runtime, cache, activations, logits } = self;
         let is_dense = runtime.weights.architecture.experts.is_none();
         let most = if is_dense { MICRO_BATCH_TOKENS } else { MIXTURE_MICRO_BATCH_TOKENS };
-        let parts = even_ranges(inputs.len(), most);
+        let parts = micro_batches(inputs, most);
         logits.resize_with(logits.len().max(parts.len()), Grid::default);
         runtime.threads.run(|| {
-            let has_finished = parts.zip(logits).all(|(part, logits)| {
-                activations.run(Ops(runtime), cache, &inputs[part], logits, cancelled)
+            let has_finished = parts.into_iter().zip(logits).all(|(part, logits)| {
+                activations.run(Ops(runtime), cache, part, logits, cancelled)
             });
             runtime.verify(|set| runtime.weights.are_floats_intact(set, &runtime.threads));
             has_finished
@@ -157,6 +157,20 @@ impl Transformer {
         self.cache.clear_scratch();
         (self.activations, self.logits) = Default::default();
     }
+}
+
+/// Cuts a pass into nearly equal parts of at most `most` tokens. A cut moves back a little if it then
+/// falls between two sequences, since each part reads the KV cache of all its sequences.
+fn micro_batches<'a>(mut inputs: &'a [Input<'a>], most: usize) -> Vec<&'a [Input<'a>]> {
+    let mut parts = Vec::new();
+    for remaining in (1..=inputs.len().div_ceil(most)).rev() {
+        let even = inputs.len().div_ceil(remaining);
+        let least = inputs.len().saturating_sub((remaining - 1) * most).max(even - even / 8);
+        let is_boundary = |&cut: &usize| !std::ptr::eq(inputs[cut - 1].table, inputs[cut].table);
+        let cut = (least..=even).rev().filter(|&cut| cut < inputs.len()).find(is_boundary);
+        parts.extend(inputs.split_off(..cut.unwrap_or(even)));
+    }
+    parts
 }
 
 impl Activations {

@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p draftmesh-hub --example convert MODEL [COPY.gguf]`
 //!
-//! With a second argument, it also writes the model's 4-bit copy there.
+//! With a second argument, it also writes the model's smaller copy there.
 
 use std::error::Error;
 

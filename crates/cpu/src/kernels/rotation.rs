@@ -48,18 +48,33 @@ const SIGNS: [Floats; BLOCK_GROUPS] = {
 /// Rotates and rounds one block for each token. `values` has every token's first group, then every
 /// token's second, and so on.
 pub(crate) fn round(set: InstructionSet, values: &[Floats], blocks: &mut [Rounded], tokens: usize) {
+    let groups = values.len().div_ceil(tokens);
     dispatch!(set, simd => vectorize!(simd, {
-        let mut rotated = [Floats::default(); BLOCK_GROUPS];
-        let rotated = &mut rotated[..values.len().div_ceil(tokens)];
         for (token, block) in blocks.iter_mut().enumerate() {
-            for (group, (rotated, signs)) in rotated.iter_mut().zip(&SIGNS).enumerate() {
-                let (values, signs) = (values[group * tokens + token].load(simd), signs.load(simd));
-                rotated.store([values[0] * signs[0], values[1] * signs[1]]);
+            // With a constant length, the compiler keeps a whole block in registers.
+            match groups {
+                BLOCK_GROUPS => round_token(simd, &values[token..], tokens, BLOCK_GROUPS, block),
+                _ => round_token(simd, &values[token..], tokens, groups, block),
             }
-            hadamard(simd, rotated);
-            round_block(simd, rotated, block);
         }
     }));
+}
+
+#[inline(always)]
+fn round_token<S: Simd>(
+    simd: S,
+    values: &[Floats],
+    stride: usize,
+    groups: usize,
+    block: &mut Rounded,
+) {
+    let rotated = &mut [Floats::default(); BLOCK_GROUPS][..groups];
+    for (group, (rotated, signs)) in rotated.iter_mut().zip(&SIGNS).enumerate() {
+        let (values, signs) = (values[group * stride].load(simd), signs.load(simd));
+        rotated.store([values[0] * signs[0], values[1] * signs[1]]);
+    }
+    hadamard(simd, rotated);
+    round_block(simd, rotated, block);
 }
 
 /// Rotates a block of weights, so that their product with rotated activations is unchanged.
@@ -85,20 +100,29 @@ fn apply_signs(block: &mut [Floats], factor: f32) {
 /// block's length. So a block of 192 values gets three transforms of 64 points.
 #[inline(always)]
 fn hadamard<S: Simd>(simd: S, block: &mut [Floats]) {
-    for group in &mut *block {
-        let [mut low, mut high] = group.load(simd);
-        for _ in 0..GROUP.ilog2() {
+    for _ in 0..GROUP.ilog2() {
+        for group in &mut *block {
+            let [low, high] = group.load(simd);
             let (even, odd) = low.deinterleave(high);
-            (low, high) = (even + odd, even - odd);
+            group.store([even + odd, even - odd]);
         }
-        group.store([low, high]);
     }
-    for distance in (0..block.len().trailing_zeros()).map(|stage| 1 << stage) {
-        for first in (0..block.len()).filter(|group| group & distance == 0) {
-            let (left, right) = (block[first].load(simd), block[first + distance].load(simd));
-            block[first].store([left[0] + right[0], left[1] + right[1]]);
-            block[first + distance].store([left[0] - right[0], left[1] - right[1]]);
-        }
+    butterflies(simd, block, 1);
+    butterflies(simd, block, 2);
+    butterflies(simd, block, 4);
+}
+
+/// The stage of the transform that pairs groups at this `distance`, if the block has that stage.
+#[inline(always)]
+fn butterflies<S: Simd>(simd: S, block: &mut [Floats], distance: usize) {
+    if !block.len().is_multiple_of(2 * distance) {
+        return;
+    }
+    for pair in 0..block.len() / 2 {
+        let first = pair / distance * 2 * distance + pair % distance;
+        let (left, right) = (block[first].load(simd), block[first + distance].load(simd));
+        block[first].store([left[0] + right[0], left[1] + right[1]]);
+        block[first + distance].store([left[0] - right[0], left[1] - right[1]]);
     }
 }
 

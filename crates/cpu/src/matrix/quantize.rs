@@ -1,11 +1,11 @@
-//! Rounds weights to GGUF's types of 4 and 5 bits, for a draft model.
+//! Rounds weights to GGUF's types of 4 to 6 bits, for a draft model.
 
 use std::array::from_fn;
 
 use gguf_rs_lib::format::GGUFTensorType;
 use half::f16;
 
-use super::Format;
+use super::{Format, Scaling};
 use crate::kernels::{GROUP, InstructionSet, fit};
 
 const SUPERBLOCK_GROUPS: usize = Format::Q4K.superblock_groups();
@@ -19,13 +19,15 @@ pub struct Quantizer {
 }
 
 impl Quantizer {
-    /// For rows of this many `columns`, which 32 must divide. It makes a K-quant if the rows allow one.
-    pub fn new(columns: usize, has_fifth_bit: bool) -> Self {
-        let kind = match (columns.is_multiple_of(SUPERBLOCK_GROUPS * GROUP), has_fifth_bit) {
-            (true, false) => GGUFTensorType::Q4_K,
-            (true, true) => GGUFTensorType::Q5_K,
-            (false, false) => GGUFTensorType::Q4_1,
-            (false, true) => GGUFTensorType::Q5_1,
+    /// For rows of this many `columns`, which 32 must divide, and from 4 to 6 `bits`. Rows that no K-quant
+    /// fits get at most 5.
+    pub fn new(columns: usize, bits: usize) -> Self {
+        let kind = match (columns.is_multiple_of(SUPERBLOCK_GROUPS * GROUP), bits) {
+            (true, ..=4) => GGUFTensorType::Q4_K,
+            (true, 5) => GGUFTensorType::Q5_K,
+            (true, _) => GGUFTensorType::Q6_K,
+            (false, ..=4) => GGUFTensorType::Q4_1,
+            (false, _) => GGUFTensorType::Q5_1,
         };
         let format = Format::of(kind).expect("these types can be run");
         Self { kind, format, set: InstructionSet::best() }
@@ -44,14 +46,11 @@ impl Quantizer {
     /// Whole rows, as a file stores them.
     pub fn round(self, values: &[f32]) -> Vec<u8> {
         let (groups, mut bytes) = (values.as_chunks().0, Vec::new());
-        if self.format.superblock_groups() == 1 {
-            groups.iter().for_each(|group| self.write_block(group, &mut bytes));
-        } else {
-            groups
-                .as_chunks()
-                .0
-                .iter()
-                .for_each(|groups| self.write_superblock(groups, &mut bytes));
+        let superblocks = groups.as_chunks().0.iter();
+        match self.format.scaling() {
+            Scaling::KHalves => superblocks.for_each(|groups| write_q6_k(groups, &mut bytes)),
+            Scaling::KAffine => superblocks.for_each(|it| self.write_superblock(it, &mut bytes)),
+            _ => groups.iter().for_each(|group| self.write_block(group, &mut bytes)),
         }
         bytes
     }
@@ -98,6 +97,28 @@ impl Quantizer {
         }
         quants.chunks(2).for_each(|pair| write_nibbles(&pair[0], &pair[1], bytes));
     }
+}
+
+/// Each 16 weights have levels from -32 to 31 steps, and their step is a 7-bit multiple of a unit.
+fn write_q6_k(groups: &[[f32; GROUP]; SUPERBLOCK_GROUPS], bytes: &mut Vec<u8>) {
+    let halves = groups.as_flattened().as_chunks::<16>().0;
+    let steps: [f32; 16] =
+        from_fn(|half| halves[half].map(f32::abs).into_iter().fold(0.0, f32::max) / 31.5);
+    let unit = f16::from_f32(steps.into_iter().fold(0.0, f32::max) / 127.0);
+    let factors = steps.map(|step| nearest(step, unit.to_f32(), 127.0));
+    let quants: [[u8; 16]; 16] = from_fn(|half| {
+        let step = f32::from(factors[half]) * unit.to_f32();
+        halves[half].map(|value| nearest(value + 32.0 * step, step, 63.0))
+    });
+    let runs = quants.as_flattened().chunks(4 * GROUP);
+    runs.clone().for_each(|run| write_nibbles(&run[..2 * GROUP], &run[2 * GROUP..], bytes));
+    for run in runs {
+        let high_bits = |column: usize| {
+            (0..4).rfold(0, |bits, group| bits << 2 | run[group * GROUP + column] >> 4)
+        };
+        bytes.extend((0..GROUP).map(high_bits));
+    }
+    bytes.extend(factors.into_iter().chain(unit.to_le_bytes()));
 }
 
 /// The multiple of `step` that is nearest to `value`, from 0 to `top`.

@@ -125,7 +125,10 @@ impl Recipe {
             if let Some(bytes) = self.overwrites.get(name) {
                 data[..bytes.len()].copy_from_slice(bytes);
             }
-            let shape = shape.iter().map(|&size| size as u64).collect();
+            let mut shape: Vec<_> = shape.iter().map(|&size| size as u64).collect();
+            if *kind == I8 {
+                shape[0] = draftmesh_cpu::rotated_row_bytes(shape[0] as usize) as u64;
+            }
             builder = builder.add_tensor(name, shape, *kind, data).unwrap();
         }
         builder.build_to_file(path).unwrap();
@@ -187,6 +190,7 @@ fn random_tensor(seed: u64, name: &str, shape: &[usize], kind: GGUFTensorType) -
         F32 => return floats.flat_map(f32::to_le_bytes).collect(),
         F16 => return floats.flat_map(|it| f16::from_f32(it).to_le_bytes()).collect(),
         BF16 => return floats.flat_map(|it| bf16::from_f32(it).to_le_bytes()).collect(),
+        I8 => return draftmesh_cpu::round_to_rotated(&Vec::from_iter(floats), shape[0]),
         Q4_0 => (32, 18, 0, 4.6, None),
         Q4_1 => (32, 20, 0, 4.6, Some(-7.5)),
         Q5_0 => (32, 22, 0, 9.2, None),

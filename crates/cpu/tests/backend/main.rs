@@ -6,6 +6,7 @@ mod hostile_files;
 mod invariance;
 mod loading;
 mod reference;
+mod rotated;
 mod small_model;
 
 use std::num::NonZero;

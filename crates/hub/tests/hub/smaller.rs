@@ -1,4 +1,4 @@
-//! The 4-bit copy with which terminals draft.
+//! The smaller copy with which terminals draft.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -51,7 +51,7 @@ fn a_copy_has_the_same_bytes_on_every_machine_and_is_not_copied_again() {
     assert!(smaller_copy(&converted(&llama(), scratch.path()), &copy).unwrap());
     assert_eq!(
         &blake3::hash(&fs::read(&copy).unwrap()).to_hex()[..32],
-        "0692033dc5666a1f1c8a56c8fba75547"
+        "e5df2980ceda35c0e4d8dff9339bc40d"
     );
     assert!(!smaller_copy(&copy, &again).unwrap() && !again.exists());
 }
