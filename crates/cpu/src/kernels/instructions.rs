@@ -32,9 +32,17 @@ pub(super) trait Instructions: Simd {
 
     fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self>;
 
-    /// Prefetches a cache line. The address need not be valid.
+    /// Prefetches a cache line into the L2 cache. The address need not be valid.
     #[inline(always)]
-    fn prefetch(self, _address: *const Line) {}
+    fn prefetch(self, address: *const Line) {
+        prefetch(portable(), address, false);
+    }
+
+    /// The same, into the L1 cache.
+    #[inline(always)]
+    fn prefetch_near(self, address: *const Line) {
+        prefetch(portable(), address, true);
+    }
 }
 
 /// The instructions that every processor of this architecture has.
@@ -54,6 +62,21 @@ pub(super) fn portable() -> Portable {
     let token = Some(Portable::new());
     token.expect("the architecture requires these instructions")
 }
+
+#[cfg(target_arch = "x86_64")]
+fearless_simd::kernel!(
+    #[inline(always)]
+    fn prefetch(simd: Sse2, address: *const Line, is_near: bool) {
+        use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+        match is_near {
+            true => _mm_prefetch::<_MM_HINT_T0>(address.cast()),
+            false => _mm_prefetch::<_MM_HINT_T1>(address.cast()),
+        }
+    }
+);
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch(_: Portable, _address: *const Line, _is_near: bool) {}
 
 impl Instructions for Portable {
     const IS_WIDE: bool = false;
@@ -157,11 +180,6 @@ mod x86 {
         fn widen_f16(self, halves: &[u16; 16]) -> f32x16<Self> {
             widen_512(self, bytemuck::cast(*halves)).simd_into(self)
         }
-
-        #[inline(always)]
-        fn prefetch(self, address: *const Line) {
-            prefetch_512(self, address);
-        }
     }
 
     impl Instructions for Avx2 {
@@ -211,11 +229,6 @@ mod x86 {
             let [low, high] = bytemuck::cast(*halves);
             f32x8::simd_from(self, widen_256(self, low)).combine(widen_256(self, high))
         }
-
-        #[inline(always)]
-        fn prefetch(self, address: *const Line) {
-            prefetch_256(self, address);
-        }
     }
 
     kernel!(
@@ -257,20 +270,6 @@ mod x86 {
         #[inline(always)]
         fn widen_256(simd: Avx2, halves: __m128i) -> __m256 {
             _mm256_cvtph_ps(halves)
-        }
-    );
-
-    kernel!(
-        #[inline(always)]
-        fn prefetch_512(simd: Avx512, address: *const Line) {
-            _mm_prefetch::<_MM_HINT_T1>(address.cast());
-        }
-    );
-
-    kernel!(
-        #[inline(always)]
-        fn prefetch_256(simd: Avx2, address: *const Line) {
-            _mm_prefetch::<_MM_HINT_T1>(address.cast());
         }
     );
 }

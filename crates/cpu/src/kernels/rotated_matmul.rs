@@ -83,6 +83,13 @@ fn add_tiles<S: Instructions, const TOKENS: usize, const VERIFIES: bool>(
             let mut dots = [sweep.offsets(simd); TOKENS];
             for (group, quads) in (0..BLOCK_GROUPS).zip(sweep.block.groups) {
                 sweep.prefetch(simd);
+                if TOKENS == BLOCK_GROUPS {
+                    // Another core may have the inputs. Each group fetches a token's, two tiles ahead.
+                    let ahead = inputs.as_ptr().wrapping_add(2 * TOKENS + group).cast::<Line>();
+                    for line in 0..size_of::<Rounded>() / size_of::<Line>() {
+                        simd.prefetch_near(ahead.wrapping_add(line));
+                    }
+                }
                 for (quad, [low, high]) in quads.iter().enumerate() {
                     let (low, high) = (low.words(simd), high.words(simd));
                     if VERIFIES {
@@ -137,7 +144,7 @@ impl<'a> Sweep<'a> {
     pub(super) fn prefetch<S: Instructions>(&mut self, simd: S) {
         let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch);
         while self.next_prefetch < end {
-            simd.prefetch(self.next_prefetch);
+            simd.prefetch_near(self.next_prefetch);
             self.next_prefetch = self.next_prefetch.wrapping_add(1);
         }
     }

@@ -10,8 +10,6 @@ use crate::weights::Projection;
 
 /// A step with fewer cells than this runs on one thread, since sharing it would take longer.
 pub(super) const MANY_CELLS: usize = 512;
-/// The tokens of a step are cut into about this many runs for each thread.
-const RUNS_PER_THREAD: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Ops<'a>(pub(super) &'a Runtime);
@@ -28,7 +26,7 @@ impl Ops<'_> {
     ) {
         let (groups, is_large) = (weights.len(), residual.len() >= MANY_CELLS);
         let tokens = residual.len() / groups;
-        let each = tokens.div_ceil(RUNS_PER_THREAD * self.0.threads.count());
+        let each = tokens.div_ceil(self.0.threads.count());
         let runs = output.token_runs(self.0, groups, tokens, each);
         let mut jobs = Vec::from_iter(residual.chunks_mut(each * groups).zip(runs));
         self.0.threads.for_each_chunk_if(is_large, &mut jobs, 1, |job, jobs| {
