@@ -6,7 +6,7 @@
 mod visibility;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use self::visibility::{Reach, Visibility};
 use super::Input;
@@ -18,9 +18,9 @@ use crate::kernels::{Floats, GROUP, even_ranges, prefetch};
 use crate::kv_cache::{BLOCK_TOKENS, Block, KvCache};
 use crate::rope::Rotation;
 
-/// The most queries that a run has for one KV head, unless a single token has more. Longer runs would
-/// read and verify a long prompt's cache less often, but would be harder to share evenly.
-const RUN_QUERIES: usize = 48;
+/// A sequence is cut into runs of about this many queries for each KV head. Long runs read and verify
+/// a prompt's cache less often, and short ones are easier to share evenly among the threads.
+const RUN_QUERIES: RangeInclusive<usize> = 24..=48;
 /// A job takes no further KV head once it has this many scores in a span, so that they stay in the
 /// L2 cache.
 const JOB_SCORES: usize = 32 << 10;
@@ -273,7 +273,9 @@ fn divide(
 ) -> (Vec<Run>, Vec<(usize, Range<usize>)>) {
     let sharing = sizes.heads_per_kv_head();
     let for_each_thread = batch.len() * sizes.kv_heads / threads;
-    let longest_run = (RUN_QUERIES / sharing).min(for_each_thread).max(1);
+    let run_queries = (for_each_thread * sharing / JOBS_PER_THREAD)
+        .clamp(*RUN_QUERIES.start(), *RUN_QUERIES.end());
+    let longest_run = (run_queries / sharing).min(for_each_thread).max(1);
     let (mut runs, mut jobs) = (Vec::<Run>::new(), Vec::new());
     for sequence in batch.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
         let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
