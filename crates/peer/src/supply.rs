@@ -84,6 +84,7 @@ impl<'a> Supply<'a> {
                 let vocabulary = this.loaded.first().map(|&(_, vocabulary)| vocabulary);
                 this.load(*file, path.clone(), vocabulary).await.with_context(|| unusable(path))?;
             }
+            this.announce();
             std::future::pending().await
         })
         .await
@@ -144,6 +145,7 @@ impl<'a> Supply<'a> {
                 let (model, vocabulary) = stand_in()?;
                 self.insert(STAND_IN, model, vocabulary);
             }
+            self.announce();
             return std::future::pending().await;
         }
         let mut reported = catalog.files.len();
@@ -157,6 +159,7 @@ impl<'a> Supply<'a> {
             }
             if !self.load_next(chosen, catalog.vocabulary, downloader).await {
                 self.unload_all_but(chosen);
+                self.announce();
                 // Memory or disk may have come free by then.
                 sleep(self.settings.check_every).await;
             }
@@ -205,6 +208,9 @@ impl<'a> Supply<'a> {
         }
         let is_missing = |file: &&ModelFile| !self.has(file) && !self.failed_at.contains_key(file);
         let Some(&file) = chosen.iter().find(is_missing) else { return false };
+        if !downloader.cache.path(file).exists() {
+            self.announce();
+        }
         let loading = async {
             let path = downloader.fetch(file).await?;
             self.unload_all_but(chosen);
@@ -245,16 +251,20 @@ impl<'a> Supply<'a> {
         self.thread.insert(DrafterId::of(file.digest), model);
         self.loaded.push((file, vocabulary));
         self.loaded.sort_by_key(|(file, _)| file.bytes);
-        self.announce();
     }
 
     fn unload_all_but(&mut self, kept: &[ModelFile]) {
+        let before = self.loaded.len();
         for (file, _) in self.loaded.extract_if(.., |(file, _)| !kept.contains(file)) {
             self.thread.remove(DrafterId::of(file.digest));
         }
-        self.announce();
+        if self.loaded.len() < before {
+            self.announce();
+        }
     }
 
+    /// An anchor times each drafter as soon as it hears of it, and loading another meanwhile would make
+    /// it seem several times slower. So new models are announced only once all that are on disk are loaded.
     fn announce(&self) {
         let loaded = self.loaded.first().map(|&(smallest, vocabulary)| {
             let drafters = self.loaded.iter().map(|(file, _)| DrafterId::of(file.digest)).collect();
