@@ -20,6 +20,7 @@ mod kv_cache;
 mod matrix;
 mod model_file;
 mod rope;
+mod spare_lists;
 mod target;
 mod threads;
 mod tokenizer;
