@@ -89,8 +89,8 @@ impl DraftModels {
     /// The path and the digest of the smallest file that the operator gave as a draft model.
     pub async fn smallest(&self) -> Option<(PathBuf, [u8; 32])> {
         let given = self.given().await;
-        let smallest = given.smallest().filter(|_| given.is_complete)?;
-        Some((smallest.path.clone(), smallest.offer.file.digest))
+        let smallest = given.files.iter().min_by_key(|open| open.offer.file.bytes)?;
+        given.is_complete.then(|| (smallest.path.clone(), smallest.offer.file.digest))
     }
 
     pub(crate) fn writable_paths(&self) -> Vec<&Path> {
@@ -137,10 +137,6 @@ impl Listing {
             }
         }
         listing
-    }
-
-    pub(crate) fn smallest(&self) -> Option<&Arc<OpenFile>> {
-        self.files.iter().min_by_key(|open| open.offer.file.bytes)
     }
 
     pub(crate) fn catalog(&self, vocabulary: Fingerprint) -> Catalog {

@@ -175,7 +175,7 @@ async fn a_model_that_a_peer_holds_is_withdrawn_only_when_no_anchor_offers_it() 
 }
 
 #[tokio::test]
-async fn a_peer_of_version_2_gets_the_smallest_draft_model_and_never_the_target() {
+async fn a_peer_of_version_2_gets_the_first_draft_model_and_never_the_target() {
     let folder = tempdir().unwrap();
     let [first, second, target] = ["1", "2", "3"].map(|it| folder.path().join(it));
     fs::write(&target, "the smallest of all").unwrap();
@@ -184,15 +184,15 @@ async fn a_peer_of_version_2_gets_the_smallest_draft_model_and_never_the_target(
     let anchor = anchor_with(models).await;
     assert_eq!(ask_by_hand(&anchor, b"\x05token".into()).await.1, [0, 0]);
 
-    let small = &weights(2)[..BYTES / 2];
-    fs::write(&first, weights(1)).unwrap();
-    fs::write(&second, small).unwrap();
+    let large = weights(1);
+    fs::write(&first, &large).unwrap();
+    fs::write(&second, &large[..BYTES / 2]).unwrap();
     offered(&downloader(&anchor, "token", folder.path())).await;
     let (socket, answer) = ask_by_hand(&anchor, b"\x05token".into()).await;
     let installed_ms = protocol::decode::<Answer>(&answer).unwrap().unwrap().unwrap().installed_ms;
-    let expected = ([0_u8, 1], described(small).digest, small.len(), installed_ms);
+    let expected = ([0_u8, 1], described(&large).digest, BYTES, installed_ms);
     assert_eq!(answer, protocol::encode(&expected));
-    assert!(fetch_by_hand(socket, vec![100]).await == small[100..]);
+    assert!(fetch_by_hand(socket, vec![100]).await == large[100..]);
 }
 
 #[tokio::test]

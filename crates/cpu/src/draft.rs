@@ -337,6 +337,6 @@ impl DraftModel for CpuDraft {
         let batch: Vec<_> = steps.iter().map(|it| (SequenceId(it.lane.into()), it.paths)).collect();
         batch.iter().for_each(|&(id, _)| self.extend(id, &[]));
         self.run(&batch);
-        steps.iter_mut().enumerate().map(|(index, it)| self.candidates(index, it.sampler)).collect()
+        self.all_candidates(steps.iter_mut().map(|step| &mut *step.sampler).collect())
     }
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 /// The path of the WebSocket.
 pub const PATH: &str = "/draft-model";
 
-/// The smallest of the operator's draft models, if there is any, or why the anchor refuses the join token.
+/// The first of the operator's draft models, if there is any, or why the anchor refuses the join token.
 pub type Answer = Result<Option<Offer>, String>;
 
 /// The model for a peer that can run only one.

@@ -54,9 +54,10 @@ impl Download {
             Some(models) => (models.given().await, models.all().await),
             None => (Listing::EMPTY, Listing::EMPTY),
         };
-        // A peer of version 2 has no limit on its memory, so it is never offered the target.
-        let smallest = given.smallest().map(|open| open.offer);
-        let mut answer = protocol::encode(&Answer::Ok(smallest));
+        // A peer of version 2 has no limit on its memory, so it is never offered the target. Nor can
+        // it read a converted model, so the operator chooses its file by naming that first.
+        let offer = given.files.first().map(|open| open.offer);
+        let mut answer = protocol::encode(&Answer::Ok(offer));
         if version.is_some() {
             answer.extend(protocol::encode(&all.catalog(rules.vocabulary)));
         } else if !given.is_complete {
@@ -67,7 +68,7 @@ impl Download {
         let Some(models) = &rules.draft_models else { return Ok(()) };
         let Ok(Message::Binary(request)) = self.read().await else { return Ok(()) };
         let (offset, digest) = decode_parts::<u64, [u8; 32]>(&request)?;
-        let digest = digest.or(smallest.map(|offer| offer.file.digest));
+        let digest = digest.or(offer.map(|offer| offer.file.digest));
         let wanted = all.files.into_iter().find(|open| Some(open.offer.file.digest) == digest);
         tokio::select! {
             sent = self.send(models, wanted.ok_or(CloseReason::Dismissed)?, offset) => sent,
