@@ -14,10 +14,10 @@ const MAX_SHARED_GIB: u64 = 16;
 /// What terminals may fetch of the target's own weights.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Share {
-    /// The model itself, and a 4-bit copy of it
+    /// The model itself, and a smaller copy of it
     #[default]
     All,
-    /// Only the 4-bit copy
+    /// Only the smaller copy
     Copy,
     /// Nothing, so that its weights stay on the servers
     None,
@@ -55,8 +55,8 @@ impl Share {
     }
 }
 
-/// A 4-bit copy of `target`, unless that would be hardly any smaller. It is made once, and kept in
-/// `folder` or else with the converted models.
+/// A copy of `target` with fewer bits a weight, unless that would be hardly any smaller. It is made
+/// once, and kept in `folder` or else with the converted models.
 pub fn smaller_copy(target: &Path, folder: Option<PathBuf>) -> Result<Option<PathBuf>> {
     let usual = || Some(hub::Settings::from_env().assets?.join("draftmesh").join("copies"));
     let folder = folder.or_else(usual).ok_or(hub::Error::NoCache)?;
@@ -65,7 +65,7 @@ pub fn smaller_copy(target: &Path, folder: Option<PathBuf>) -> Result<Option<Pat
         hasher.update_reader(File::open(part)?)?;
     }
     let source = format!("{}-v{}", &hasher.finalize().to_hex()[..32], hub::SMALLER_COPY_VERSION);
-    let copy = folder.join(source).join(format!("{}-4bit.gguf", model::name(Some(target))));
+    let copy = folder.join(source).join(format!("{}-smaller.gguf", model::name(Some(target))));
     Ok(hub::smaller_copy(target, &copy)?.then_some(copy))
 }
 

@@ -105,13 +105,16 @@ impl<'a> Supply<'a> {
             self.settings.availability.until_free().await;
             sleep(MAX_JITTER.mul_f64(rand::random())).await;
         }
-        let mut catalog = downloader.catalog().await?;
+        let mut known = None;
         self.while_free(async |this| {
             loop {
-                catalog = tokio::select! {
-                    Err(error) = this.keep(&catalog, downloader, stand_in) => return Err(error),
-                    changed = offers.next(&catalog) => changed?,
-                };
+                known = Some(match &known {
+                    None => downloader.catalog().await?,
+                    Some(catalog) => tokio::select! {
+                        Err(error) = this.keep(catalog, downloader, stand_in) => return Err(error),
+                        changed = offers.next(catalog) => changed?,
+                    },
+                });
             }
         })
         .await

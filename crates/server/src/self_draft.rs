@@ -1,8 +1,7 @@
 //! Gives an anchor the draft model that it runs for itself.
 //!
 //! With a real target that is the smallest of the operator's draft models, since the anchor pays for
-//! every step itself. It follows when the files are replaced.
-//! The stand-in has a draft model of its own.
+//! every step itself. It follows when the files are replaced. The stand-in has a draft model of its own.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
