@@ -59,7 +59,7 @@ pub struct DraftHardware {
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<u16>>,
     /// The SIMD instructions that they use [default: the best that there are]
-    #[arg(long, value_name = "avx512|avx2|portable", value_parser = instructions)]
+    #[arg(long, value_name = "amx|avx512|avx2|portable", value_parser = instructions)]
     pub instructions: Option<InstructionSet>,
 }
 
