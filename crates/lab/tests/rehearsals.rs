@@ -153,11 +153,21 @@ fn short_replies_beside_private_chats_stay_within_their_slack_among_96_clients()
     assert_within_slack_beside_private_chats(alone(96, 600), 9_006);
 }
 
-/// Bug 111, which is still open for a few seeds.
+/// Clients that ask again as each reply ends would offer the run with peers more requests, and other bursts
+/// of them. Promise 4 is for the same requests at the same times.
+fn assert_within_slack_for_the_same_arrivals(seed: u64) {
+    let requests =
+        Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
+    let load = Rehearsal { requests, seed, ..alone(96, 600) };
+    let plain = load.run();
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..load };
+    let [_, p99] = speed_ups(&plain, &attacked.run_with_arrivals_of(&plain, 3));
+    assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
+}
+
 #[test]
-#[should_panic(expected = "slower than the slack allows")]
 fn short_replies_beside_private_chats_stay_within_their_slack_in_a_burst_of_prompts() {
-    assert_within_slack_beside_private_chats(alone(96, 600), 21);
+    assert_within_slack_for_the_same_arrivals(21);
 }
 
 fn assert_promise_4_beside_private_chats(seed: u64) {
@@ -175,11 +185,24 @@ fn peers_bring_prompts_no_faster_than_private_chats_can_bear() {
     assert_promise_4_beside_private_chats(21);
 }
 
-/// Bug 111 again, at its worst.
 #[test]
-#[should_panic(expected = "slower than promise 4 allows")]
 fn short_replies_beside_private_chats_keep_promise_4_in_a_burst_of_prompts() {
+    assert_within_slack_for_the_same_arrivals(138);
     assert_promise_4_beside_private_chats(138);
+}
+
+/// The attacked run's p99 of `figure`, divided by that with no peers. The first is for the same arrival times,
+/// and the second for clients that ask again as each reply ends.
+fn slowdowns(
+    attacked: &Rehearsal,
+    anchors_with_peers: usize,
+    figure: fn(&Timing) -> f64,
+) -> [f64; 2] {
+    let p99 = |outcome: &Outcome| outcome.quantile(0.99, |it| Some(figure(it)));
+    let plain = Rehearsal { fleet: None, ..attacked.clone() }.run();
+    let same_arrivals = attacked.run_with_arrivals_of(&plain, anchors_with_peers);
+    [same_arrivals, attacked.run_with_drafts_for(anchors_with_peers)]
+        .map(|it| p99(&it) / p99(&plain))
 }
 
 #[test]
@@ -300,19 +323,16 @@ fn peers_that_rush_short_replies_keep_promise_4_when_the_wait_for_prefill_is_cou
     );
 }
 
-/// Bug 495, which is still open where very many clients send long prompts.
 #[test]
-#[should_panic(expected = "replies waited too long for their first tokens")]
 fn peers_that_rush_short_replies_keep_promise_4_when_400_clients_wait_for_prefill() {
     let dataset = Some(Dataset::Around { prompt: 1_000, reply: 48 });
     let requests = Requests { dataset, ..Requests::default() };
     let plain = Rehearsal { requests, seed: 817, ..alone(400, 400) };
-    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain.clone() };
-    let p99 = |outcome: Outcome| outcome.quantile(0.99, |it| Some(it.from_send_ms()));
-    let slowdown = p99(attacked.run()) / p99(plain.run());
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..plain };
+    let slowdowns = slowdowns(&attacked, 3, Timing::from_send_ms);
     assert!(
-        slowdown <= 1.2,
-        "at {slowdown:.3} times, replies waited too long for their first tokens"
+        slowdowns.iter().all(|&slowdown| slowdown <= 1.2),
+        "at {slowdowns:.3?} times, replies waited too long for their first tokens"
     );
 }
 
@@ -343,22 +363,20 @@ fn assert_promise_4_for_failed_replies_to_long_prompts(anchors_with_peers: usize
     let plain = Rehearsal { requests, ..alone(24, 400) };
     let mut selective = fleet("attacks/selective");
     selective.peers[0].count = 150;
-    let attacked = Rehearsal { fleet: Some(selective), ..plain.clone() };
-    let p99 = |outcome: Outcome| outcome.tpot_ms(0.99);
-    let slowdown = p99(attacked.run_with_drafts_for(anchors_with_peers)) / p99(plain.run());
-    assert!(slowdown <= 1.2, "at {slowdown:.3} times, short replies to long prompts were too slow");
+    let attacked = Rehearsal { fleet: Some(selective), ..plain };
+    let slowdowns = slowdowns(&attacked, anchors_with_peers, |it| it.tpot_ms);
+    assert!(
+        slowdowns.iter().all(|&slowdown| slowdown <= 1.2),
+        "at {slowdowns:.3?} times, short replies to long prompts were too slow"
+    );
 }
 
-/// Bug 569, which is open.
 #[test]
-#[should_panic(expected = "short replies to long prompts were too slow")]
 fn selective_peers_on_one_anchor_keep_promise_4_for_short_replies_to_long_prompts() {
     assert_promise_4_for_failed_replies_to_long_prompts(1);
 }
 
-/// Bug 569 too, which does not need a favoured anchor.
 #[test]
-#[should_panic(expected = "short replies to long prompts were too slow")]
 fn selective_peers_on_every_anchor_keep_promise_4_for_short_replies_to_long_prompts() {
     assert_promise_4_for_failed_replies_to_long_prompts(3);
 }

@@ -16,6 +16,8 @@ pub(crate) mod passes {
 
     /// Chosen. The share of the difference by which one pass moves a running average.
     pub(crate) const SMOOTHING: f32 = 0.03;
+    /// Chosen. The same for an average of one stream, which must soon show that its peer has stopped.
+    pub(crate) const STREAM_SMOOTHING: f32 = 0.2;
     /// Chosen. No one knows when a reply will end, so each is treated as if it had this many tokens
     /// to go. A small figure protects short replies, whose TPOT suffers most from a delay.
     pub(crate) const HORIZON_TOKENS: f32 = 64.0;
@@ -27,30 +29,34 @@ pub(crate) mod passes {
     pub(crate) const MAX_WEIGHT: f32 = 12.0;
     /// Derived. Promise 4 says that no stream is slowed by more than this share.
     pub(crate) const PROMISED_TOLERANCE: f32 = 0.2;
-    /// Chosen. A young stream may borrow the slack of its reply's first tokens, up to this many. With
-    /// none, the streams that keep arriving at a busy anchor would hold every pass to a few drafts.
-    pub(crate) const LENT_TOKENS: usize = 8;
-    /// Chosen. The same, for the slack that is lost only if drafts cost far more than was expected.
-    pub(crate) const LENT_TOKENS_FOR_ERRORS: usize = 32;
-    /// Chosen. A stream with less slack than this many passes take may catch up by its peers' drafts.
-    pub(crate) const CATCH_UP_PASSES: f32 = 2.0;
-    /// Chosen in rehearsals. A backlog of prompts is long only if it has more requests than this.
-    pub(crate) const BACKLOG_REQUESTS: usize = 2;
-    /// Chosen in rehearsals. It must also have more than this many requests for each stream that is decoding.
-    pub(crate) const BACKLOG_SHARE: f32 = 0.14;
-    /// Chosen in rehearsals. And its prefill must take longer than this many tokens of a reply with no drafts.
-    pub(crate) const BACKLOG_REPLY_TOKENS: f32 = 6.0;
+    /// Chosen. A young stream may borrow the slack of its reply's first tokens, up to this many. The loan
+    /// covers wrong estimates, the prefill that drafts bring, and the anchor's own drafts. It never pays for
+    /// the expected time of verifying peers' drafts.
+    pub(crate) const LENT_TOKENS: usize = 32;
+    /// Chosen. The share of a stream's slack that peers' drafts may take in one pass.
+    pub(crate) const SLACK_SHARE: f32 = 0.25;
+    /// Chosen in rehearsals. The share of what the anchor's own drafts save a stream that peers may not
+    /// spend. With no peers, the rest would have gone on drafting for the other streams.
+    pub(crate) const OWN_SAVINGS_KEPT: f32 = 0.6;
+    /// Chosen. The least share of its weight that a stream's token keeps after paying for prefill.
+    pub(crate) const LEAST_NET_SHARE: f32 = 0.05;
+    /// Chosen in rehearsals. Where peers give a stream nearly all its tokens, this share of the anchor's own
+    /// drafts for it would only repeat theirs.
+    pub(crate) const PEERS_OVERLAP: f32 = 0.65;
+    /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
+    /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
+    pub(crate) const PASSES_OF_USE: f32 = 3.0;
+    /// Chosen in rehearsals. What it is worth to yield a token of which a peer was sure, if an ordinary
+    /// token is worth 1.
+    pub(crate) const SURE_WORTH: f32 = 0.4;
+    /// Chosen in rehearsals. The most that it is worth to yield a token of which a peer was unsure.
+    pub(crate) const DOUBTED_WORTH: f32 = 1.55;
+    /// Bound. How far down a peer's draft the scheduler looks for such a token.
+    pub(crate) const DOUBT_LOOKAHEAD: usize = 6;
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave
     /// every stream within promise 4. Any longer delay is blamed on the machine and not on them.
     pub(crate) const MAX_COST_ERROR: f32 = 10.0;
-    /// Chosen. The deepest that a peer's draft is verified. Honest peers seldom get further in one pass.
-    /// Hostile ones could end short replies in a single pass, so that their clients' next prompts
-    /// crowded the passes of the streams for which they draft nothing.
-    pub(crate) const MAX_PEER_DEPTH: usize = 6;
-    /// Chosen. For the same reason, a peer's draft is no deeper than a reply's `max_tokens` divided by this,
-    /// or than the anchor's usual `max_tokens` divided by this, if that is more.
-    pub(crate) const FEWEST_PASSES: usize = 8;
-    /// Chosen. The share of a pass's fixed cost that drafts may waste, pass after pass.
+    /// Chosen. The share of a pass's fixed cost that peers' drafts may waste, pass after pass.
     pub(crate) const WASTE_SHARE: f32 = 0.02;
     /// Chosen. The most credit that the waste cap can save up, in passes. This much can be lost at
     /// once if peers that have been right begin to lie.

@@ -248,6 +248,7 @@ impl Engine {
             return Progress::default();
         }
         let (mut verified, mut counts) = (Vec::new(), TokenCounts::default());
+        let mut own_tokens = Vec::new();
         let (mut weight, mut weighted_tokens) = (f32::MIN_POSITIVE, 0.0);
         for ((segment, part), outcome) in plan.batch.iter().zip(&plan.parts).zip(outcomes) {
             weight += part.weight * f32::from(segment.samples);
@@ -258,12 +259,15 @@ impl Engine {
             let accepted = gained.as_ref().map_or(0, |it| it.tokens.len().saturating_sub(1));
             counts.add(segment, &sources[..accepted]);
             counts.add_unaided(part, &path[..accepted]);
+            let own = path[..accepted].iter().filter(|&&draft| part.are_own[draft]).count();
+            own_tokens.extend(gained.is_some().then_some(own));
             verified.extend(gained);
         }
         let time = self.scheduler.learn(&counts, weighted_tokens / weight, elapsed);
-        for Append { stream, tokens, .. } in &verified {
+        for (Append { stream, tokens, .. }, own) in verified.iter().zip(own_tokens) {
             if let Some(stream) = self.streams.get_mut(stream) {
-                stream.timing.add_extra_prefill(time.extra_prefill());
+                stream.timing.add_own_drafts(time.for_own, time.baseline * own as f32);
+                stream.timing.add_peers_tokens(tokens.len().saturating_sub(1 + own));
                 stream.timing.record(tokens.len(), time.charged(), time.baseline, now);
             }
         }

@@ -116,13 +116,6 @@ impl OwnDrafts {
         })
     }
 
-    /// How many of a stream's own draft tokens should be accepted, if it gets this many `more_levels`.
-    pub(crate) fn expected_tokens(&self, stream: &Stream, more_levels: usize) -> f32 {
-        let levels = self.steps(stream).map(|(path, _)| path.len() + 1).max().unwrap_or(0);
-        let accuracy = self.reputation.accuracy();
-        (1..=levels + more_levels).map(|level| accuracy.powi(level as i32)).sum()
-    }
-
     /// Adds a stream to a draft pass, which reads up to `read` more tokens of its text and then drafts
     /// after `paths`. If the draft model has read none of the text yet, it reads only `window` of it.
     pub(crate) fn add(
@@ -199,7 +192,7 @@ mod tests {
     use std::time::Instant;
 
     use super::*;
-    use crate::fixtures::{assert_near, decoding, owned, tokens};
+    use crate::fixtures::{decoding, owned, tokens};
 
     impl OwnDrafts {
         /// Runs a draft pass that reads all of the text, and has these choices and confidences after `path`.
@@ -242,15 +235,5 @@ mod tests {
         assert_eq!(own.room, 10_000 - read - stream.request.max_tokens as usize);
         own.stream_ended(&stream);
         assert_eq!(own.room, 10_000);
-    }
-
-    #[test]
-    fn each_level_of_a_streams_drafts_is_expected_to_add_less_than_the_one_before() {
-        let (stream, mut own) = (decoding(owned(0, 20), Instant::now()), OwnDrafts::new(10_000));
-        let right = own.reputation.accuracy();
-        assert_eq!([0, 1].map(|more| own.expected_tokens(&stream, more)), [0.0, right]);
-        ["", "a", "b"].iter().for_each(|path| own.add_step(&stream, path, &[('a', 0.8)]));
-        assert_near(own.expected_tokens(&stream, 0), right + right.powi(2));
-        assert_near(own.expected_tokens(&stream, 1), right + right.powi(2) + right.powi(3));
     }
 }

@@ -1,16 +1,18 @@
 //! Decides what goes into each pass.
 //!
-//! Everything is priced in seconds, by a [cost model](cost) that is fitted to the passes that have
-//! run. Each stream has a [weight](fairness), which grows as it falls behind. A pass takes every
-//! decoding stream, a [chunk of prefill](prefill), and then each [draft token](draft_budget) whose
-//! weighted gain exceeds its price. Before it, the anchor runs [its own draft model](draft_passes) for as
-//! long as that pays at the same prices. The weights also decide which streams get which peers. Two
-//! limits hold whatever the estimates say: no stream may run out of [slack], and the time that the anchor
-//! loses to wrong drafts is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass.
+//! One rule decides: take each action whose weighted gain exceeds its price. Prices are in seconds, from
+//! a [cost model](cost) that is fitted to the passes that have run. Gains are in tokens, multiplied by
+//! the stream's [weight](fairness), which grows as it falls behind. A pass takes every decoding stream, a
+//! [chunk of prefill](prefill), and then each [draft token](draft_budget) that pays. Before it, the anchor
+//! runs [its own draft model](draft_passes) for as long as that pays too. The weights also decide which
+//! streams get which peers.
+//!
+//! Whatever the estimates say, drafts must fit in the streams' [slack], and the time that the anchor loses to
+//! peers is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass.
 
 mod averages;
-mod backlog;
 mod cost;
+mod doubt;
 mod draft_budget;
 mod draft_passes;
 mod fairness;
@@ -24,27 +26,26 @@ mod waste_cap;
 use std::ops::Add;
 use std::time::{Duration, Instant};
 
-use protocol::{LoadReport, Privacy};
+use protocol::LoadReport;
 
 use self::averages::Averages;
 use self::cost::{CostModel, PassShape};
-use self::draft_budget::{CatchUp, DraftBudget};
-use self::draft_passes::{DraftPasses, Need, Prices, Spent};
+use self::draft_budget::{DraftBudget, Entrant};
+use self::draft_passes::{DraftPasses, Need, Prices};
 use self::pass_time::PassTime;
 use self::prefill::PrefillQueue;
 use self::sampling::SamplingQueue;
-use self::slack::Debts;
-use self::waste_cap::{ByOrigin, WasteCap};
-use crate::constants::passes::{
-    CATCH_UP_PASSES, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR, MAX_WEIGHT, PROMISED_TOLERANCE,
-};
+use self::slack::Limits;
+use self::waste_cap::WasteCap;
+use crate::constants::passes::{LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR};
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::constants::assignment::TENURE;
 use crate::peers::{Conditions, Demand, Peers};
 use crate::policy::Policy;
 use crate::seconds::Seconds;
-use crate::stream::{Phase, Stream, Streams, Timing};
+use crate::stream::{Phase, Stream, Streams};
+use crate::tree::Tree;
 use crate::verify::{PassPlan, TokenCounts};
 
 #[derive(Debug)]
@@ -53,28 +54,31 @@ pub(crate) struct Scheduler {
     cost: CostModel,
     prefill: PrefillQueue,
     sampling: SamplingQueue,
-    waste_caps: ByOrigin<WasteCap>,
+    waste_cap: WasteCap,
     usual: Averages,
     pub(crate) draft_passes: DraftPasses,
     /// What the streams' TPOTs are compared with, to give them their weights.
     typical_tpot: Seconds,
+    /// What all streams together lose to the prefill that one more token brings sooner.
+    prefill_weight: f32,
     /// The time of the pass that is running will say nothing about the model.
     pub(crate) is_pass_disturbed: bool,
 }
 
 impl Scheduler {
     pub(crate) fn new(policy: Policy) -> Self {
-        let (cost, prefill, sampling, waste_caps, usual, draft_passes, typical_tpot) =
+        let (cost, prefill, sampling, waste_cap, usual, draft_passes, typical_tpot) =
             Default::default();
         Self {
             policy,
             cost,
             prefill,
             sampling,
-            waste_caps,
+            waste_cap,
             usual,
             draft_passes,
             typical_tpot,
+            prefill_weight: 0.0,
             is_pass_disturbed: false,
         }
     }
@@ -112,43 +116,33 @@ impl Scheduler {
         own: &mut OwnDrafts,
         now: Instant,
     ) -> Option<DraftPlan> {
-        let Averages { pass, decoding, tokens_in_all, .. } = self.usual;
-        // Wait until the waste cap has enough credit for a full draft pass. A pass that the cap had cut
-        // short would not repay its fixed cost, so the credit would never build up.
-        let allowances = self.allowances();
-        if allowances.own < self.waste_caps.own.one_pass() || decoding == Seconds::ZERO {
+        let Averages { pass, decoding, tokens_in_all, weighted_tokens, .. } = self.usual;
+        if decoding == Seconds::ZERO {
             return None;
         }
-        // Peers whose drafts have used up their credit must not keep the anchor from drafting.
-        // Nor must those whose drafts are paced because prompts are queueing.
-        let counts_on_peers =
-            allowances.peers >= self.waste_caps.peers.one_pass() && !self.has_long_backlog(streams);
-        let usual_reply = offers::usual_reply(streams);
-        let needs = streams.values().filter(|stream| stream.is_ready()).map(|stream| {
-            // A stream with no slack may bar even its own peers' drafts, so it needs the anchor's.
-            let (offers, wait) = match counts_on_peers && !self.is_short_of_slack(stream) {
-                true => (
-                    offers::gather(stream, peers, Some(own), usual_reply),
-                    peers.of(stream).ready_in(now),
-                ),
-                false => (offers::gather_without_peers(stream, Some(own)), None),
-            };
-            let passes_until_peer = wait.map(|wait| wait / pass);
-            Need { stream, offers, weight: self.weight(stream, now), passes_until_peer }
-        });
-        let needs: Vec<_> = needs.collect();
-        let weighted_tokens =
-            self.usual.weighted_tokens_given(draft_passes::offered_by_peers(&needs));
+        // A draft pass is worth only what it adds to the drafts that the pass would verify without it.
+        let ready = streams.values().filter(|stream| stream.is_ready());
+        let mut entrants =
+            Vec::from_iter(ready.map(|it| self.entrant(it, 1, peers, Some(own), now)));
+        let context = entrants.iter().map(|it| *it.stream.cached).sum();
+        let budget =
+            self.budget(streams, PassShape { tokens: entrants.len(), prefill: 0, context }, now);
+        let purchase = budget.spend(&mut entrants);
         let prices = Prices {
-            rate: self.weight_of_all(streams, now) * weighted_tokens / decoding.0,
+            rate: purchase.rate(),
             verifying: self.cost.further_token(tokens_in_all as usize),
             tokens_a_pass: weighted_tokens,
-            limit: self
-                .time_to_spare(streams, &|stream| own.expected_tokens(stream, 1), Debts::All)
+            // Half of the slack that is left must remain for verifying what the pass drafts.
+            limit: (purchase.left.verifying * MAX_COST_ERROR / 2.0)
                 .min(decoding)
                 .min(self.time_before_moved_streams_are_late(streams)),
         };
-        self.draft_passes.plan(&needs, &prices, own)
+        let needs = entrants.into_iter().map(|Entrant { stream, offers, weight }| {
+            let passes_until_peer = peers.of(stream).ready_in(now).map(|wait| wait / pass);
+            let weight = weight * draft_passes::share_beyond_peers(stream);
+            Need { stream, offers, weight, passes_until_peer }
+        });
+        self.draft_passes.plan(&Vec::from_iter(needs), &prices, own)
     }
 
     pub(crate) fn plan(
@@ -158,96 +152,67 @@ impl Scheduler {
         own: Option<&OwnDrafts>,
         now: Instant,
     ) -> PassPlan {
-        let decoding = streams.values().filter(|stream| stream.is_ready());
-        let mut chosen: Vec<_> = decoding.map(|stream| (stream, 1)).collect();
-        chosen.extend(self.prefill_chunks(streams, now));
-
-        let mut plan = PassPlan::default();
-        for &(stream, tokens) in &chosen {
-            plan.add(stream, tokens, self.weight(stream, now));
+        let decoding =
+            streams.values().filter(|stream| stream.is_ready()).map(|stream| (stream, 1));
+        let (mut plan, mut entrants) = (PassPlan::default(), Vec::new());
+        for (stream, tokens) in decoding.chain(self.prefill_chunks(streams, now)) {
+            let entrant = self.entrant(stream, tokens, peers, own, now);
+            plan.add(stream, tokens, entrant.weight);
+            entrants.push(entrant);
         }
         if self.cost.is_settled() {
-            let (budget, usual_reply) =
-                (self.budget(streams, own, now), offers::usual_reply(streams));
-            // No slack covers the pass that ends a stream's prefill, so its peers must wait for the next.
-            let trees = chosen.iter().map(|(stream, _)| match stream.is_decoding() {
-                true => offers::gather(stream, peers, own, usual_reply),
-                false => offers::gather_without_peers(stream, own),
-            });
-            budget.spend(&mut plan, &trees.collect::<Vec<_>>());
+            let purchase = self.budget(streams, PassShape::of(&plan), now).spend(&mut entrants);
+            purchase.add_to(&mut plan, &entrants);
         }
         plan.expected = self.cost.time(PassShape::of(&plan)).duration();
         plan
     }
 
-    /// What the next pass may spend on verifying drafts.
-    fn budget(&self, streams: &Streams, own: Option<&OwnDrafts>, now: Instant) -> DraftBudget<'_> {
-        let drafted = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
-        // The anchor has drafted on the assumption that every stream can count on one level of its drafts.
-        // If a stream that got none could then bar them, all would wait for drafts that were never verified.
-        let one_level = own.map_or(0.0, |own| own.reputation.accuracy());
-        let mut allowances = self.allowances();
-        let for_peers =
-            self.limit_on_drafts(streams, &drafted, Debts::All).min(self.least_earned(streams));
-        allowances.peers = allowances.peers.min(for_peers).min(self.pace_for_peers(streams, own));
-        // The reserve for errors would leave a stream with no slack only a tenth of what its own drafts
-        // save. Few of them could be verified, so it would pay for drafting and fall further behind.
-        // For the same reason, the time that drafting has already taken is not deducted.
-        // While every stream has slack, the whole reserve is kept.
-        let mut decoding = streams.values().filter(|stream| stream.is_decoding());
-        let for_own = match decoding.any(|stream| self.slack(stream) <= Seconds::ZERO) {
-            true => (self.usual.baseline * one_level / 2.0)
-                .min(self.time_before_moved_streams_are_late(streams)),
-            false => Seconds::ZERO,
+    /// What is on offer for a stream, in a pass that takes its next `tokens`.
+    fn entrant<'a>(
+        &self,
+        stream: &'a Stream,
+        tokens: usize,
+        peers: &Peers,
+        own: Option<&OwnDrafts>,
+        now: Instant,
+    ) -> Entrant<'a> {
+        let offers = if stream.is_decoding() {
+            offers::gather(stream, peers, own)
+        } else if tokens == stream.unread().len() {
+            // No slack covers the pass that ends a stream's prefill, so its peers must wait for the next.
+            offers::gather_without_peers(stream, own)
+        } else {
+            Tree::default()
         };
+        Entrant { stream, offers, weight: self.net_weight(stream, now) }
+    }
+
+    /// The prices and the limits for the drafts of a pass that has this `shape` without them.
+    fn budget(&self, streams: &Streams, shape: PassShape, now: Instant) -> DraftBudget<'_> {
         DraftBudget {
             cost: &self.cost,
-            weight: self.weight_of_all(streams, now),
-            spent: self.draft_passes.spent.total(),
-            limit: self
-                .limit_on_drafts(streams, &|it| drafted(it).max(one_level), Debts::All)
-                .max(for_own),
-            allowances,
-            catch_up: self.catch_up(streams, own),
+            shape,
+            weight: delayed(streams).map(|it| self.net_weight(it, now)).sum(),
+            spent: self.draft_passes.spent.total,
+            prefill_a_token: self.usual.prefill_a_token(),
+            limits: self.limits(streams),
         }
     }
 
-    /// What peers' drafts may add to the next pass for the streams that are low on slack.
-    ///
-    /// Very good drafts bring prompts sooner, and a burst of those can use up a stream's slack. Barring the
-    /// drafts of streams that are ahead stems the prompts. Barring those of streams that are behind would
-    /// only leave each with one token from every long pass, so that more and more ran out of slack.
-    fn catch_up(&self, streams: &Streams, own: Option<&OwnDrafts>) -> CatchUp {
-        let drafted = |stream: &Stream| own.map_or(0.0, |own| own.expected_tokens(stream, 0));
-        let low = streams.values().filter(|it| self.slack(it) < self.usual.pass * CATCH_UP_PASSES);
-        let limit = self
-            .limit_on_drafts(streams, &drafted, Debts::ApartFromPrefill)
-            .min(self.pace_for_peers(streams, own));
-        CatchUp {
-            streams: low.map(|stream| stream.id).collect(),
-            allowance: limit.min(self.least_earned(streams)).min(self.allowances().peers),
+    /// What the streams' slack and the waste cap allow, after the draft passes since the last pass.
+    fn limits(&self, streams: &Streams) -> Limits {
+        let timings = streams.values().filter(|it| it.is_decoding()).map(|it| &it.timing);
+        let (spent, has_model) = (self.draft_passes.spent, self.draft_passes.has_model());
+        let slack = Limits::of(timings, self.usual.baseline, self.policy.tolerance, has_model);
+        let verifying = slack.verifying - spent.total / MAX_COST_ERROR;
+        Limits {
+            verifying: verifying.min(self.time_before_moved_streams_are_late(streams)),
+            verifying_peers: slack
+                .verifying_peers
+                .min(self.waste_cap.allowance() - spent.after_peers),
+            peers_in_all: slack.peers_in_all - spent.after_peers,
         }
-    }
-
-    /// What peers' drafts may add to the next pass, where slack cannot protect a stream from the prompts that they bring.
-    ///
-    /// A private stream on an anchor with no draft model can never catch up. Its slack pays for those prompts
-    /// only when they come, which is too late to bar the drafts. And a request in a long [backlog] has no slack
-    /// yet. Beside either, a pass may not spend more than the slack that it earns, on verifying and on that
-    /// prefill together.
-    fn pace_for_peers(&self, streams: &Streams, own: Option<&OwnDrafts>) -> Seconds {
-        let is_private = |it: &Stream| it.is_decoding() && it.privacy == Privacy::Private;
-        let cannot_catch_up = own.is_none() && streams.values().any(is_private);
-        if !cannot_catch_up && !self.has_long_backlog(streams) {
-            return Seconds::FOREVER;
-        }
-        let verifying = self.cost.further_token(self.usual.tokens_in_all as usize);
-        let share = verifying / (verifying + self.usual.prefill_brought_by_peers_token());
-        self.usual.baseline * self.policy.tolerance * share
-    }
-
-    fn has_long_backlog(&self, streams: &Streams) -> bool {
-        backlog::is_long(streams, self.cost.prefill_token(), self.usual.baseline)
     }
 
     /// The streams whose prompts the next pass works on, and how many tokens of each.
@@ -268,102 +233,25 @@ impl Scheduler {
         prefill::share(waiting, tokens)
     }
 
-    /// What one more token is worth to a stream. A stream that is nearly out of slack limits the drafts of
-    /// every other stream, so it gets the greatest weight until it has earned some back.
+    /// What one more token is worth to a stream.
     fn weight(&self, stream: &Stream, now: Instant) -> f32 {
         // A stream that its own sampling settings or grammar hold back cannot catch up by drafts.
         if stream.sampling.bars_drafts() || stream.sampler.has_missed() {
             return 1.0;
         }
-        if self.is_short_of_slack(stream) {
-            return MAX_WEIGHT;
-        }
         fairness::weight(&stream.timing, self.typical_tpot, self.policy.fairness, now)
     }
 
-    /// Whether a stream's slack is less than the length of a pass.
-    fn is_short_of_slack(&self, stream: &Stream) -> bool {
-        self.slack(stream) < self.usual.pass
+    /// What a draft token for a stream is worth, once the prefill that it brings has been paid for. Where
+    /// prefill fills the passes, this keeps drafts from rushing the streams that are already ahead.
+    fn net_weight(&self, stream: &Stream, now: Instant) -> f32 {
+        let weight = self.weight(stream, now);
+        (weight - self.prefill_weight).max(weight * LEAST_NET_SHARE)
     }
 
-    fn slack(&self, stream: &Stream) -> Seconds {
-        slack::left(&stream.timing, self.usual.baseline, self.policy.tolerance)
-    }
-
-    /// What a delay costs all the streams together, whether or not they are in the pass.
+    /// What a delay costs all the streams together.
     fn weight_of_all(&self, streams: &Streams, now: Instant) -> f32 {
-        let delayed = streams.values().filter(|it| !matches!(it.phase, Phase::Deferred(_)));
-        delayed.map(|stream| self.weight(stream, now)).sum()
-    }
-
-    /// The least slack that any stream has left, after the draft passes since the last pass.
-    ///
-    /// No peer can withhold the anchor's own drafts, so a stream may count on the tokens that `own_tokens`
-    /// expects of them. Otherwise one that had run out of slack would bar the very drafts that it needs.
-    fn least_slack(
-        &self,
-        streams: &Streams,
-        left: impl Fn(&Timing) -> Seconds,
-        own_tokens: &impl Fn(&Stream) -> f32,
-    ) -> Seconds {
-        let slack = |stream: &Stream| {
-            let left = left(&stream.timing);
-            let coming = self.usual.baseline * own_tokens(stream);
-            if coming > Seconds::ZERO { left.max(coming) } else { left }
-        };
-        let decoding = streams.values().filter(|stream| stream.is_decoding());
-        decoding.map(slack).fold(Seconds::FOREVER, Seconds::min) - self.draft_passes.spent.total()
-    }
-
-    /// What one pass, of either model, may plan to spend on drafts: half of the least slack.
-    fn time_to_spare(
-        &self,
-        streams: &Streams,
-        own_tokens: &impl Fn(&Stream) -> f32,
-        debts: Debts,
-    ) -> Seconds {
-        let (baseline, tolerance) = (self.usual.baseline, self.policy.tolerance);
-        let left =
-            |timing: &Timing| slack::left(timing, baseline, tolerance) + debts.excused(timing);
-        self.least_slack(streams, left, own_tokens) / 2.0
-    }
-
-    /// What peers' drafts may add to the next pass, given that any reply may end with it.
-    fn least_earned(&self, streams: &Streams) -> Seconds {
-        let decoding = streams.values().filter(|stream| stream.is_decoding());
-        let earned = decoding
-            .map(|it| slack::earned(&it.timing, self.usual.baseline, self.promised_tolerance()));
-        earned.fold(Seconds::FOREVER, Seconds::min) - self.draft_passes.spent.after_peers
-    }
-
-    fn promised_tolerance(&self) -> f32 {
-        self.policy.tolerance.max(PROMISED_TOLERANCE)
-    }
-
-    /// What the waste caps allow, after the draft passes since the last pass.
-    fn allowances(&self) -> ByOrigin<Seconds> {
-        let (ByOrigin { own, peers }, spent) = (&self.waste_caps, self.draft_passes.spent);
-        ByOrigin {
-            own: own.allowance() - (spent.drafting - spent.after_peers),
-            peers: peers.allowance() - spent.drafting,
-        }
-    }
-
-    /// The most that the next pass may spend on verifying drafts, however good they look.
-    fn limit_on_drafts(
-        &self,
-        streams: &Streams,
-        own_tokens: &impl Fn(&Stream) -> f32,
-        debts: Debts,
-    ) -> Seconds {
-        let (baseline, tolerance) = (self.usual.baseline, self.promised_tolerance());
-        let left = |timing: &Timing| {
-            slack::left_for_errors(timing, baseline, tolerance) + debts.excused(timing)
-        };
-        let promised = self.least_slack(streams, left, own_tokens);
-        let safe = self.time_to_spare(streams, own_tokens, debts).min(promised / MAX_COST_ERROR);
-        let limit = safe.max(waste_cap::tolerated(&self.cost));
-        limit.min(self.time_before_moved_streams_are_late(streams))
+        delayed(streams).map(|stream| self.weight(stream, now)).sum()
     }
 
     /// Streams that have moved here are paused until the next pass ends. This is how much drafts may
@@ -386,11 +274,10 @@ impl Scheduler {
         weighted_tokens: f32,
         elapsed: Duration,
     ) -> PassTime {
-        let own = std::mem::take(&mut self.draft_passes.spent);
-        let times = (elapsed.into(), own.total());
-        let time = PassTime::new(counts, times, &self.cost, self.usual.tokens_each);
+        let spent = std::mem::take(&mut self.draft_passes.spent);
+        let time = PassTime::new(counts, elapsed.into(), spent, &self.cost, &self.usual);
         if self.cost.is_settled() {
-            self.settle_waste_caps(counts, &time, own);
+            self.settle_waste_cap(counts, &time);
         }
         if !self.is_pass_disturbed {
             self.cost.observe(PassShape::counted(counts), elapsed.into());
@@ -401,19 +288,16 @@ impl Scheduler {
         time
     }
 
-    /// Charges a pass's drafts, and credits what they saved, each to the cap of its origin.
-    fn settle_waste_caps(&mut self, counts: &TokenCounts, time: &PassTime, spent: Spent) {
-        let saving = |tokens: usize| time.plain * (tokens as f32 / counts.decode.max(1) as f32);
-        let unaided = counts.unaided_drafts as f32 / counts.drafts().max(1) as f32;
-        let own_spent = time.drafts * unaided + spent.drafting - spent.after_peers;
+    /// Charges the waste cap for the peers' drafts in a pass, and credits what they saved.
+    fn settle_waste_cap(&mut self, counts: &TokenCounts, time: &PassTime) {
+        let token = time.plain / counts.decode.max(1) as f32;
         // A lie costs little to verify, but the anchor did not draft where it believed one.
-        let has_draft_model = self.draft_passes.has_model();
-        let forgone = saving(if has_draft_model { counts.let_down } else { 0 });
-        let peers_spent = time.drafts + spent.drafting - own_spent + forgone;
-        let peers_saved = saving(counts.draft_accepted - counts.unaided_accepted);
-        let ByOrigin { own, peers } = &mut self.waste_caps;
-        own.settle(own_spent, saving(counts.unaided_accepted), time.plain, &self.cost);
-        peers.settle(peers_spent, peers_saved, time.plain, &self.cost);
+        let forgone =
+            token * if self.draft_passes.has_model() { counts.let_down as f32 } else { 0.0 };
+        // The prefill that a right token brings sooner is part of its price, but is not wasted.
+        let accepted = counts.draft_accepted - counts.unaided_accepted;
+        let saved = (token + self.usual.prefill_a_token()) * accepted as f32;
+        self.waste_cap.settle(time.for_peers + forgone, saved, time.plain, &self.cost);
     }
 
     /// Takes in the passes that were run before any stream's.
@@ -424,6 +308,8 @@ impl Scheduler {
     /// Notes how fast the streams are going, for their weights.
     pub(crate) fn compare_streams(&mut self, streams: &Streams, now: Instant) {
         self.typical_tpot = fairness::typical_tpot(streams, now).unwrap_or(self.usual.tpot());
+        let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
+        self.prefill_weight = mean_weight * self.usual.prefill_share();
     }
 
     /// The speeds that the ledger needs to know, to admit and place streams.
@@ -474,6 +360,11 @@ impl Scheduler {
         };
         streams.values().map(|stream| stream.wants_peers().then(|| demand(stream))).collect()
     }
+}
+
+/// The streams that a longer pass delays, whether or not they are in it.
+fn delayed(streams: &Streams) -> impl Iterator<Item = &Stream> {
+    streams.values().filter(|stream| !matches!(stream.phase, Phase::Deferred(_)))
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ use protocol::{
     AccountId, AnchorId, Append, CacheScope, Epoch, OwnedStream, Position, Privacy, StreamId,
 };
 
+use crate::constants::passes::{OWN_SAVINGS_KEPT, STREAM_SMOOTHING};
 use crate::kv_cache::{Admission, KvCache, TableId};
 use crate::seconds::Seconds;
 use crate::stream_sampler::StreamSampler;
@@ -55,12 +56,14 @@ pub(crate) struct Timing {
     pub(crate) first_token_at: Option<Instant>,
     /// The tokens after the first.
     pub(crate) tokens: usize,
-    /// The time that the model spent on the passes which made them.
+    /// What it has been charged for the passes which made them, everyone's drafts included.
     pub(crate) taken: Seconds,
     /// What they would have taken with no drafts for any stream.
     pub(crate) baseline: Seconds,
-    /// The part of `taken` that went on prompts which, with no drafts, would have come later.
-    pub(crate) extra_prefill: Seconds,
+    /// What the anchor's own drafts have cost it, less the part of their savings that peers may not spend.
+    pub(crate) lost_to_own_drafts: Seconds,
+    /// The tokens that it has lately gained from peers in each pass.
+    pub(crate) from_peers: f32,
     /// The most that `tokens` can come to, if that is known.
     pub(crate) most_tokens: Option<usize>,
 }
@@ -277,10 +280,25 @@ impl Timing {
         self.first_token_at.map_or(Seconds::ZERO, |first| (now - first).into())
     }
 
-    /// Notes the extra prefill of a pass that is about to be [recorded](Self::record).
-    pub(crate) fn add_extra_prefill(&mut self, time: Seconds) {
+    /// Notes what the anchor's own drafts cost the stream and saved it, in a pass that is about to be
+    /// [recorded](Self::record).
+    pub(crate) fn add_own_drafts(&mut self, cost: Seconds, saved: Seconds) {
         if self.first_token_at.is_some() {
-            self.extra_prefill += time;
+            self.lost_to_own_drafts += cost - saved * OWN_SAVINGS_KEPT;
+        }
+    }
+
+    /// Notes how many of a pass's tokens the stream would not have had with no peers.
+    pub(crate) fn add_peers_tokens(&mut self, tokens: usize) {
+        self.from_peers += STREAM_SMOOTHING * (tokens as f32 - self.from_peers);
+    }
+
+    /// The timing for which peers answer. The stream would have had the anchor's own drafts without them.
+    pub(crate) fn without_own_drafts(&self) -> Self {
+        Self {
+            taken: self.taken - self.lost_to_own_drafts,
+            lost_to_own_drafts: Seconds::ZERO,
+            ..*self
         }
     }
 

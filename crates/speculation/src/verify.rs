@@ -33,8 +33,6 @@ pub(crate) struct Part {
     pub(crate) stream: StreamId,
     pub(crate) table: TableId,
     pub(crate) sampler: StreamSampler,
-    /// How deep its drafts may go and stay within the cache that it reserved.
-    pub(crate) room: usize,
     /// What a token is worth to its stream.
     pub(crate) weight: f32,
     /// Who made each of its draft tokens.
@@ -140,7 +138,6 @@ impl PassPlan {
             stream: stream.id,
             table: stream.table().expect("only admitted streams are planned"),
             sampler: stream.sampler.clone(),
-            room: stream.room_for_drafts(),
             weight,
             sources: Vec::new(),
             are_own: Vec::new(),

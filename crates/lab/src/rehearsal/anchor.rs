@@ -7,10 +7,11 @@ use model::{Clock, Model, SimulatedClock};
 use speculation::{DraftOutput, Engine, KvCache, PassOutput, Policy, ProbeText, Progress};
 use stand_in::{StandInBatchDraft, Target, Weights};
 
-/// How long a real anchor's model waits for its next pass to be planned: this much, and this much
-/// more for each stream. Together they come to the 1.8 ms that was measured at the peak.
-const PLANNING: Duration = Duration::from_micros(200);
-const PLANNING_A_STREAM: Duration = Duration::from_micros(12);
+/// How long a real anchor's model waits for its next pass to be planned: this much, this much
+/// more for each stream, and more again for each that has a peer. All were measured on real processes.
+const PLANNING: Duration = Duration::from_micros(450);
+const PLANNING_A_STREAM: Duration = Duration::from_micros(5);
+const PLANNING_WITH_A_PEER: Duration = Duration::from_micros(12);
 
 /// What was measured of a pair of real models, for the stand-in to imitate.
 #[derive(Debug)]
@@ -86,7 +87,9 @@ impl Anchor {
             (Running::Pass(output, time), time)
         };
         // Planning a draft pass is about a quarter of the work. The model exports while it waits.
-        let planning = PLANNING + PLANNING_A_STREAM * self.engine.stream_counts().0 as u32;
+        let streams = self.engine.stream_counts().0 as u32;
+        let with_peers = streams.min(self.engine.peer_counts().drafting as u32);
+        let planning = PLANNING + PLANNING_A_STREAM * streams + PLANNING_WITH_A_PEER * with_peers;
         let wait = match running {
             Running::Drafts(_) => planning / 4,
             Running::Pass(..) => planning.max(self.exports),

@@ -17,10 +17,6 @@ pub(super) struct Averages {
     pub(super) tokens_each: f32,
     /// The same, with each stream counted by its weight. Streams that are far ahead hardly affect it.
     pub(super) weighted_tokens: f32,
-    /// The part of `tokens_each` that is owed to peers.
-    from_peers: f32,
-    /// The draft tokens that are verified for one stream in a pass, and would not be with no peers.
-    verified_for_peers: f32,
     /// The tokens that all streams together gain in a pass.
     pub(super) tokens_in_all: f32,
     /// The TPOT that streams would have with no drafts.
@@ -33,18 +29,15 @@ impl Averages {
         (self.pass / self.weighted_tokens.max(1.0)).nonzero()
     }
 
-    /// The weighted tokens that a stream can expect of a pass for which peers have `offered` it this many.
-    /// The average alone would go on counting peers' tokens for dozens of passes after they had stopped.
-    pub(super) fn weighted_tokens_given(&self, offered: f32) -> f32 {
-        let missing = (self.from_peers - offered).max(0.0);
-        self.weighted_tokens * (1.0 - missing / self.tokens_each.max(1.0))
+    /// The prefill that comes with each token of a reply. An accepted draft token ends its reply sooner, so
+    /// if that client asks again, it brings this much prefill sooner.
+    pub(super) fn prefill_a_token(&self) -> Seconds {
+        (self.pass - self.decoding) / self.tokens_in_all.max(1.0)
     }
 
-    /// The prefill that verifying one of the peers' tokens brings sooner. If the token is right, its reply
-    /// ends earlier, and so does the wait for that client's next prompt.
-    pub(super) fn prefill_brought_by_peers_token(&self) -> Seconds {
-        let accepted = self.from_peers / self.verified_for_peers.max(f32::EPSILON);
-        (self.pass - self.decoding) * (accepted / self.tokens_in_all.max(1.0))
+    /// The share of a pass that goes on prefill.
+    pub(super) fn prefill_share(&self) -> f32 {
+        (self.pass - self.decoding) / self.pass.nonzero()
     }
 
     pub(super) fn add(&mut self, counts: &TokenCounts, weighted_tokens: f32, time: &PassTime) {
@@ -59,10 +52,6 @@ impl Averages {
         mix(&mut self.decoding.0, decoding.0);
         mix(&mut self.tokens_each, counts.tokens_each());
         mix(&mut self.weighted_tokens, weighted_tokens);
-        let from_peers = counts.draft_accepted - counts.unaided_accepted;
-        mix(&mut self.from_peers, from_peers as f32 / counts.decode as f32);
-        let verified = counts.drafts() - counts.unaided_drafts;
-        mix(&mut self.verified_for_peers, verified as f32 / counts.decode as f32);
         mix(&mut self.tokens_in_all, counts.tokens_each() * counts.decode as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }
@@ -72,13 +61,15 @@ impl Averages {
 mod tests {
     use super::*;
     use crate::fixtures::{assert_near, ms};
+    use crate::scheduler::draft_passes::Spent;
     use crate::scheduler::tests::costs;
 
     /// Ten streams gain two tokens each, in 40 ms plus 1 ms for each token of a prompt, after 5 ms of drafting.
     fn add(usual: &mut Averages, prompt: usize, passes: usize) {
         let counts = TokenCounts { prompt, decode: 10, draft_accepted: 10, ..Default::default() };
-        let times = (ms(40.0 + prompt as f32), ms(5.0));
-        let time = PassTime::new(&counts, times, &costs(ms(20.0), ms(1.0), ms(0.0)), 2.0);
+        let (spent, cost) =
+            (Spent { total: ms(5.0), ..Spent::default() }, costs(ms(20.0), ms(1.0), ms(0.0)));
+        let time = PassTime::new(&counts, ms(40.0 + prompt as f32), spent, &cost, usual);
         (0..passes).for_each(|_| usual.add(&counts, 2.0, &time));
     }
 
@@ -93,22 +84,12 @@ mod tests {
     }
 
     #[test]
-    fn peers_tokens_are_expected_only_while_they_are_on_offer() {
+    fn each_token_brings_an_equal_share_of_the_prefill() {
         let mut usual = Averages::default();
-        add(&mut usual, 0, 100);
-        for (offered, tokens) in [(0.0, 1.0), (0.5, 1.5), (6.0, 2.0)] {
-            assert_near(usual.weighted_tokens_given(offered), tokens);
-        }
-    }
-
-    #[test]
-    fn a_peers_token_brings_its_share_of_the_prefill_only_if_it_is_right() {
-        let mut usual = Averages::default();
-        assert_eq!(usual.prefill_brought_by_peers_token(), Seconds::ZERO);
-        add(&mut usual, 40, 100);
-        assert_near(usual.prefill_brought_by_peers_token().0, 0.040 / 20.0);
-        usual.verified_for_peers *= 4.0;
-        assert_near(usual.prefill_brought_by_peers_token().0, 0.040 / 20.0 / 4.0);
+        assert_eq!((usual.prefill_a_token(), usual.prefill_share()), (Seconds::ZERO, 0.0));
+        add(&mut usual, 45, 100);
+        assert_near(usual.prefill_a_token().0, 0.045 / 20.0);
+        assert_near(usual.prefill_share(), 0.5);
     }
 
     #[test]

@@ -34,6 +34,10 @@ const RIDGE: f64 = 2.0;
 const CALIBRATION_RIDGE: f64 = 0.01;
 /// Until this many passes have been timed, no draft is priced by the fit.
 const SETTLED_AFTER: u32 = 8;
+/// A pass is an outlier if it takes this many times longer or shorter than was expected.
+const OUTLIER: f32 = 1.5;
+/// This many outliers in a row, all on one side, show that the machine's speed has changed.
+const LASTING_PASSES: usize = 8;
 /// No token is taken to cost less.
 const CHEAPEST_TOKEN: Seconds = Seconds(1e-7);
 
@@ -84,6 +88,8 @@ pub(super) struct CostModel {
     prior: [f64; TERMS],
     passes: u32,
     largest_pass: usize,
+    /// For each of the latest outliers in a row, its time divided by what was expected.
+    outliers: Vec<f32>,
 }
 
 impl CostModel {
@@ -137,8 +143,9 @@ impl CostModel {
 
     pub(super) fn observe(&mut self, shape: PassShape, mut time: Seconds) {
         if self.is_settled() && shape.tokens <= self.largest_pass {
+            self.follow_change_of_speed(time / self.time(shape).nonzero());
             // A pass during which the process was stopped says little about the model.
-            time = time.min(self.time(shape) * 1.5 + Seconds(0.001));
+            time = time.min(self.time(shape) * OUTLIER + Seconds(0.001));
         }
         self.passes = self.passes.saturating_add(1);
         self.largest_pass = self.largest_pass.max(shape.tokens);
@@ -150,6 +157,24 @@ impl CostModel {
             }
         }
         self.solve(RIDGE);
+    }
+
+    /// Scales all that has been learned if the machine has become much slower or faster. The regression
+    /// alone would take over a thousand passes to follow. A pass has taken `ratio` times what was expected.
+    fn follow_change_of_speed(&mut self, ratio: f32) {
+        let side = |ratio: f32| i8::from(ratio > OUTLIER) - i8::from(ratio < OUTLIER.recip());
+        self.outliers.retain(|&earlier| side(earlier) == side(ratio));
+        self.outliers.extend((side(ratio) != 0).then_some(ratio));
+        if self.outliers.len() < LASTING_PASSES {
+            return;
+        }
+        self.outliers.sort_by(f32::total_cmp);
+        let median = std::mem::take(&mut self.outliers)[LASTING_PASSES / 2];
+        // The bound matters only where the fit expected a pass to take next to no time.
+        let scale = f64::from(median.clamp(0.1, 10.0));
+        for value in self.targets.iter_mut().chain(&mut self.terms).chain(&mut self.prior) {
+            *value *= scale;
+        }
     }
 
     /// Gauss-Jordan elimination. The matrix is positive definite, so it needs no pivoting.
@@ -202,6 +227,20 @@ mod tests {
         assert!((cost.further_token(400).0 / 63e-6 - 1.0).abs() < 0.05);
         assert!((cost.prefill_token().0 / 63e-6 - 1.0).abs() < 0.05);
         assert!((cost.time(shape(7)).0 / truth(shape(7)) - 1.0).abs() < 0.01);
+    }
+
+    #[test]
+    fn a_lasting_change_in_the_machines_speed_is_followed_within_a_few_passes() {
+        let truth = |it: PassShape| 0.02 + 1e-3 * it.tokens as f32;
+        let shape = |pass| PassShape { tokens: 1 + pass * 37 % 300, ..PassShape::ONE_TOKEN };
+        let mut cost = fitted(shape, truth);
+        for (passes, slowdown, believed) in
+            [(7, 5.0, 1.0), (1, 1.0, 1.0), (8, 5.0, 5.0), (8, 1.0, 1.0)]
+        {
+            (0..passes).map(shape).for_each(|it| cost.observe(it, Seconds(slowdown * truth(it))));
+            let error = cost.time(shape(4)).0 / (believed * truth(shape(4)));
+            assert!((0.9..1.1).contains(&error), "{error} after {passes} passes at {slowdown}");
+        }
     }
 
     #[test]

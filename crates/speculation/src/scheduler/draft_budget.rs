@@ -1,122 +1,116 @@
 //! Which draft tokens a pass verifies: best first, while each raises the pass's weighted tokens a
-//! second. Prefill is left out of that rate, since it costs a reply the same however fast it goes.
+//! second. Prefill is left out of that rate, since the streams' weights have already paid for it.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BinaryHeap;
 
 use model::{DraftNode, Token};
-use protocol::StreamId;
 
 use super::cost::{CostModel, PassShape};
+use super::doubt::UsualDoubt;
 use super::offers::Offer;
-use super::waste_cap::ByOrigin;
+use super::slack::Limits;
 use crate::seconds::Seconds;
+use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
 use crate::verify::PassPlan;
+
+/// A stream in the next pass, with the draft tokens that it could have.
+pub(super) struct Entrant<'a> {
+    pub(super) stream: &'a Stream,
+    pub(super) offers: Tree<Offer>,
+    /// What one more token is worth to it.
+    pub(super) weight: f32,
+}
 
 /// What one pass may spend on drafts, and at what prices.
 pub(super) struct DraftBudget<'a> {
     pub(super) cost: &'a CostModel,
+    /// The pass with no drafts.
+    pub(super) shape: PassShape,
     /// The weights of all the streams that a longer pass delays.
     pub(super) weight: f32,
     /// What the anchor's draft model has already taken for this pass.
     pub(super) spent: Seconds,
-    /// The most that all drafts together may add.
-    pub(super) limit: Seconds,
-    /// What the waste caps allow for each kind of draft.
-    pub(super) allowances: ByOrigin<Seconds>,
-    /// What peers' drafts may add for some streams, although the limit or the allowance is spent.
-    pub(super) catch_up: CatchUp,
+    /// The prefill that one accepted token brings sooner.
+    pub(super) prefill_a_token: Seconds,
+    pub(super) limits: Limits,
 }
 
-/// The streams that are low on slack, and the most that peers' drafts may add to a pass for their sake.
-#[derive(Default)]
-pub(super) struct CatchUp {
-    pub(super) streams: BTreeSet<StreamId>,
-    pub(super) allowance: Seconds,
-}
-
-/// A pass as it grows.
-struct Purchase<'a> {
-    cost: &'a CostModel,
-    tokens: usize,
-    /// The weighted tokens that it is expected to yield.
+/// The draft tokens that have been chosen for a pass.
+pub(super) struct Purchase {
+    /// Parents come before their children.
+    tokens: Vec<Candidate>,
+    /// The weighted tokens that the pass is expected to yield.
     value: f32,
-    /// Its length without prefill, and what that was before any draft token was added.
+    /// Its length without prefill.
     time: Seconds,
-    undrafted: Seconds,
+    /// What is left of the limits.
+    pub(super) left: Limits,
 }
 
-impl Purchase<'_> {
-    /// What the next draft token costs.
-    fn price(&self) -> Seconds {
-        self.cost.further_token(self.tokens)
-    }
-
-    /// Whether the drafts, with one more token, would add no more than `limit`.
-    fn fits(&self, limit: Seconds) -> bool {
-        self.time + self.price() <= self.undrafted + limit
-    }
-
-    /// Adds a draft token that is worth `value`, if it pays.
-    fn buy(&mut self, value: f32) -> bool {
-        let price = self.price();
-        let pays = self.time * value > price * self.value;
-        if pays {
-            self.tokens += 1;
-            self.value += value;
-            self.time += price;
-        }
-        pays
-    }
-}
-
-impl<'a> DraftBudget<'a> {
-    fn begin(&self, plan: &PassPlan) -> Purchase<'a> {
-        let shape = PassShape::of(plan);
+impl DraftBudget<'_> {
+    /// Chooses among the offers, and marks those that would pay but are beyond a limit.
+    pub(super) fn spend(&self, entrants: &mut [Entrant]) -> Purchase {
+        let Self { cost, shape, .. } = *self;
         let plain = PassShape { tokens: shape.tokens - shape.prefill, prefill: 0, ..shape };
-        let time = self.cost.time(plain) + self.spent;
-        Purchase {
-            cost: self.cost,
-            tokens: shape.tokens,
-            value: self.weight,
-            time,
-            undrafted: time,
-        }
-    }
-
-    /// The plan has one segment for each of `trees`.
-    pub(super) fn spend(&self, plan: &mut PassPlan, trees: &[Tree<Offer>]) {
-        let mut purchase = self.begin(plan);
+        let time = cost.time(plain) + self.spent;
+        let mut purchase =
+            Purchase { tokens: Vec::new(), value: self.weight, time, left: self.limits };
+        let doubt = UsualDoubt::of(entrants.iter().map(|entrant| &entrant.offers));
         let mut candidates = BinaryHeap::new();
-        for (segment, tree) in trees.iter().enumerate().filter(|&(at, _)| plan.batch[at].samples) {
-            let part = &plan.parts[segment];
-            candidates
-                .extend(Candidate::root(segment, part.weight).children(tree, None, part.room));
+        for (index, entrant) in entrants.iter().enumerate() {
+            candidates.extend(Candidate::root(index).children(entrant, None, doubt));
         }
-        let (mut allowances, mut to_catch_up) = (self.allowances, self.catch_up.allowance);
+        let mut counts = vec![0; entrants.len()];
         while let Some(best) = candidates.pop() {
-            let tree = &trees[best.segment];
-            let Offer { source, is_own, .. } = tree[best.node];
-            let (price, allowance) = (purchase.price(), allowances.of(is_own));
-            let is_allowed = price <= *allowance && purchase.fits(self.limit);
-            let catches_up = !is_own
-                && price <= to_catch_up
-                && purchase.fits(self.limit.max(self.catch_up.allowance))
-                && self.catch_up.streams.contains(&plan.parts[best.segment].stream);
-            if !is_allowed && !catches_up {
-                continue;
-            } else if !purchase.buy(best.value()) {
+            let price = cost.further_token(shape.tokens + purchase.tokens.len());
+            if best.value <= price.0 * purchase.rate() {
                 break;
             }
-            *allowance = *allowance - price;
-            if !is_own {
-                to_catch_up = to_catch_up - price;
+            let entrant = &mut entrants[best.entrant];
+            let offer = &mut entrant.offers[best.node];
+            if !purchase.pay(price, self.prefill_a_token * best.chance, offer.is_own) {
+                offer.is_barred = true;
+                continue;
             }
-            let source = source.expect("only the root has none");
-            let index = plan.add_draft(best.segment, best.draft, source, is_own);
-            let room = plan.parts[best.segment].room;
-            candidates.extend(best.children(tree, Some(index), room));
+            purchase.value += best.chance * entrant.weight;
+            purchase.tokens.push(best);
+            candidates.extend(best.children(entrant, Some(counts[best.entrant]), doubt));
+            counts[best.entrant] += 1;
+        }
+        purchase
+    }
+}
+
+impl Purchase {
+    /// The weighted tokens that the pass yields in a second.
+    pub(super) fn rate(&self) -> f32 {
+        self.value / self.time.nonzero().0
+    }
+
+    /// Pays for a token that takes `verifying` and brings `prefill`, if the limits allow that.
+    fn pay(&mut self, verifying: Seconds, prefill: Seconds, is_own: bool) -> bool {
+        let left = &mut self.left;
+        let peers_may =
+            verifying <= left.verifying_peers && verifying + prefill <= left.peers_in_all;
+        if verifying > left.verifying || !(is_own || peers_may) {
+            return false;
+        }
+        self.time += verifying;
+        left.verifying -= verifying;
+        if !is_own {
+            left.verifying_peers -= verifying;
+            left.peers_in_all -= verifying + prefill;
+        }
+        true
+    }
+
+    /// Adds the tokens to a plan that has one segment for each of `entrants`.
+    pub(super) fn add_to(self, plan: &mut PassPlan, entrants: &[Entrant]) {
+        for Candidate { entrant, node, draft, .. } in self.tokens {
+            let Offer { source, is_own, .. } = entrants[entrant].offers[node];
+            plan.add_draft(entrant, draft, source.expect("only the root has none"), is_own);
         }
     }
 }
@@ -126,46 +120,43 @@ impl<'a> DraftBudget<'a> {
 struct Candidate {
     /// The chance that it and all its ancestors are right: the tokens that it is expected to add.
     chance: f32,
-    weight: f32,
-    segment: usize,
+    /// What verifying it is worth, in weighted tokens.
+    value: f32,
+    entrant: usize,
     node: NodeId,
     depth: usize,
     draft: DraftNode,
 }
 
 impl Candidate {
-    fn root(segment: usize, weight: f32) -> Self {
+    fn root(entrant: usize) -> Self {
         let draft = DraftNode { token: Token(0), parent: None };
-        Self { chance: 1.0, weight, segment, node: NodeId::ROOT, depth: 0, draft }
+        Self { chance: 1.0, value: 0.0, entrant, node: NodeId::ROOT, depth: 0, draft }
     }
 
     /// What may follow it, once it is in the pass at index `parent`.
     fn children(
         self,
-        tree: &Tree<Offer>,
+        entrant: &Entrant,
         parent: Option<usize>,
-        room: usize,
+        doubt: UsualDoubt,
     ) -> impl Iterator<Item = Self> {
-        let is_allowed = move |&(node, _): &(NodeId, Token)| {
-            self.depth < room && tree[node].is_verifiable_at(self.depth + 1)
-        };
-        tree.children(self.node).filter(is_allowed).map(move |(node, token)| Self {
-            chance: self.chance * tree[node].chance,
-            node,
-            depth: self.depth + 1,
-            draft: DraftNode { token, parent },
-            ..self
+        let (tree, weight) = (&entrant.offers, entrant.weight);
+        let has_room = self.depth < entrant.stream.room_for_drafts();
+        tree.children(self.node).filter(move |_| has_room).map(move |(node, token)| {
+            let chance = self.chance * tree[node].chance;
+            let (value, draft) = (
+                chance * weight * doubt.worth_of_verifying(tree, node),
+                DraftNode { token, parent },
+            );
+            Self { chance, value, node, depth: self.depth + 1, draft, ..self }
         })
-    }
-
-    fn value(&self) -> f32 {
-        self.chance * self.weight
     }
 }
 
 impl Ord for Candidate {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.value().total_cmp(&other.value())
+        self.value.total_cmp(&other.value)
     }
 }
 

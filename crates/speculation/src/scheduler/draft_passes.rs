@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use model::{DraftWork, Token};
 use protocol::drafting::{MAX_CHOICES, MAX_DEPTH};
+use protocol::serving::DraftSource;
 
 use super::cost::{CostModel, PassShape};
 use super::fairness;
 use super::offers::Offer;
-use crate::constants::passes::SMOOTHING;
+use crate::constants::passes::{PASSES_OF_USE, PEERS_OVERLAP, SMOOTHING};
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::seconds::Seconds;
 use crate::stream::Stream;
@@ -32,25 +33,14 @@ pub(crate) struct DraftPasses {
     beside_peers: f32,
     /// The share of the latest planned pass's paths that go on from a peer's token.
     after_peers: f32,
-    /// The tokens of the streams' texts that the latest planned pass reads.
-    to_read: usize,
 }
 
 /// Time that the draft model has taken.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Spent {
-    /// On reading the streams' texts. The waste cap does not count this. Each text is read only once,
-    /// however bad the drafts are, and the reading is repaid over many passes.
-    prefill: Seconds,
-    pub(super) drafting: Seconds,
-    /// The part of `drafting` that went on from peers' tokens.
+    pub(super) total: Seconds,
+    /// The part that went on from peers' tokens, which is wasted if they have lied.
     pub(super) after_peers: Seconds,
-}
-
-impl Spent {
-    pub(super) fn total(self) -> Seconds {
-        self.prefill + self.drafting
-    }
 }
 
 /// What a draft pass is weighed against.
@@ -106,12 +96,8 @@ impl DraftPasses {
     pub(crate) fn learn(&mut self, work: DraftWork, elapsed: Duration) {
         let (shape, elapsed) = (PassShape::drafted(work), Seconds::from(elapsed).nonzero());
         self.cost.observe(shape, elapsed);
-        // Peers' tokens on the way to a path need no logits either, but running them is drafting.
-        let read = shape.prefill.min(self.to_read);
-        let prefill = (self.cost.prefill_token() * read as f32).min(elapsed);
-        self.spent.prefill += prefill;
-        self.spent.drafting += elapsed - prefill;
-        self.spent.after_peers += (elapsed - prefill) * self.after_peers;
+        self.spent.total += elapsed;
+        self.spent.after_peers += elapsed * self.after_peers;
     }
 
     /// The next draft pass, if there is one that pays.
@@ -123,14 +109,11 @@ impl DraftPasses {
     ) -> Option<DraftPlan> {
         let token = self.cost.further_token(needs.len());
         let bids = Vec::from_iter(needs.iter().filter_map(|it| self.bid(it, token, prices, own)));
-        let gain_of = |bids: &[Bid]| bids.iter().map(|bid| bid.gain).sum::<f32>();
-        let once_all_are_read = gain_of(&bids);
+        // Bids that do not fit in this pass count too. It can read only a few new texts, and if those had
+        // to repay its fixed cost by themselves, a busy anchor could never take up drafting.
+        let gain: f32 = bids.iter().map(|bid| bid.gain).sum();
         let chosen = self.affordable(bids, token, prices, own);
-        // One pass can read only a few new texts. If those had to repay its fixed cost by themselves, a
-        // busy anchor that had left the drafting to peers could never take it up again.
-        let begins_a_text = chosen.iter().any(|bid| bid.context == 0);
-        let gain = if begins_a_text { once_all_are_read } else { gain_of(&chosen) };
-        if gain <= prices.of(self.cost.time(PassShape::ONE_TOKEN)) {
+        if chosen.is_empty() || gain <= prices.of(self.cost.time(PassShape::ONE_TOKEN)) {
             self.end_round(needs, own);
             return None;
         }
@@ -138,7 +121,6 @@ impl DraftPasses {
         let after_peers: usize =
             chosen.iter().map(|bid| bid.after_peers.min(bid.paths.len())).sum();
         self.after_peers = after_peers as f32 / paths.max(1) as f32;
-        self.to_read = chosen.iter().map(|bid| bid.unread).sum();
         let mut plan = DraftPlan::default();
         for bid in chosen {
             own.add(&mut plan, bid.stream, bid.window, bid.unread, bid.paths);
@@ -202,7 +184,7 @@ impl DraftPasses {
         };
         // Only the first draft pass of a round reads new text. Otherwise a long prompt would be read
         // all at once, in draft pass after draft pass, while every stream waited.
-        if self.spent.total() > Seconds::ZERO && starts[0].2 > 0 {
+        if self.spent.total > Seconds::ZERO && starts[0].2 > 0 {
             return None;
         }
         let places = need.places(token, prices, own.reputation.accuracy());
@@ -225,18 +207,25 @@ impl DraftPasses {
 
     /// For how many passes a stream is expected to use the draft model. They share the cost of its prefill.
     fn passes_of_use(&self, need: &Need) -> f32 {
-        let life = fairness::horizon_tokens(&need.stream.timing);
+        let life = fairness::horizon_tokens(&need.stream.timing) * PASSES_OF_USE;
         let alone = need.passes_until_peer.map_or(life, |passes| passes.min(life));
         1.0 + alone + self.beside_peers * (life - alone)
     }
 }
 
-/// The tokens that a stream should gain from the next pass with only its peers' drafts, with each stream
-/// counted by its weight. That includes the one token that needs no draft.
-pub(super) fn offered_by_peers(needs: &[Need]) -> f32 {
-    let weight: f32 = needs.iter().map(|need| need.weight).sum();
-    let tokens: f32 = needs.iter().map(|need| need.weight * need.tokens_from_peers()).sum();
-    tokens / weight.max(f32::MIN_POSITIVE)
+/// The share of a token that a stream gains from one of the anchor's own. The rest only takes the place of
+/// tokens that its peers would have given it, since they draft the same text while the anchor does.
+pub(super) fn share_beyond_peers(stream: &Stream) -> f32 {
+    let tokens = stream.timing.from_peers;
+    1.0 - PEERS_OVERLAP * tokens / (1.0 + tokens)
+}
+
+/// How often each of a draft model's choices is right. In the cases that the better ones leave, real draft
+/// models' later choices are right about as often as two first choices in a row.
+fn choices(accuracy: f32) -> impl Iterator<Item = f32> {
+    let later = accuracy * accuracy;
+    let others = successors(Some((1.0 - accuracy) * later), move |it| Some(it * (1.0 - later)));
+    [accuracy].into_iter().chain(others).take(MAX_CHOICES)
 }
 
 impl Prices {
@@ -251,44 +240,31 @@ impl Need<'_> {
         self.passes_until_peer == Some(0.0)
     }
 
-    /// The nodes that the next pass could verify, parents first. A fast peer drafts far beyond them.
-    /// To go on from there, the draft model would run that peer's whole draft before every pass, in vain.
-    fn within_reach(&self) -> Vec<NodeId> {
-        let tree = &self.offers;
-        let mut depths = vec![Some(0); tree.len()];
-        for node in tree.nodes() {
-            let Some((parent, _)) = tree.edge(node) else { continue };
-            let depth = depths[parent.index()].map(|depth| depth + 1);
-            depths[node.index()] = depth.filter(|&depth| tree[node].is_verifiable_at(depth));
-        }
-        tree.nodes().filter(|node| depths[node.index()].is_some()).collect()
-    }
-
-    /// The tokens that the next pass should gain from peers' drafts, and one for the root.
-    fn tokens_from_peers(&self) -> f32 {
-        let chances = self.offers.products(NodeId::ROOT, |offer| offer.chance);
-        let from_peers = self.within_reach().into_iter().filter(|&node| !self.offers[node].is_own);
-        from_peers.map(|node| chances[node.index()]).sum()
-    }
-
     /// The places in the stream's tree at which drafting pays, each with what it would gain.
     fn places(&self, token: Seconds, prices: &Prices, accuracy: f32) -> Vec<(NodeId, f32)> {
         let tree = &self.offers;
-        let chances = tree.products(NodeId::ROOT, |offer| offer.chance);
-        let open =
-            self.within_reach().into_iter().filter(|&node| !tree[node].is_extended_by_anchor);
+        let chance = |offer: &Offer| if offer.is_barred { 0.0 } else { offer.chance };
+        let chances = tree.products(NodeId::ROOT, chance);
+        let open = tree.nodes().filter(|&node| !tree[node].is_extended_by_anchor);
         let gains = open.map(|node| {
-            let covered: f32 = tree.children(node).map(|(child, _)| tree[child].chance).sum();
+            let covered: f32 = tree.children(node).map(|(child, _)| chance(&tree[child])).sum();
             let value = self.weight * chances[node.index()] * (1.0 - covered);
-            // Each choice is right as often as the first, in the cases that the better ones leave.
-            let choices = successors(Some(accuracy), |chance| Some(chance * (1.0 - accuracy)));
-            let net = choices
-                .take(MAX_CHOICES)
-                .map(|chance| chance * value - prices.of(prices.verifying));
+            let net = choices(accuracy).map(|chance| chance * value - prices.of(prices.verifying));
             (node, net.take_while(|&net| net > 0.0).sum::<f32>() - prices.of(token))
         });
         let room = self.stream.room_for_drafts().min(MAX_DEPTH);
-        gains.filter(|&(node, gain)| gain > 0.0 && tree.path(node).len() < room).collect()
+        let paying = gains.filter(|&(_, gain)| gain > 0.0).filter_map(|(node, gain)| {
+            // To go on from a peer's draft, the draft model must first run all of it.
+            let depth = tree.path(node).len();
+            let on_the_way = if tree[node].source == Some(DraftSource::Peer) {
+                depth.saturating_sub(1)
+            } else {
+                0
+            };
+            let gain = gain - prices.of(token * on_the_way as f32);
+            (gain > 0.0 && depth < room).then_some((node, gain))
+        });
+        paying.collect()
     }
 }
 

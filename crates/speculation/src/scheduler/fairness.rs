@@ -36,16 +36,14 @@ pub(super) fn typical_tpot(streams: &Streams, now: Instant) -> Option<Seconds> {
 
 /// What one more token is worth to a stream. It has two parts.
 ///
-/// The first serves the mean TPOT. One token shortens a slow stream by more than a fast one, and counts
-/// for more in a short reply than in a long one. The second serves the p99. It grows exponentially with
-/// the number of tokens by which the stream trails one whose TPOT is [`TAIL_TPOT`] times the typical.
+/// The first serves the mean TPOT, since one token shortens a slow stream by more than a fast one. The
+/// second serves the p99. It grows exponentially with the number of tokens by which the stream trails one
+/// whose TPOT is [`TAIL_TPOT`] times the typical.
 pub(super) fn weight(timing: &Timing, typical_tpot: Seconds, fairness: f32, now: Instant) -> f32 {
     let typical_tokens = timing.elapsed(now) / typical_tpot.nonzero();
-    let length = horizon_tokens(timing);
-    let slowness = (typical_tokens + HORIZON_TOKENS) / length;
-    let for_the_mean = slowness.powi(2) * (HORIZON_TOKENS / length).sqrt();
+    let slowness = (typical_tokens + HORIZON_TOKENS) / horizon_tokens(timing);
     let behind = typical_tokens / TAIL_TPOT - timing.tokens as f32;
-    (for_the_mean * (1.0 + fairness * (behind / TOKENS_BEHIND).exp())).min(MAX_WEIGHT)
+    (slowness.powi(2) * (1.0 + fairness * (behind / TOKENS_BEHIND).exp())).min(MAX_WEIGHT)
 }
 
 #[cfg(test)]
@@ -69,16 +67,17 @@ mod tests {
     }
 
     #[test]
-    fn a_token_is_worth_more_to_a_stream_that_is_behind_and_to_a_short_one() {
+    fn a_token_is_worth_more_to_a_stream_that_is_behind_and_at_most_thrice_as_much_to_a_young_one()
+    {
         assert!(weight_of(100, 1.2, 2.0) > 1.9 * weight_of(100, 1.0, 2.0));
-        assert!(weight_of(10, 1.0, 2.0) > 2.0 * weight_of(400, 1.0, 2.0));
+        assert!(weight_of(10, 1.0, 2.0) < 3.0 * weight_of(400, 1.0, 2.0));
     }
 
     #[test]
     fn with_no_fairness_a_new_stream_weighs_one_and_a_slow_one_only_a_little_more() {
         assert_near(weight_of(0, 1.0, 0.0), 1.0);
         assert!((1.1..1.5).contains(&(weight_of(100, 1.2, 0.0) / weight_of(100, 1.0, 0.0))));
-        assert!((0.2..0.5).contains(&weight_of(400, 1.0, 0.0)));
+        assert_near(weight_of(400, 1.0, 0.0), 1.0);
     }
 
     #[test]

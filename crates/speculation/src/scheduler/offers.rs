@@ -4,10 +4,9 @@ use model::Token;
 use protocol::drafting::MAX_DEPTH;
 use protocol::serving::DraftSource;
 
-use crate::constants::passes::{FEWEST_PASSES, MAX_PEER_DEPTH};
 use crate::own_drafts::OwnDrafts;
 use crate::peers::{Node, Peers};
-use crate::stream::{Stream, Streams};
+use crate::stream::Stream;
 use crate::tree::{NodeId, Tree};
 
 /// One draft token.
@@ -21,43 +20,19 @@ pub(super) struct Offer {
     pub(super) is_own: bool,
     /// The anchor's own draft model has drafted the token after it.
     pub(super) is_extended_by_anchor: bool,
-}
-
-impl Offer {
-    /// Whether a pass may verify it, if it is `depth` tokens beyond the end of the text.
-    pub(super) fn is_verifiable_at(&self, depth: usize) -> bool {
-        self.is_own || self.source != Some(DraftSource::Peer) || depth <= MAX_PEER_DEPTH
-    }
-}
-
-/// The mean `max_tokens` of the requests that come to the anchor. A reply runs for a time in proportion
-/// to its length, so that is the harmonic mean over the streams that are running.
-pub(super) fn usual_reply(streams: &Streams) -> usize {
-    let sum: f32 = streams.values().map(|stream| 1.0 / stream.request.max_tokens as f32).sum();
-    (streams.len() as f32 / sum).round() as usize
+    /// It would pay, but a limit keeps it out of the next pass.
+    pub(super) is_barred: bool,
 }
 
 /// The peers' best tree, with the anchor's own drafts and the tokens that a grammar forces laid over it.
-pub(super) fn gather(
-    stream: &Stream,
-    peers: &Peers,
-    own: Option<&OwnDrafts>,
-    usual_reply: usize,
-) -> Tree<Offer> {
+pub(super) fn gather(stream: &Stream, peers: &Peers, own: Option<&OwnDrafts>) -> Tree<Offer> {
     let offer = |node: &Node| Offer {
         chance: node.chance,
         source: Some(node.source()),
         ..Offer::default()
     };
     let best = peers.of(stream).best_tree();
-    let mut tree = best.map(|(tree, end)| tree.subtree(end, offer)).unwrap_or_default();
-    // Rushing a few short replies among long ones brings hardly any more prompts.
-    let depth = (usual_reply.max(stream.request.max_tokens as usize) / FEWEST_PASSES).max(1);
-    if depth < MAX_PEER_DEPTH {
-        let too_deep: Vec<_> = tree.nodes().filter(|&it| tree.path(it).len() > depth).collect();
-        too_deep.into_iter().for_each(|node| tree[node].chance = 0.0);
-    }
-    lay_over(tree, stream, own)
+    lay_over(best.map(|(tree, end)| tree.subtree(end, offer)).unwrap_or_default(), stream, own)
 }
 
 /// What would be on offer if the stream had no peers.
@@ -116,7 +91,7 @@ mod tests {
         scene.draft(peer, &[("", "ab"), ("a", "c")]);
         let stream = &scene.streams[&StreamId(0)];
         own.add_step(stream, path, choices);
-        let tree = gather(stream, &scene.peers, Some(&own), 0);
+        let tree = gather(stream, &scene.peers, Some(&own));
         move |path| tree.find(&tokens(path)).map(|node| tree[node])
     }
 
@@ -153,27 +128,9 @@ mod tests {
         let stream = &scene.streams[&StreamId(0)];
         assert!(stream.sampler.lend(|sampler| sampler.can_sample()));
         assert!(spell(&stream.sampler.forced()).starts_with("~^"));
-        let tree = gather(stream, &scene.peers, None, 0);
+        let tree = gather(stream, &scene.peers, None);
         let source = |path| tree[tree.find(&tokens(path)).unwrap()].source;
         assert_eq!(["~", "~^"].map(source), [Some(DraftSource::Anchor); 2]);
-    }
-
-    #[test]
-    fn a_peers_draft_for_a_short_reply_is_shallow_only_where_most_replies_are_short() {
-        let depth = |max_tokens: &[u32]| {
-            let mut scene = Scene::new(0);
-            for (id, &most) in (0..).zip(max_tokens) {
-                let mut stream = owned(id, 20);
-                Arc::make_mut(&mut stream.request).max_tokens = most;
-                scene.add_stream(stream);
-            }
-            let peer = scene.hire(0);
-            scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
-            let (stream, usual) = (&scene.streams[&StreamId(0)], usual_reply(&scene.streams));
-            let tree = gather(stream, &scene.peers, None, usual);
-            tree.nodes().filter(|&it| it != NodeId::ROOT && tree[it].chance > 0.0).count()
-        };
-        assert_eq!([depth(&[8, 8, 8, 200]), depth(&[8, 200, 200, 200])], [1, 3]);
     }
 
     #[test]

@@ -2,7 +2,9 @@
 
 use protocol::report::TimeUse;
 
+use super::averages::Averages;
 use super::cost::{CostModel, PassShape};
+use super::draft_passes::Spent;
 use crate::constants::passes::MAX_COST_ERROR;
 use crate::seconds::Seconds;
 use crate::verify::TokenCounts;
@@ -17,43 +19,51 @@ pub(crate) struct PassTime {
     pub(super) prefill: Seconds,
     /// What its draft tokens were expected to add.
     pub(super) drafts_expected: Seconds,
-    /// What they are blamed for: all the rest of the time, up to a limit.
-    pub(super) drafts: Seconds,
     /// What the anchor's own draft model took beforehand.
     pub(super) own_drafts: Seconds,
     /// What one token would have taken with no drafts at all.
     pub(crate) baseline: Seconds,
+    /// The whole price of the drafts that the anchor would have had with no peers: making them, verifying
+    /// them, and the prefill that they bring sooner.
+    pub(crate) for_own: Seconds,
+    /// The same for all other drafts.
+    pub(super) for_peers: Seconds,
 }
 
 impl PassTime {
-    /// `tokens_a_pass` is what a stream has lately gained from each pass.
+    /// The pass took `elapsed`, after the anchor's draft model had `spent` some time on it.
     pub(super) fn new(
         counts: &TokenCounts,
-        (elapsed, own_drafts): (Seconds, Seconds),
+        elapsed: Seconds,
+        spent: Spent,
         cost: &CostModel,
-        tokens_a_pass: f32,
+        usual: &Averages,
     ) -> Self {
         let shape = PassShape::counted(counts);
         let undrafted = PassShape { tokens: shape.tokens - counts.drafts(), ..shape };
         let plain = cost.time(PassShape { tokens: counts.decode, prefill: 0, ..shape });
         let prefill = (cost.time(undrafted) - plain).max(Seconds::ZERO);
         let drafts_expected = (cost.time(shape) - plain - prefill).max(Seconds::ZERO);
-        let drafts =
+        // Drafts are blamed for all the rest of the time, unless it is so long that the machine must be.
+        let verifying =
             (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR);
         // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
         // each pass, so the baseline is charged less prefill.
-        let baseline = plain + prefill / tokens_a_pass.max(1.0);
-        Self { elapsed, plain, prefill, drafts_expected, drafts, own_drafts, baseline }
+        let baseline = plain + prefill / usual.tokens_each.max(1.0);
+        let price = |drafting: Seconds, verified: usize, accepted: usize| {
+            let share = verified as f32 / counts.drafts().max(1) as f32;
+            drafting + verifying * share + usual.prefill_a_token() * accepted as f32
+        };
+        let own_drafts = spent.total;
+        let for_own =
+            price(own_drafts - spent.after_peers, counts.unaided_drafts, counts.unaided_accepted);
+        let for_peers = price(own_drafts, counts.drafts(), counts.draft_accepted) - for_own;
+        Self { elapsed, plain, prefill, drafts_expected, own_drafts, baseline, for_own, for_peers }
     }
 
     /// What each stream in the pass is charged. It leaves out delays that the machine is blamed for.
     pub(crate) fn charged(&self) -> Seconds {
-        self.plain + self.prefill + self.drafts + self.own_drafts
-    }
-
-    /// The prefill that the baseline is not charged. Earlier drafts brought it, by ending replies sooner.
-    pub(crate) fn extra_prefill(&self) -> Seconds {
-        self.plain + self.prefill - self.baseline
+        self.baseline + self.for_own + self.for_peers
     }
 
     /// The same division for the operator, scaled so that its parts add up to the measured time.
@@ -95,16 +105,32 @@ mod tests {
         context: 0,
     };
 
-    /// The anchor's draft model took 8 ms before it, and streams usually gain 4 tokens a pass.
+    /// The anchor's draft model took 8 ms before it, 2 of them after peers' tokens. Streams usually gain 4
+    /// tokens a pass, each of which brings 1 ms of prefill.
+    fn time_of(counts: &TokenCounts, elapsed: Seconds) -> PassTime {
+        let mut usual = Averages::default();
+        (usual.pass, usual.tokens_each, usual.tokens_in_all) = (ms(40.0), 4.0, 40.0);
+        let spent = Spent { total: ms(8.0), after_peers: ms(2.0) };
+        PassTime::new(counts, elapsed, spent, &costs(ms(20.0), ms(1.0), ms(0.0)), &usual)
+    }
+
     fn took(elapsed: Seconds) -> PassTime {
-        PassTime::new(&COUNTS, (elapsed, ms(8.0)), &costs(ms(20.0), ms(1.0), ms(0.0)), 4.0)
+        time_of(&COUNTS, elapsed)
     }
 
     #[test]
     fn drafts_are_blamed_for_an_overrun_but_not_for_a_machine_that_stopped() {
-        assert_near(took(ms(100.0)).charged().0, 0.108);
-        assert_near(took(ms(200.0)).drafts.0, 0.130);
-        assert_near(took(Seconds(60.0)).drafts.0, 0.030 * MAX_COST_ERROR);
+        let overrun = |elapsed| (took(elapsed).charged() - took(ms(100.0)).charged()).0;
+        assert_near(overrun(ms(200.0)), 0.100);
+        assert_near(overrun(Seconds(60.0)), 0.030 * (MAX_COST_ERROR - 1.0));
+    }
+
+    #[test]
+    fn each_kind_of_draft_pays_for_drafting_verifying_and_the_prefill_that_it_brings() {
+        let time =
+            time_of(&TokenCounts { unaided_drafts: 10, unaided_accepted: 5, ..COUNTS }, ms(100.0));
+        assert_near(time.for_own.0, 0.006 + 0.010 + 0.005);
+        assert_near(time.for_peers.0, 0.002 + 0.020 + 0.015);
     }
 
     #[test]

@@ -1,44 +1,72 @@
-//! The hard limit that protects each single stream, and so keeps promise 4.
+//! Slack, which limits what a pass may spend on drafts, and so keeps promise 4 for each single stream.
 //!
 //! A stream's slack is how much longer its reply could take without passing `1 + tolerance` times
-//! what it would take with no drafts. No pass may spend more on drafts than every stream can spare.
+//! what it would take with no drafts. Each token earns some, so it depends on how long the reply lasts.
 
-use crate::constants::passes::{LENT_TOKENS, LENT_TOKENS_FOR_ERRORS};
+use crate::constants::passes::{LENT_TOKENS, MAX_COST_ERROR, PROMISED_TOLERANCE, SLACK_SHARE};
 use crate::seconds::Seconds;
 use crate::stream::Timing;
 
-/// Which of a stream's delays count against its slack.
-#[derive(Clone, Copy)]
-pub(super) enum Debts {
-    All,
-    /// Only the time that drafts themselves took, and not the prompts that they brought sooner.
-    ApartFromPrefill,
+/// The most that the drafts of one pass may take.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Limits {
+    /// For verifying all of them.
+    pub(super) verifying: Seconds,
+    /// For verifying those that depend on peers.
+    pub(super) verifying_peers: Seconds,
+    /// For that and the prefill which they bring sooner, together.
+    pub(super) peers_in_all: Seconds,
 }
 
-impl Debts {
-    /// The part of a stream's time that does not count.
-    pub(super) fn excused(self, timing: &Timing) -> Seconds {
-        match self {
-            Self::All => Seconds::ZERO,
-            Self::ApartFromPrefill => timing.extra_prefill,
+impl Limits {
+    pub(super) const NONE: Self = Self {
+        verifying: Seconds::FOREVER,
+        verifying_peers: Seconds::FOREVER,
+        peers_in_all: Seconds::FOREVER,
+    };
+
+    /// What these streams can spare. `baseline` is the present TPOT with no drafts.
+    ///
+    /// Peers choose which streams they help, so their drafts must fit in the least slack. An anchor's
+    /// draft model helps every stream, and the one that is furthest behind needs it most. So if the anchor
+    /// has one, its own drafts need only fit in the median slack.
+    pub(super) fn of<'a>(
+        timings: impl Iterator<Item = &'a Timing>,
+        baseline: Seconds,
+        tolerance: f32,
+        has_draft_model: bool,
+    ) -> Self {
+        let (mut limits, mut reserves) = (Self::NONE, Vec::new());
+        for timing in timings {
+            reserves.push(safe_to_verify(timing, baseline));
+            let timing = &timing.without_own_drafts();
+            let verifying = earned(timing, baseline).min(safe_to_verify(timing, baseline));
+            limits.verifying_peers = limits.verifying_peers.min(verifying);
+            limits.peers_in_all =
+                limits.peers_in_all.min(left(timing, baseline, tolerance) * SLACK_SHARE);
         }
+        if !reserves.is_empty() {
+            let rank = if has_draft_model { reserves.len() / 2 } else { 0 };
+            limits.verifying = *reserves.select_nth_unstable_by(rank, |a, b| a.0.total_cmp(&b.0)).1;
+        }
+        limits
     }
 }
 
-/// A stream's slack. `baseline` is the present TPOT with no drafts.
+/// A stream's slack, if its reply lasts for at least [`LENT_TOKENS`].
 pub(super) fn left(timing: &Timing, baseline: Seconds, tolerance: f32) -> Seconds {
     with_loan(timing, baseline, tolerance, LENT_TOKENS)
 }
 
-/// What a stream can spare if a pass turns out to cost far more than was expected.
-pub(super) fn left_for_errors(timing: &Timing, baseline: Seconds, tolerance: f32) -> Seconds {
-    with_loan(timing, baseline, tolerance, LENT_TOKENS_FOR_ERRORS)
-}
-
 /// What a stream can spare even if its reply ends with the next pass: the slack of that pass's token, and
 /// whatever is left of its earlier tokens'. Nothing is lent. A debt is not counted, since [`left`] has it.
-pub(super) fn earned(timing: &Timing, baseline: Seconds, tolerance: f32) -> Seconds {
-    (timing.baseline * (1.0 + tolerance) - timing.taken).max(Seconds::ZERO) + baseline * tolerance
+fn earned(timing: &Timing, baseline: Seconds) -> Seconds {
+    with_loan(timing, baseline, PROMISED_TOLERANCE, 0).max(baseline * PROMISED_TOLERANCE)
+}
+
+/// What a stream can spare even if verifying turns out to cost far more than was expected.
+fn safe_to_verify(timing: &Timing, baseline: Seconds) -> Seconds {
+    left(timing, baseline, PROMISED_TOLERANCE) / MAX_COST_ERROR
 }
 
 /// The next pass earns the slack of one token. A young stream may also borrow that of its first

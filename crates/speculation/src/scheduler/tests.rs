@@ -6,9 +6,12 @@
 use model::DraftWork;
 use protocol::{OwnedStream, Privacy};
 
+use super::draft_passes::Spent;
 use super::*;
+use crate::constants::passes::PROMISED_TOLERANCE;
 use crate::fixtures::{assert_near, cache, ms, owned, queued, tokens};
 use crate::peers::scene::Scene;
+use crate::stream::Timing;
 use crate::tree::Tree;
 
 /// Offers from peers, each a path and the chance of its last token. Parents come first.
@@ -81,14 +84,6 @@ impl Anchor {
         *timing = Timing { first_token_at, tokens: 10, ..*timing };
     }
 
-    /// The stream has a peer as stream 0 may, but is 50 ms out of slack, and prefill has taken this long.
-    fn delay_by_prefill(&mut self, stream: u128, extra_prefill: Seconds) {
-        let peer = self.scene.hire(stream);
-        self.scene.draft(peer, &[("", "a"), ("a", "b"), ("ab", "c")]);
-        self.set_slack(stream, ms(-50.0));
-        self.scene.stream(stream).timing.extra_prefill = extra_prefill;
-    }
-
     fn plan(&self) -> PassPlan {
         self.scheduler.plan(&self.scene.streams, &self.scene.peers, None, self.scene.now)
     }
@@ -137,15 +132,48 @@ fn the_waste_cap_never_holds_back_drafts_that_are_right() {
 }
 
 #[test]
-fn the_waste_cap_stops_the_anchors_own_draft_model_too_until_it_has_refilled() {
-    let mut anchor = Anchor::new(1);
-    let mut own = anchor.draft_model();
-    assert!(anchor.plans_own_drafts(&mut own));
-    anchor.scheduler.draft_passes.learn(DraftWork::default(), ms(110.0).duration());
-    anchor.pass(false);
-    assert!(!anchor.plans_own_drafts(&mut OwnDrafts::new(1_000_000)));
-    (0..200).for_each(|_| _ = anchor.pass(false));
-    assert!(anchor.plans_own_drafts(&mut OwnDrafts::new(1_000_000)));
+fn the_anchor_stops_drafting_while_most_streams_have_no_slack() {
+    let mut anchor = Anchor::new(3);
+    let drafts = [0, 1].map(|stream| {
+        let mut own = anchor.draft_model();
+        anchor.set_slack(stream, Seconds(-1.0));
+        anchor.plans_own_drafts(&mut own)
+    });
+    assert_eq!(drafts, [true, false]);
+}
+
+#[test]
+fn slack_that_the_anchors_own_drafts_took_does_not_bar_the_peers() {
+    let mut anchor = Anchor::new(3).with_drafts();
+    anchor.draft_model();
+    let with_slack = anchor.drafts();
+    anchor.set_slack(1, ms(-50.0));
+    assert_eq!(anchor.drafts(), 0);
+    anchor.scene.stream(1).timing.lost_to_own_drafts = ms(200.0);
+    assert!(with_slack > 0 && anchor.drafts() == with_slack);
+}
+
+#[test]
+fn slack_pays_in_advance_for_the_prefill_that_a_peers_token_brings() {
+    let mut anchor = Anchor::new(2).with_drafts();
+    anchor.set_slack(1, ms(20.0));
+    assert_eq!(anchor.drafts(), 3);
+    anchor.scheduler.usual.pass += ms(20.0);
+    assert_eq!(anchor.drafts(), 0);
+}
+
+#[test]
+fn where_prefill_fills_the_passes_no_stream_is_rushed_while_another_is_behind() {
+    let drafts = |prefill| {
+        let mut anchor = Anchor::new(2).with_drafts();
+        (0..2).for_each(|stream| anchor.fall_behind(stream));
+        anchor.scene.stream(0).timing.tokens = 20;
+        anchor.scheduler.usual.pass += prefill;
+        anchor.scheduler.compare_streams(&anchor.scene.streams, anchor.scene.now);
+        anchor.drafts()
+    };
+    assert!(drafts(ms(0.0)) > 0);
+    assert_eq!(drafts(ms(100.0)), 0);
 }
 
 #[test]
@@ -165,39 +193,13 @@ fn one_stream_with_no_slack_stops_the_peers_drafts_for_all_but_not_the_anchors_o
 }
 
 #[test]
-fn prefill_that_took_a_streams_slack_bars_peers_drafts_only_for_the_streams_that_are_ahead() {
-    let drafts = |extra_prefill| {
-        let mut anchor = Anchor::new(2).with_drafts();
-        anchor.delay_by_prefill(1, extra_prefill);
-        Vec::from_iter(anchor.plan().batch.iter().map(|it| it.drafts.len()))
-    };
-    assert_eq!(drafts(ms(100.0)), [0, 3]);
-    assert_eq!(drafts(ms(50.0)), [0, 0], "the drafts themselves have taken all its slack");
-}
-
-#[test]
-fn streams_that_catch_up_spend_no_more_than_one_token_earns() {
-    let mut anchor = Anchor::new(2);
-    (0..2).for_each(|stream| anchor.delay_by_prefill(stream, Seconds(10.0)));
-    assert_eq!(anchor.drafts(), 4, "a fifth of 22 ms buys 4 tokens of 1 ms each");
-}
-
-#[test]
-fn the_waste_cap_stops_the_wrong_drafts_of_a_stream_that_is_catching_up() {
-    let mut anchor = Anchor::new(1);
-    anchor.delay_by_prefill(0, Seconds(10.0));
-    let wasted_ms: usize = (0..1_000).map(|_| anchor.pass(false)).sum();
-    assert!((300..600).contains(&wasted_ms), "{wasted_ms} ms lost in 21 s");
-}
-
-#[test]
 fn the_pass_that_gives_a_stream_its_first_token_excuses_none_of_its_time() {
     let mut timing = Timing::default();
     for _ in 0..2 {
-        timing.add_extra_prefill(ms(30.0));
+        timing.add_own_drafts(ms(30.0), Seconds::ZERO);
         timing.record(1, ms(50.0), ms(20.0), Instant::now());
     }
-    assert_near(timing.extra_prefill.0, 0.030);
+    assert_near(timing.lost_to_own_drafts.0, 0.030);
 }
 
 #[test]
@@ -218,12 +220,12 @@ fn a_pass_risks_only_part_of_the_least_slack() {
 }
 
 #[test]
-fn what_the_anchors_draft_model_has_taken_counts_against_both_limits() {
+fn what_the_anchor_has_drafted_after_peers_tokens_counts_against_both_limits() {
     for (slack, taken) in [(ms(40.0), ms(39.0)), (Seconds(1e4), ms(200.0))] {
         let mut anchor = Anchor::new(1).with_drafts();
         anchor.set_slack(0, slack);
         assert_eq!(anchor.drafts(), 3);
-        anchor.scheduler.draft_passes.learn(DraftWork::default(), taken.duration());
+        anchor.scheduler.draft_passes.spent = Spent { total: taken, after_peers: taken };
         assert_eq!(anchor.drafts(), 0);
     }
 }
@@ -319,14 +321,6 @@ fn a_pass_that_only_prefills_says_nothing_about_the_usual_pass() {
     assert_near(anchor.scheduler.conditions().pass.0, 0.021);
 }
 
-#[test]
-fn a_stream_that_is_about_to_run_out_of_slack_comes_before_all_others() {
-    let mut anchor = Anchor::new(2);
-    anchor.set_slack(1, ms(5.0));
-    let weights: Vec<_> = anchor.plan().parts.iter().map(|part| part.weight).collect();
-    assert!(weights[0] < MAX_WEIGHT && weights[1] == MAX_WEIGHT, "{weights:?}");
-}
-
 /// Peers that are always wrong offer all that the passes will take, and the reply may end after any of them.
 #[test]
 fn a_reply_that_ends_early_stays_within_promise_4() {
@@ -377,15 +371,15 @@ fn a_stream_with_no_slack_and_no_drafts_does_not_bar_what_the_anchor_has_drafted
 }
 
 #[test]
-fn streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified() {
+fn streams_with_no_slack_have_the_anchors_drafts_verified_while_half_the_streams_have_some() {
     let mut anchor = Anchor::new(8);
     let mut own = anchor.draft_model();
     for stream in 0..8 {
         own.add_step(anchor.scene.stream(stream), "", &[('x', 0.9)]);
-        anchor.set_slack(stream, Seconds(-1.0));
     }
+    (0..4).for_each(|stream| anchor.set_slack(stream, Seconds(-1.0)));
     for drafting in [Seconds::ZERO, ms(15.0)] {
-        anchor.scheduler.draft_passes.spent.drafting = drafting;
+        anchor.scheduler.draft_passes.spent.total = drafting;
         let Scene { streams, peers, now, .. } = &anchor.scene;
         let plan = anchor.scheduler.plan(streams, peers, Some(&own), *now);
         assert_eq!(Vec::from_iter(plan.batch.iter().map(|it| it.drafts.len())), [1; 8]);
@@ -397,8 +391,9 @@ fn streams_with_no_slack_have_all_that_the_anchor_drafted_for_them_verified() {
 #[should_panic(expected = "a young stream staked slack that it may never earn")]
 fn drafts_that_took_ten_times_as_long_would_keep_promise_4_for_a_reply_that_ends_early() {
     let mut anchor = Anchor::new(1).with_drafts();
-    anchor.scheduler.policy.tolerance = PROMISED_TOLERANCE;
-    anchor.set_slack(0, ms(22.0));
+    // If the reply ends with the next pass, it can spare 22 ms.
+    anchor.scene.stream(0).timing.taken =
+        anchor.scheduler.usual.baseline * PROMISED_TOLERANCE - ms(22.0);
     assert!(anchor.drafts() <= 2, "a young stream staked slack that it may never earn");
 }
 
@@ -415,28 +410,10 @@ fn drafts_that_took_ten_times_as_long_as_expected_would_still_keep_promise_4() {
 }
 
 #[test]
-fn when_drafts_multiply_the_tokens_of_a_pass_peers_are_worth_more_and_a_delay_costs_more() {
+fn when_drafts_multiply_the_tokens_of_a_pass_peers_are_worth_more() {
     let mut anchor = Anchor::new(1);
-    let mut own = anchor.draft_model();
     anchor.scheduler.usual.weighted_tokens = 100.0;
     assert_near(anchor.demands(Seconds::ZERO)[0].unwrap().weight, 100.0);
-    assert!(!anchor.plans_own_drafts(&mut own));
-}
-
-#[test]
-fn a_stream_counts_on_the_anchors_own_drafts_if_they_would_save_more_than_its_slack() {
-    let least_slack = |slack, own_tokens: f32| {
-        let mut anchor = Anchor::new(1);
-        anchor.set_slack(0, slack);
-        let Anchor { scheduler, scene } = &anchor;
-        let (baseline, tolerance) = (scheduler.usual.baseline, scheduler.policy.tolerance);
-        let left = |timing: &Timing| slack::left(timing, baseline, tolerance);
-        scheduler.least_slack(&scene.streams, left, &|_| own_tokens).0
-    };
-    // Each token that is accepted saves a pass of 21 ms.
-    assert_near(least_slack(ms(-100.0), 2.0), 0.042);
-    assert_near(least_slack(ms(100.0), 2.0), 0.100);
-    assert_near(least_slack(ms(-100.0), 0.0), -0.100);
 }
 
 #[test]

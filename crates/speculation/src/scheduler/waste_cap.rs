@@ -1,8 +1,7 @@
-//! The hard cap on time lost to drafts, which holds whatever peers do and however wrong the
-//! scheduler's estimates are.
+//! The hard cap on the time that an anchor loses to peers' drafts. It holds whatever peers do, and however
+//! wrong the scheduler's estimates are.
 //!
-//! There are two caps, so that peers can neither spend what the anchor's own drafts have saved, nor
-//! leave them with no credit.
+//! The anchor's own drafts neither pay into it nor out of it, so peers cannot spend what those have saved.
 
 use super::cost::{CostModel, PassShape};
 use crate::constants::passes::{MAX_CREDIT_PASSES, WASTE_SHARE};
@@ -14,35 +13,19 @@ pub(super) fn tolerated(cost: &CostModel) -> Seconds {
     cost.time(PassShape::ONE_TOKEN) * WASTE_SHARE
 }
 
-/// One value for the drafts that the anchor would have with no peers, and one for all others. Those
-/// include what the anchor drafts after a peer's token, which is wasted if the peer has lied.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct ByOrigin<T> {
-    pub(super) own: T,
-    pub(super) peers: T,
-}
-
-impl<T> ByOrigin<T> {
-    pub(super) fn of(&mut self, is_own: bool) -> &mut T {
-        if is_own { &mut self.own } else { &mut self.peers }
-    }
-}
-
-/// A token bucket from which every draft is paid before it runs.
+/// A token bucket from which peers' drafts are paid before they are verified.
 ///
 /// It earns the time that accepted drafts really saved, plus the loss that is tolerated. If drafts
 /// cost more than was expected it goes into debt, and there are no more until that is repaid.
 #[derive(Debug)]
 pub(super) struct WasteCap {
     credit: Seconds,
-    /// How long the latest pass would have taken with no drafts and no prefill.
-    plain: Seconds,
 }
 
 impl Default for WasteCap {
     /// It starts full, so that a new anchor need not wait for its drafts.
     fn default() -> Self {
-        Self { credit: Seconds::FOREVER, plain: Seconds::ZERO }
+        Self { credit: Seconds::FOREVER }
     }
 }
 
@@ -50,11 +33,6 @@ impl WasteCap {
     /// The most that the next pass may spend on drafts.
     pub(super) fn allowance(&self) -> Seconds {
         self.credit.max(Seconds::ZERO)
-    }
-
-    /// One pass's worth of credit.
-    pub(super) fn one_pass(&self) -> Seconds {
-        self.plain
     }
 
     /// Accounts for a pass that would have taken `plain` with no drafts and no prefill.
@@ -67,7 +45,7 @@ impl WasteCap {
     ) {
         let most = plain * MAX_CREDIT_PASSES;
         let credit = self.credit + tolerated(cost) + saved - spent;
-        (self.credit, self.plain) = (Seconds(credit.0.clamp(-most.0, most.0)), plain);
+        self.credit = Seconds(credit.0.clamp(-most.0, most.0));
     }
 }
 

@@ -3,10 +3,7 @@
 use std::iter::successors;
 use std::time::Instant;
 
-use protocol::serving::DraftSource;
-
 use super::*;
-use crate::constants::passes::MAX_PEER_DEPTH;
 use crate::fixtures::{decoding, ms, owned, spell};
 use crate::scheduler::tests::{costs, offers};
 
@@ -15,52 +12,57 @@ const SURE: [(&str, f32); 4] = [("a", 1.0), ("ab", 1.0), ("abc", 1.0), ("abcd", 
 struct Pass {
     cost: CostModel,
     plan: PassPlan,
+    streams: Vec<Stream>,
     trees: Vec<Tree<Offer>>,
     spent: Seconds,
     limit: Seconds,
-    /// If it is set, peers' drafts are bought only so that streams catch up, with this allowance.
-    catch_up: Option<Seconds>,
+    limit_for_peers: Seconds,
 }
 
 impl Pass {
     fn new() -> Self {
-        let (plan, trees, spent) = Default::default();
-        Self {
-            cost: costs(ms(19.0), ms(1.0), ms(0.0)),
-            plan,
-            trees,
-            spent,
-            limit: Seconds::FOREVER,
-            catch_up: None,
-        }
+        let (plan, streams, trees, spent) = Default::default();
+        let (cost, limit) = (costs(ms(19.0), ms(1.0), ms(0.0)), Seconds::FOREVER);
+        Self { cost, plan, streams, trees, spent, limit, limit_for_peers: limit }
     }
 
-    fn decoding(mut self, weight: f32, paths: &[(&str, f32)]) -> Self {
-        self.plan.add(&decoding(owned(0, 20), Instant::now()), 1, weight);
-        self.trees.push(offers(paths));
-        self
+    fn decoding(self, weight: f32, paths: &[(&str, f32)]) -> Self {
+        self.with(decoding(owned(0, 20), Instant::now()), 1, weight, paths)
     }
 
-    /// Adds the first `tokens` of a longer prompt, for which a peer has drafted already.
-    fn prefilling(mut self, tokens: usize) -> Self {
+    /// Adds the first `tokens` of a longer prompt.
+    fn prefilling(self, tokens: usize) -> Self {
         let mut stream = decoding(owned(0, 2 * tokens), Instant::now());
         stream.cached.edit(|it| *it = 0);
-        self.plan.add(&stream, tokens, 0.0001);
-        self.trees.push(offers(&SURE));
+        self.with(stream, tokens, 0.0001, &[])
+    }
+
+    fn with(mut self, stream: Stream, tokens: usize, weight: f32, paths: &[(&str, f32)]) -> Self {
+        self.plan.add(&stream, tokens, weight);
+        self.streams.push(stream);
+        self.trees.push(offers(paths));
         self
     }
 
     /// For each stream, the paths to the draft tokens that the pass verifies.
     fn bought(mut self) -> Vec<Vec<String>> {
-        let Self { spent, limit, .. } = self;
-        let weight = self.plan.parts.iter().map(|part| part.weight).sum();
-        let cost = &self.cost;
-        let peers = if self.catch_up.is_some() { Seconds::ZERO } else { Seconds::FOREVER };
-        let allowances = ByOrigin { own: Seconds::FOREVER, peers };
-        let allowance = self.catch_up.unwrap_or_default();
-        let catch_up = CatchUp { streams: [StreamId(0)].into(), allowance };
-        DraftBudget { cost, weight, spent, limit, allowances, catch_up }
-            .spend(&mut self.plan, &self.trees);
+        let budget = DraftBudget {
+            cost: &self.cost,
+            shape: PassShape::of(&self.plan),
+            weight: self.plan.parts.iter().map(|part| part.weight).sum(),
+            spent: self.spent,
+            prefill_a_token: Seconds::ZERO,
+            limits: Limits {
+                verifying: self.limit,
+                verifying_peers: self.limit_for_peers,
+                ..Limits::NONE
+            },
+        };
+        let parts = self.streams.iter().zip(self.trees).zip(&self.plan.parts);
+        let entrants =
+            parts.map(|((stream, offers), part)| Entrant { stream, offers, weight: part.weight });
+        let mut entrants = Vec::from_iter(entrants);
+        budget.spend(&mut entrants).add_to(&mut self.plan, &entrants);
         let paths = |drafts: &[DraftNode]| {
             let path = |last: &DraftNode| {
                 let up = successors(Some(last), |node| Some(&drafts[node.parent?]));
@@ -103,11 +105,8 @@ fn a_longer_shot_pays_once_the_anchors_draft_model_has_lengthened_the_pass() {
 }
 
 #[test]
-fn a_prompt_in_the_pass_does_not_make_drafts_look_cheap_and_gets_none_until_its_end() {
+fn a_prompt_in_the_pass_does_not_make_drafts_look_cheap() {
     assert_breaks_even_at(1.0 / 20.0, || Pass::new().prefilling(200));
-    let mut pass = Pass::new().prefilling(200);
-    pass.plan.parts[0].weight = 1.0;
-    assert!(pass.bought()[0].is_empty());
 }
 
 #[test]
@@ -128,7 +127,7 @@ fn a_stream_that_is_behind_comes_before_one_whose_drafts_are_likelier() {
 #[test]
 fn drafts_never_reach_beyond_the_cache_that_their_stream_has_reserved() {
     let mut pass = Pass::new().decoding(1.0, &SURE);
-    pass.plan.parts[0].room = 2;
+    std::sync::Arc::make_mut(&mut pass.streams[0].request).max_tokens = 3;
     assert_eq!(pass.bought(), [["a", "ab"]]);
 }
 
@@ -141,20 +140,6 @@ fn a_pass_takes_long_shots_while_further_tokens_are_free_and_stops_where_they_ar
     let letters: Vec<_> = ('a'..='z').map(String::from).collect();
     let long_shots: Vec<_> = letters.iter().map(|it| (it.as_str(), 0.035)).collect();
     assert_eq!(Pass { cost, ..Pass::new() }.decoding(1.0, &long_shots).bought()[0].len(), 7);
-}
-
-#[test]
-fn a_peers_draft_is_verified_only_to_a_fixed_depth_and_the_anchors_own_to_any() {
-    let text = "a".repeat(MAX_PEER_DEPTH + 2);
-    let chain: Vec<_> = (1..=text.len()).map(|depth| (&text[..depth], 1.0)).collect();
-    let depth = |source| {
-        let mut pass = Pass::new().decoding(1.0, &chain);
-        let tree = &mut pass.trees[0];
-        let nodes: Vec<_> = tree.nodes().skip(1).collect();
-        nodes.into_iter().for_each(|node| tree[node].source = Some(source));
-        pass.bought()[0].len()
-    };
-    assert_eq!([DraftSource::Peer, DraftSource::Anchor].map(depth), [MAX_PEER_DEPTH, text.len()]);
 }
 
 #[test]
@@ -173,8 +158,8 @@ fn a_prompt_whose_tokens_are_cheaper_than_others_does_not_make_drafts_look_dear(
 }
 
 #[test]
-fn catching_up_keeps_to_its_allowance_and_to_what_the_anchors_own_drafts_leave_of_the_limit() {
-    let pass = || Pass { catch_up: Some(ms(2.5)), ..Pass::new() }.decoding(1.0, &SURE);
+fn peers_keep_to_their_own_limit_and_to_what_the_anchors_drafts_leave_of_the_whole() {
+    let pass = || Pass { limit_for_peers: ms(2.5), ..Pass::new() }.decoding(1.0, &SURE);
     assert_eq!(pass().bought(), [["a", "ab"]]);
 
     let mut pass = Pass { limit: ms(3.5), ..pass() }.decoding(2.0, &SURE);

@@ -5,7 +5,6 @@ use std::time::Instant;
 use model::DraftSegment;
 
 use super::*;
-use crate::constants::passes::MAX_PEER_DEPTH;
 use crate::fixtures::{assert_near, decoding, ms, owned, spell, tokens};
 use crate::scheduler::tests::{costs, offers};
 
@@ -64,16 +63,6 @@ fn a_draft_pass_runs_only_while_the_token_that_it_gains_is_worth_the_delay() {
 }
 
 #[test]
-fn what_peers_offer_is_averaged_by_weight_and_leaves_out_the_anchors_own_drafts() {
-    let stream = stream(0, 20);
-    let mut offers = offers(&[("a", 0.8), ("ab", 0.5), ("x", 0.2)]);
-    let own = offers.find(&tokens("x")).unwrap();
-    offers[own].is_own = true;
-    let needs = [Need { offers, weight: 3.0, ..need(&stream) }, need(&stream)];
-    assert_near(offered_by_peers(&needs), 1.0 + 0.75 * (0.8 + 0.4));
-}
-
-#[test]
 fn streams_share_a_draft_passes_fixed_cost() {
     let streams: Vec<_> = (0..10).map(|id| stream(id, 20)).collect();
     let needs: Vec<_> = streams.iter().map(need).collect();
@@ -119,15 +108,34 @@ fn the_anchor_never_drafts_twice_in_one_place_or_beyond_the_end_of_a_reply() {
 }
 
 #[test]
-fn the_anchor_does_not_go_on_from_a_peers_token_that_is_too_deep_to_be_verified() {
+fn the_anchor_drafts_in_place_of_a_peers_token_that_is_barred_and_never_after_it() {
     let stream = stream(0, 20);
-    let paths = |depth| {
-        let chain = Vec::from_iter((1..=depth).map(|length| ("a".repeat(length), 0.999)));
-        let known = Vec::from_iter(chain.iter().map(|(path, chance)| (path.as_str(), *chance)));
-        Rig::new().paths(Need { offers: offers(&known), ..need(&stream) })
+    let mut offers = offers(&[("a", 0.999), ("ab", 0.999), ("abc", 0.999)]);
+    let barred = offers.find(&tokens("ab")).unwrap();
+    offers[barred].is_barred = true;
+    assert_eq!(Rig::new().paths(Need { offers, ..need(&stream) }), ["a"]);
+}
+
+#[test]
+fn going_on_from_a_peers_long_draft_pays_for_running_all_of_it() {
+    let stream = stream(0, 20);
+    let rate = |depth| {
+        let text = "a".repeat(depth);
+        let chain = Vec::from_iter((1..=depth).map(|length| (&text[..length], 1.0)));
+        highest_rate_for(&[Need { offers: offers(&chain), ..need(&stream) }])
     };
-    assert_eq!(paths(MAX_PEER_DEPTH), ["a".repeat(MAX_PEER_DEPTH)]);
-    assert_eq!(paths(MAX_PEER_DEPTH + 1), [""; 0]);
+    assert!(rate(30) < 0.7 * rate(1));
+}
+
+#[test]
+fn the_anchors_drafts_add_less_while_peers_deliver_and_all_again_soon_after_they_stop() {
+    let mut stream = stream(0, 20);
+    let mut share_after = |tokens| {
+        (0..20).for_each(|_| stream.timing.add_peers_tokens(tokens));
+        share_beyond_peers(&stream)
+    };
+    assert!(share_after(3) < 0.6);
+    assert_near(share_after(0), 1.0);
 }
 
 #[test]
@@ -136,8 +144,7 @@ fn running_a_peers_draft_is_charged_to_peers_and_not_taken_for_reading_the_text(
     let known = offers(&[("a", 0.999), ("ab", 0.999), ("abc", 0.999)]);
     assert_eq!(rig.paths(Need { offers: known, ..need(&stream) }), ["abc"]);
     rig.passes.learn(DraftWork { tokens: 23, paths: 1, context: 0 }, ms(3.15).duration());
-    assert_near(rig.passes.spent.prefill.0, 20.0 * 0.00005);
-    assert_near(rig.passes.spent.after_peers.0, 0.00215);
+    assert_near(rig.passes.spent.after_peers.0, 0.00315);
 }
 
 #[test]
@@ -145,7 +152,7 @@ fn a_long_prompt_is_read_through_a_window_when_delay_is_dear_and_whole_when_it_i
     let stream = stream(0, 4_000);
     let has_gap =
         |rate| Rig::new().plan(&[need(&stream)], Prices { rate, ..PRICES })[0].gap.is_some();
-    assert_eq!([100.0, 10.0].map(has_gap), [true, false]);
+    assert_eq!([250.0, 10.0].map(has_gap), [true, false]);
 }
 
 #[test]
@@ -184,7 +191,7 @@ fn an_anchor_that_has_gone_on_drafting_beside_peers_expects_to_again() {
         rig.passes.passes_of_use(&with_peer(&new))
     };
     assert_eq!(passes_after(false), 1.0);
-    assert!((50.0..70.0).contains(&passes_after(true)));
+    assert!((50.0..70.0).contains(&(passes_after(true) / PASSES_OF_USE)));
 }
 
 #[test]
@@ -209,8 +216,7 @@ fn only_the_first_draft_pass_after_a_pass_of_the_target_model_reads_new_text() {
     assert_eq!(rig.plan(&[need(&old), need(&new)], PRICES).len(), 1);
     assert!(rig.own.sequence(&new).is_none());
     let spent = std::mem::take(&mut rig.passes.spent);
-    assert_near(spent.total().0, 0.003);
-    assert_near(spent.prefill.0, 19.0 * 0.00005);
+    assert_near(spent.total.0, 0.003);
     assert_eq!(rig.plan(&[need(&old), need(&new)], PRICES).len(), 2);
 }
 
