@@ -116,7 +116,7 @@ impl Scheduler {
         own: &mut OwnDrafts,
         now: Instant,
     ) -> Option<DraftPlan> {
-        let Averages { pass, decoding, tokens_in_all, weighted_tokens, .. } = self.usual;
+        let Averages { pass, decoding, weighted_tokens, .. } = self.usual;
         if decoding == Seconds::ZERO {
             return None;
         }
@@ -130,7 +130,7 @@ impl Scheduler {
         let purchase = budget.spend(&mut entrants);
         let prices = Prices {
             rate: purchase.rate(),
-            verifying: self.cost.further_token(tokens_in_all as usize),
+            verifying: budget.price_after(&purchase),
             tokens_a_pass: weighted_tokens,
             // Half of the slack that is left must remain for verifying what the pass drafts.
             limit: (purchase.left.verifying * MAX_COST_ERROR / 2.0)
@@ -220,7 +220,9 @@ impl Scheduler {
         let mut waiting = prefill::in_turn(streams, now);
         let fixed = self.cost.time(PassShape::ONE_TOKEN).max(self.cost.overhead());
         let rest_of_pass = self.usual.decoding.max(fixed);
-        let tokens = prefill::chunk(&waiting, rest_of_pass / self.cost.prefill_token());
+        // A pass that gives each stream several tokens must also do the prefill of several passes.
+        let overhead = rest_of_pass / self.cost.prefill_token() * self.usual.tokens_each.max(1.0);
+        let tokens = prefill::chunk(&waiting, overhead);
         // A short chunk limits pauses, but must not starve prompts. Nor should it be mostly overhead,
         // unless a longer one would pause replies for too long.
         let is_decoding = streams.values().any(Stream::is_decoding);

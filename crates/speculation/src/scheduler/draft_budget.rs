@@ -64,7 +64,7 @@ impl DraftBudget<'_> {
         }
         let mut counts = vec![0; entrants.len()];
         while let Some(best) = candidates.pop() {
-            let price = cost.further_token(shape.tokens + purchase.tokens.len());
+            let price = self.price_after(&purchase);
             if best.value <= price.0 * purchase.rate() {
                 break;
             }
@@ -80,6 +80,11 @@ impl DraftBudget<'_> {
             counts[best.entrant] += 1;
         }
         purchase
+    }
+
+    /// What it takes to verify one more token than those of `purchase`.
+    pub(super) fn price_after(&self, purchase: &Purchase) -> Seconds {
+        self.cost.further_token(self.shape.tokens + purchase.tokens.len())
     }
 }
 
