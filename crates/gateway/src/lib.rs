@@ -150,12 +150,13 @@ pub fn run<Stop: Future<Output = ()>>(
     async move {
         let listener = network.listen(&settings.listen).await?;
         tracing::info!(address = listener.address()?, "the gateway is listening");
-        let upstream = Arc::new(Upstream::new(&settings, metrics.clone()));
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
         let authority = identity.authority().to_vec();
+        let links = Links::new(network, identity);
+        let upstream = Arc::new(Upstream::new(&settings, links.delays().clone(), metrics.clone()));
         let _connections = {
             let _entered = settings.links_runtime.as_ref().map(Handle::enter);
-            upstream.connect(&Links::new(network, identity), &settings)
+            upstream.connect(&links, &settings)
         };
         let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {

@@ -17,15 +17,15 @@ mod reply;
 mod reports;
 mod retry;
 mod router;
+mod timeouts;
 mod transcript;
 mod unread;
-mod wakefulness;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use link::Links;
+use link::{Delays, Links};
 use protocol::changes::ChangeId;
 use protocol::cluster::Awaited;
 use protocol::keys::{KeyChange, KeyRefusal};
@@ -36,7 +36,7 @@ use protocol::serving::{
 use protocol::{AccountId, CallerId, Position, StreamId};
 use secrets::Keyring;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::TaskTracker;
 
 pub(crate) use page::KnownPage;
@@ -50,12 +50,9 @@ use self::randomness::Randomness;
 use self::reply::HangUp;
 use self::router::AnchorRouter;
 use self::unread::Unread;
-use self::wakefulness::Wakefulness;
 use crate::Settings;
 use crate::metrics::Metrics;
 
-/// How long a new request waits for a quorum: several elections' worth.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often the gateway asks again for tokens that it missed, sends cancellations that have had to
 /// wait, and forgets requests that no client waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
@@ -85,7 +82,7 @@ pub(crate) struct Reading {
 pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
     unread: Mutex<Unread>,
-    wakefulness: Mutex<Wakefulness>,
+    delays: Delays,
     keys: Keyring,
     catch_ups: CatchUps,
     randomness: Randomness,
@@ -98,11 +95,11 @@ pub(crate) struct Upstream {
 }
 
 impl Upstream {
-    pub(crate) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
+    pub(crate) fn new(settings: &Settings, delays: Delays, metrics: Arc<Metrics>) -> Self {
         Self {
             router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
             unread: Mutex::default(),
-            wakefulness: Mutex::new(Wakefulness::new()),
+            delays,
             keys: settings.keys.clone(),
             catch_ups: CatchUps::default(),
             randomness: Randomness::new(settings.seed),
@@ -137,7 +134,6 @@ impl Upstream {
         tasks.spawn(async move {
             loop {
                 sleep(SWEEP_EVERY).await;
-                upstream.wakefulness().tick();
                 upstream.router().sweep();
             }
         });
@@ -159,7 +155,7 @@ impl Upstream {
 
     /// The same, but just after a pause of this gateway an anchor must first confirm that it has a quorum.
     pub(crate) async fn anchors_known_to_serve(&self) -> usize {
-        let is_in_doubt = self.wakefulness().has_just_woken() && self.anchors_serving() > 0;
+        let is_in_doubt = self.has_just_woken() && self.anchors_serving() > 0;
         if is_in_doubt && self.catch_up_unmetered().await.is_err() {
             return 0;
         }
@@ -180,8 +176,8 @@ impl Upstream {
     /// The name of the anchors' model. Waits only if no anchor has ever been heard from.
     pub(crate) async fn model(&self) -> Result<String, Refusal> {
         let mut model = self.router().model();
-        match timeout(QUORUM_TIMEOUT, model.wait_for(Option::is_some)).await {
-            Ok(Ok(model)) => model.clone().ok_or(Refusal::Unavailable),
+        match self.before_giving_up(model.wait_for(Option::is_some)).await {
+            Some(Ok(model)) => model.clone().ok_or(Refusal::Unavailable),
             _ => Err(Refusal::Unavailable),
         }
     }
@@ -393,10 +389,6 @@ impl Upstream {
 
     fn unread(&self) -> MutexGuard<'_, Unread> {
         self.unread.lock().expect("no holder panics")
-    }
-
-    fn wakefulness(&self) -> MutexGuard<'_, Wakefulness> {
-        self.wakefulness.lock().expect("no holder panics")
     }
 
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {

@@ -25,6 +25,7 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
         let dead = crashed.borrow_and_update().clone();
         let stored_entries = &replica.stored_entries();
         let can_all_restart = replica.can_all_restart();
+        let allowance = replica.delays().allowance();
         let decisions = {
             let (mut planner, state) = (local.planner(), local.state());
             if last_round >= next_reading {
@@ -35,7 +36,8 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
                 local.metrics.observe(&state, usage);
                 announce(&local.full, serving && local.session().is_some() && !usage.has_room);
             }
-            let round = Round { term, elapsed, crashed: &dead, stored_entries, can_all_restart };
+            let round =
+                Round { term, elapsed, allowance, crashed: &dead, stored_entries, can_all_restart };
             if !leads {
                 planner.observe(&state, elapsed);
             }

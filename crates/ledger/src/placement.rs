@@ -96,6 +96,8 @@ pub(crate) struct Round<'a> {
     pub term: u64,
     /// The time since the last round.
     pub elapsed: Duration,
+    /// The leader's [`link::Delays::allowance`], which is added to every lease.
+    pub allowance: Duration,
     /// Anchors whose address refuses connections, which means that their process is gone.
     pub crashed: &'a BTreeSet<AnchorId>,
     /// See [`replication::Replica::stored_entries`].

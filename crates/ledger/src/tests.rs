@@ -77,6 +77,8 @@ struct Cluster {
     term: u64,
     crashed: BTreeSet<AnchorId>,
     is_voter_away: bool,
+    /// What the leader adds to its timeouts.
+    allowance: Duration,
     /// The anchors that the leader sees store another entry in each round.
     storing: BTreeMap<AnchorId, u64>,
     /// The load that every anchor reports. It includes none of the streams that the test opens.
@@ -104,6 +106,7 @@ impl Cluster {
             term: 1,
             crashed,
             is_voter_away: false,
+            allowance: Duration::ZERO,
             storing,
             report,
             drafting,
@@ -157,6 +160,7 @@ impl Cluster {
         self.storing.values_mut().for_each(|entries| *entries += 1);
         let (crashed, stored_entries) = (&self.crashed, &self.storing);
         let round = Round {
+            allowance: self.allowance,
             term: self.term,
             elapsed,
             crashed,

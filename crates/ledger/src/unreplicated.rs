@@ -70,7 +70,14 @@ impl Unreplicated {
     /// Plans and applies one round, `elapsed` after the last. `elapsed` may be at most 100 ms.
     pub fn decide(&mut self, elapsed: Duration) {
         let (crashed, stored_entries) = &Default::default();
-        let round = Round { term: 1, elapsed, crashed, stored_entries, can_all_restart: true };
+        let round = Round {
+            term: 1,
+            elapsed,
+            allowance: Duration::ZERO,
+            crashed,
+            stored_entries,
+            can_all_restart: true,
+        };
         let decisions = self.planner.plan(&self.state, round);
         self.apply(Command::Decide(decisions));
     }

@@ -14,10 +14,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{Error, Io, Purpose};
+use crate::round_trips::RoundTrips;
+use crate::{Delays, Error, Io, Purpose};
 
 /// The longest message that a link carries.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -39,13 +40,15 @@ pub struct Link {
     version: u8,
     reader: ReadHalf<Box<dyn Io>>,
     silence_timeout: Duration,
+    delays: Delays,
+    round_trips: Arc<RoundTrips>,
     queue: mpsc::Sender<Vec<u8>>,
     unwanted: CancellationToken,
     wanted: Arc<DropGuard>,
 }
 
 impl Link {
-    pub(crate) fn new(io: Box<dyn Io>, purpose: Purpose, version: u8) -> Self {
+    pub(crate) fn new(io: Box<dyn Io>, purpose: Purpose, version: u8, delays: Delays) -> Self {
         let silence_timeout = match purpose {
             // Short, because clients' replies stay paused for as long as their gateway waits for a
             // silent anchor.
@@ -60,11 +63,14 @@ impl Link {
         let (reader, writer) = tokio::io::split(io);
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let unwanted = CancellationToken::new();
-        tokio::spawn(write_while_wanted(writer, queued, unwanted.clone()));
+        let round_trips = Arc::new(RoundTrips::new());
+        tokio::spawn(write_while_wanted(writer, queued, round_trips.clone(), unwanted.clone()));
         Self {
             version,
             reader,
             silence_timeout,
+            delays,
+            round_trips,
             queue,
             wanted: Arc::new(unwanted.clone().drop_guard()),
             unwanted,
@@ -78,7 +84,8 @@ impl Link {
 
     /// Its two directions. Dropping the sender closes the link, after what was sent has left.
     pub fn split<Out: Serialize, In: DeserializeOwned>(self) -> (Sender<Out>, Receiver<In>) {
-        let Self { reader, silence_timeout, queue, unwanted, wanted, .. } = self;
+        let Self { reader, silence_timeout, delays, round_trips, queue, unwanted, wanted, .. } =
+            self;
         let sender = Sender {
             queue,
             unwanted: unwanted.clone(),
@@ -89,6 +96,8 @@ impl Link {
             reader,
             buffer: BytesMut::new(),
             silence_timeout,
+            delays,
+            round_trips,
             heard: Instant::now(),
             unwanted,
             _wanted: wanted,
@@ -126,6 +135,8 @@ pub struct Receiver<In> {
     reader: ReadHalf<Box<dyn Io>>,
     buffer: BytesMut,
     silence_timeout: Duration,
+    delays: Delays,
+    round_trips: Arc<RoundTrips>,
     heard: Instant,
     unwanted: CancellationToken,
     _wanted: Arc<DropGuard>,
@@ -133,7 +144,7 @@ pub struct Receiver<In> {
 }
 
 impl<In: DeserializeOwned> Receiver<In> {
-    /// The next message. Fails after at most a second of silence, and any failure closes the link.
+    /// The next message. Fails after about a second of silence at most, and any failure closes the link.
     /// Cancelling this loses nothing.
     pub async fn recv(&mut self) -> Result<In, Error> {
         self.next_message().await.inspect_err(|_| self.unwanted.cancel())
@@ -161,19 +172,32 @@ impl<In: DeserializeOwned> Receiver<In> {
         }
         self.buffer.advance(HEADER_BYTES);
         let frame = self.buffer.split_to(length);
-        Ok(Some(if header & IS_PADDING == 0 { frame } else { BytesMut::new() }))
+        if header & IS_PADDING == 0 {
+            return Ok(Some(frame));
+        }
+        // Heartbeats and commits follow one another, so the latest can be two round trips old.
+        if let Some(round_trip) = self.round_trips.read(&frame) {
+            self.delays.observe(2 * round_trip);
+        }
+        Ok(Some(BytesMut::new()))
     }
 
     /// Reads more bytes, or fails after too long a silence. Any byte counts as a sign of life, so a
     /// long message on a slow network is not taken for a failure.
     async fn read_more(&mut self) -> Result<(), Error> {
         self.buffer.reserve(READ_BYTES);
-        let reading =
-            timeout_at(self.heard + self.silence_timeout, self.reader.read_buf(&mut self.buffer));
-        if reading.await.map_err(|_| Error::Silent)?? == 0 {
+        let length = tokio::select! {
+            biased;
+            length = self.reader.read_buf(&mut self.buffer) => length?,
+            () = self.delays.expiry(self.silence_timeout, self.heard) => return Err(Error::Silent),
+        };
+        if length == 0 {
             return Err(Error::Closed);
         }
-        self.heard = Instant::now();
+        let silence = std::mem::replace(&mut self.heard, Instant::now()).elapsed();
+        if let Some(lateness) = silence.checked_sub(KEEP_ALIVE) {
+            self.delays.observe(lateness);
+        }
         Ok(())
     }
 }
@@ -181,6 +205,7 @@ impl<In: DeserializeOwned> Receiver<In> {
 async fn write_while_wanted(
     writer: WriteHalf<Box<dyn Io>>,
     queued: mpsc::Receiver<Vec<u8>>,
+    round_trips: Arc<RoundTrips>,
     unwanted: CancellationToken,
 ) {
     let lingered = async {
@@ -189,7 +214,7 @@ async fn write_while_wanted(
     };
     tokio::select! {
         biased;
-        _ = write_frames(writer, queued) => {}
+        _ = write_frames(writer, queued, round_trips) => {}
         () = lingered => {}
     }
 }
@@ -197,6 +222,7 @@ async fn write_while_wanted(
 async fn write_frames(
     mut writer: WriteHalf<Box<dyn Io>>,
     mut queued: mpsc::Receiver<Vec<u8>>,
+    round_trips: Arc<RoundTrips>,
 ) -> std::io::Result<()> {
     let mut padded = Instant::now();
     loop {
@@ -212,8 +238,10 @@ async fn write_frames(
             frames.put_slice(&message);
         }
         if padded.elapsed() >= PAD_EVERY {
-            frames.put_u32(IS_PADDING | PADDING.len() as u32);
-            frames.put_slice(&PADDING);
+            let mut padding = PADDING;
+            round_trips.write(&mut padding);
+            frames.put_u32(IS_PADDING | padding.len() as u32);
+            frames.put_slice(&padding);
             padded = Instant::now();
         }
         writer.write_all(&frames).await?;
@@ -226,7 +254,7 @@ mod tests {
     use super::*;
 
     fn ends<T: Serialize + DeserializeOwned>(io: impl Io) -> (Sender<T>, Receiver<T>) {
-        Link::new(Box::new(io), Purpose::Gateway, 0).split()
+        Link::new(Box::new(io), Purpose::Gateway, 0, Delays::default()).split()
     }
 
     #[tokio::test(start_paused = true)]

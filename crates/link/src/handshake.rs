@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::frames::PADDING;
-use crate::{Error, Identity, Io, Link, Purpose};
+use crate::{Delays, Error, Identity, Io, Link, Purpose};
 
 const MAGIC: [u8; 9] = *b"draftmesh";
 /// The versions that this release speaks. The newest is raised whenever anything that travels over a
@@ -27,18 +27,20 @@ pub(crate) async fn as_dialler(
     identity: &Identity,
     purpose: Purpose,
     own: RangeInclusive<u8>,
+    delays: Delays,
 ) -> Result<Link, Error> {
     let mut io = identity.dial(io).await?;
     greet(&mut *io, &own, &[purpose as u8]).await?;
     let newest = read_newest(&mut *io).await?;
     let other = read_range(&mut *io, newest).await?;
-    Ok(Link::new(io, purpose, newest_of_both(&own, &other)?))
+    Ok(Link::new(io, purpose, newest_of_both(&own, &other)?, delays))
 }
 
 pub(crate) async fn as_listener(
     io: Box<dyn Io>,
     identity: &Identity,
     own: RangeInclusive<u8>,
+    delays: Delays,
 ) -> Result<(Purpose, Link), Error> {
     let (mut io, is_anchor) = identity.answer(io).await?;
     let newest = read_newest(&mut *io).await?;
@@ -55,7 +57,7 @@ pub(crate) async fn as_listener(
     let other = read_range(&mut *io, newest).await?;
     // Answer even if no version is in both ranges, so that both ends can report the mismatch.
     greet(&mut *io, &own, &[]).await?;
-    Ok((purpose, Link::new(io, purpose, newest_of_both(&own, &other)?)))
+    Ok((purpose, Link::new(io, purpose, newest_of_both(&own, &other)?, delays)))
 }
 
 async fn greet(io: &mut dyn Io, own: &RangeInclusive<u8>, more: &[u8]) -> Result<(), Error> {
@@ -105,11 +107,24 @@ mod tests {
     }
 
     async fn dial(io: impl Io, own: RangeInclusive<u8>) -> Result<u8, u8> {
-        version_of(as_dialler(Box::new(io), &Identity::unchecked(), Purpose::Gateway, own).await)
+        version_of(
+            as_dialler(
+                Box::new(io),
+                &Identity::unchecked(),
+                Purpose::Gateway,
+                own,
+                Delays::default(),
+            )
+            .await,
+        )
     }
 
     async fn answer(io: impl Io, own: RangeInclusive<u8>) -> Result<u8, u8> {
-        version_of(as_listener(Box::new(io), &Identity::unchecked(), own).await.map(|it| it.1))
+        version_of(
+            as_listener(Box::new(io), &Identity::unchecked(), own, Delays::default())
+                .await
+                .map(|it| it.1),
+        )
     }
 
     #[tokio::test]

@@ -2,9 +2,11 @@
 //!
 //! [`Links`] dials and listens on a [`Network`], which is the real one or a simulated one. Both
 //! ends of a [`Link`] have proved their [`Identity`] by mutual TLS, and each learns within about a
-//! second that the other has gone.
+//! second that the other has gone. Their timeouts, and those of the crates above, follow the node's
+//! recent [`Delays`].
 
 mod accepted;
+mod delays;
 mod frames;
 mod handshake;
 mod links;
@@ -15,12 +17,14 @@ mod purpose;
 mod rate_limiter;
 mod resets;
 mod revocation;
+mod round_trips;
 #[cfg(feature = "simulation")]
 mod simulation;
 #[cfg(target_os = "linux")]
 mod slow_readers;
 mod tls;
 
+pub use delays::Delays;
 pub use frames::{Link, MAX_MESSAGE_BYTES, Receiver, Sender};
 pub use handshake::VERSIONS;
 pub use links::{Incoming, Links};

@@ -11,8 +11,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    Error, Identity, Io, Link, Listener, Network, PendingConnection, PendingConnections, Purpose,
-    VERSIONS, handshake,
+    Delays, Error, Identity, Io, Link, Listener, Network, PendingConnection, PendingConnections,
+    Purpose, VERSIONS, handshake,
 };
 
 /// How long [`Links::is_rotating`] holds after a new certificate. It must cover the second or so
@@ -31,12 +31,18 @@ const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 pub struct Links {
     network: Arc<dyn Network>,
     identity: Identity,
+    delays: Delays,
 }
 
 impl Links {
     /// Links over `network`, to the rest of `identity`'s cluster.
     pub fn new(network: Arc<dyn Network>, identity: Identity) -> Self {
-        Self { network, identity }
+        Self { network, identity, delays: Delays::default() }
+    }
+
+    /// The delays that this node has seen, on these links and in itself.
+    pub fn delays(&self) -> &Delays {
+        &self.delays
     }
 
     /// Whether this node has just taken a new certificate. The old ones may be revoked next, which
@@ -49,10 +55,10 @@ impl Links {
     pub async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Link, Error> {
         self.network.resolve(address).await?;
         let dialling = async {
-            handshake::as_dialler(self.connect(address).await?, &self.identity, purpose, VERSIONS)
-                .await
+            let io = self.connect(address).await?;
+            handshake::as_dialler(io, &self.identity, purpose, VERSIONS, self.delays.clone()).await
         };
-        timeout(HANDSHAKE_TIMEOUT, dialling).await.map_err(|_| Error::Silent)?
+        self.delays.timeout(HANDSHAKE_TIMEOUT, dialling).await.ok_or(Error::Silent)?
     }
 
     /// Whether a connection to `address` is made and is still open after `time`. The kernel does that
@@ -95,6 +101,7 @@ impl Links {
         Incoming {
             listener,
             identity: self.identity.clone(),
+            delays: self.delays.clone(),
             pending: PendingConnections::default(),
             handshakes: JoinSet::new(),
         }
@@ -105,6 +112,7 @@ impl Links {
 pub struct Incoming {
     listener: Box<dyn Listener>,
     identity: Identity,
+    delays: Delays,
     pending: PendingConnections,
     handshakes: JoinSet<Result<(Purpose, Link), Error>>,
 }
@@ -119,26 +127,27 @@ impl Incoming {
     pub async fn next(&mut self) -> (Purpose, Link) {
         loop {
             tokio::select! {
-                biased;
-                Some(Ok(greeted)) = self.handshakes.join_next() => match greeted {
-                    Ok(link) => return link,
-                    Err(error @ (Error::Untrusted | Error::Version(_))) => {
-                        tracing::warn!(%error, "refused a link");
-                    }
-                    Err(error) => tracing::debug!(%error, "a handshake failed"),
-                },
-                accepted = self.listener.accept_from() => match accepted {
-                    Ok((io, from)) => {
-                        let connection = self.pending.enter(from);
-                        self.handshakes.spawn(greet(io, self.identity.clone(), connection));
-                        self.pending.trim(MAX_HANDSHAKES);
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "could not accept a link");
-                        sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
-                    }
-                },
-            }
+                            biased;
+                            Some(Ok(greeted)) = self.handshakes.join_next() => match greeted {
+                                Ok(link) => return link,
+                                Err(error @ (Error::Untrusted | Error::Version(_))) => {
+                                    tracing::warn!(%error, "refused a link");
+                                }
+                                Err(error) => tracing::debug!(%error, "a handshake failed"),
+                            },
+                            accepted = self.listener.accept_from() => match accepted {
+                                Ok((io, from)) => {
+                                    let connection = self.pending.enter(from);
+                                    let (identity, delays) = (self.identity.clone(), self.delays.clone());
+            self.handshakes.spawn(greet(io, identity, delays, connection));
+                                    self.pending.trim(MAX_HANDSHAKES);
+                                }
+                                Err(error) => {
+                                    tracing::warn!(%error, "could not accept a link");
+                                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                                }
+                            },
+                        }
         }
     }
 }
@@ -146,10 +155,12 @@ impl Incoming {
 async fn greet(
     io: Box<dyn Io>,
     identity: Identity,
+    delays: Delays,
     connection: PendingConnection,
 ) -> Result<(Purpose, Link), Error> {
-    let greeting = timeout(HANDSHAKE_TIMEOUT, handshake::as_listener(io, &identity, VERSIONS));
-    connection.during(greeting).await.and_then(Result::ok).ok_or(Error::Silent)?
+    let greeting = handshake::as_listener(io, &identity, VERSIONS, delays.clone());
+    let greeting = delays.timeout(HANDSHAKE_TIMEOUT, greeting);
+    connection.during(greeting).await.flatten().ok_or(Error::Silent)?
 }
 
 #[cfg(test)]

@@ -1,61 +1,117 @@
-//! Decides when a follower starts an election to replace the leader.
+//! Decides when a follower starts an election to replace the leader, and when a voter allows one.
 //!
 //! A silent leader may only be stalled, so it is given a whole lease. A leader whose port refuses
 //! connections is dead, and is replaced at once. Either way a pre-vote comes first, so a follower
 //! that is mistaken does not disturb the cluster.
+//!
+//! The lease follows the node's recent [delays](link::Delays), but openraft's own is fixed. So that one
+//! is set very long, and is ended early by pretending that the leader has handed over to someone
+//! else. That is safe, because no read relies on a lease.
 
 use std::convert::Infallible;
+use std::mem::replace;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::TransferLeaderRequest;
-use openraft::{Instant as _, TokioInstant as Instant};
+use openraft::raft::{TransferLeaderRequest, VoteRequest, VoteResponse};
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
 use crate::node::Node;
-use crate::raft::{HEARTBEAT, LEASE, TICK};
+use crate::raft::{HEARTBEAT, LEASE, TICK, Types, Vote, contact, instant};
 
 /// A refused connection counts as a crash only once a heartbeat has been missed too, since a
 /// firewall can refuse connections while the leader's heartbeats still arrive.
 const MISSED_HEARTBEAT: Duration = HEARTBEAT.saturating_add(TICK);
+/// An election that has given no leader is repeated after once to twice this time.
+const RETRY_AFTER: Duration = Duration::from_millis(150);
 
-/// Starts an election as soon as the leader is known to be dead. Raft's own timer would wait up to
-/// one more lease, so it is relied on only to retry a failed election.
+/// Starts an election as soon as the leader is known to be dead, and again until there is a new one.
 pub(crate) async fn replace_dead_leaders(
     node: &Node,
     raft: &Raft,
     mut random: SmallRng,
 ) -> Infallible {
     let metrics = raft.server_metrics();
-    // On the first attempt there is no leader to wait for. If the others have one, they refuse the
-    // pre-vote.
-    let mut tried = None;
-    _ = raft.trigger().elect(true).await;
-    let mut timeout = LEASE + random.random_range(TICK..6 * TICK);
+    let (mut last_vote, mut voted) = (metrics.borrow_watched().vote, None);
+    let (mut lease, mut retry, mut next_try) = (LEASE, RETRY_AFTER, Instant::now());
     loop {
-        sleep(TICK).await;
-        let (vote, contact) = {
-            let metrics = metrics.borrow_watched();
-            (metrics.vote, metrics.last_leader_contact.map(|at| at.into_inner()))
+        let (vote, leads, heard) = {
+            let now = metrics.borrow_watched();
+            (now.vote, now.state.is_leader(), now.last_leader_contact.as_deref().map(instant))
         };
-        let silence = contact.map_or(Duration::ZERO, |at: Instant| at.elapsed());
-        let leader = vote.leader_id.node_id;
-        if silence > MISSED_HEARTBEAT && node.connections.has_crashed(leader) {
-            // Pretend that the leader has handed over to someone else, which is openraft's only way
-            // to end a lease early. That is safe, because no read relies on the lease.
-            _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
+        // Raft's own timer is needed only by a leader whose handover has failed.
+        raft.runtime_config().elect(leads);
+        if replace(&mut last_vote, vote) != vote {
+            voted = Some(Instant::now());
+            lease = LEASE + random.random_range(TICK..6 * TICK);
+            retry = random.random_range(RETRY_AFTER..2 * RETRY_AFTER);
+        }
+        let is_overdue = match (heard, voted) {
+            (Some(heard), _) => !node.delays().is_within(lease, heard),
+            (None, Some(voted)) => !node.delays().is_within(retry, voted),
+            // At the start there is no leader to wait for. If the others have one, they refuse.
+            (None, None) => true,
+        };
+        let has_crashed = heard.is_some_and(|at| at.elapsed() > MISSED_HEARTBEAT)
+            && node.connections.has_crashed(vote.leader_id.node_id);
+        if has_crashed {
+            end_lease(node, raft, vote).await;
             // Wait a random moment. The others learn of the crash at the same time, and should not
             // all campaign at once.
             sleep(random.random_range(Duration::ZERO..2 * TICK)).await;
             if metrics.borrow_watched().vote == vote {
                 _ = raft.trigger().elect(true).await;
             }
-        } else if silence > timeout && contact != tried {
-            (tried, timeout) = (contact, LEASE + random.random_range(TICK..6 * TICK));
+        } else if is_overdue && !leads && next_try <= Instant::now() {
+            end_lease(node, raft, vote).await;
             _ = raft.trigger().elect(true).await;
+            next_try = Instant::now() + random.random_range(RETRY_AFTER..2 * RETRY_AFTER);
         }
+        sleep(TICK).await;
     }
+}
+
+async fn end_lease(node: &Node, raft: &Raft, vote: Vote) {
+    let leader = vote.leader_id.node_id;
+    // A replica that is handed the leadership would campaign with no pre-vote.
+    if leader != node.settings.id {
+        _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, leader, None)).await;
+    }
+}
+
+/// This replica's vote, unless it has lately heard from a leader or, as the leader, from a quorum. No
+/// allowance is added, since the candidate has waited out its own.
+fn lapsed_vote(node: &Node, raft: &Raft) -> Option<Vote> {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    let is_leased = contact(&metrics).is_some_and(|at| node.delays().uptime_since(at) < LEASE);
+    (!is_leased).then_some(metrics.vote)
+}
+
+/// Says whether this replica would vote for a candidate. The answer binds it to nothing.
+pub(crate) async fn pre_vote(
+    node: &Node,
+    raft: &Raft,
+    request: VoteRequest<Types>,
+) -> Option<VoteResponse<Types>> {
+    let last = node.log.last();
+    match lapsed_vote(node, raft) {
+        Some(vote) if request.vote >= vote && request.last_log_id >= last => {
+            Some(VoteResponse::new(vote, last, true))
+        }
+        _ => raft.pre_vote(request).await.ok(),
+    }
+}
+
+/// Has Raft vote for a candidate, or refuse it.
+pub(crate) async fn vote(
+    node: &Node,
+    raft: &Raft,
+    request: VoteRequest<Types>,
+) -> Option<VoteResponse<Types>> {
+    let leadership_transfer_from = lapsed_vote(node, raft).or(request.leadership_transfer_from);
+    raft.vote(VoteRequest { leadership_transfer_from, ..request }).await.ok()
 }

@@ -7,18 +7,19 @@
 //! and soon applies as many itself.
 
 use std::convert::Infallible;
+use std::mem::replace;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, LogIdOptionExt, RaftMetrics, TokioInstant as Instant};
+use openraft::{LogIdOptionExt, RaftMetrics};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
 use crate::node::Node;
-use crate::raft::{LEASE, MAX_LAG, TICK, Types, is_following};
+use crate::raft::{LEASE, MAX_LAG, TICK, Types, contact, instant, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Reply, Request};
 use crate::{Error, Status, lock};
@@ -26,6 +27,9 @@ use crate::{Error, Status, lock};
 const PING_EVERY: Duration = Duration::from_millis(100);
 /// A replica stops serving this long after it was last known to be as up to date as the leader.
 const MAX_STALENESS: Duration = Duration::from_secs(1);
+/// However slow its machine is, a replica stops serving this long after it last saw a commit, unless
+/// the leader has just confirmed that it is up to date. That keeps `/health` true within 3 s.
+const MAX_STANDSTILL: Duration = Duration::from_millis(2_500);
 /// A leader that commits none of its entries for this long has stalled.
 const MAX_STALL: Duration = Duration::from_millis(1_500);
 /// If a voter answers heartbeats but has made no call to the leader for this long, the leader
@@ -34,38 +38,39 @@ const UNREACHED_AFTER: Duration = LEASE.saturating_mul(2);
 /// How long a leader that steps down stays silent. It is long enough for several elections among
 /// the others.
 const STEP_ASIDE_FOR: Duration = Duration::from_secs(2);
-
-/// When the present leader was last known to lead: from its quorum, or from its own messages.
-fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
-    if !metrics.state.is_leader() {
-        return metrics.last_leader_contact.map(|at| at.into_inner());
-    }
-    if metrics.membership_config.voter_ids().eq([metrics.id]) {
-        return Some(Instant::now());
-    }
-    metrics.last_quorum_acked.map(|at| at.into_inner())
-}
+/// How long a leader that has lost its quorum stays silent: long enough for the lease of those who
+/// still hear it to run out, and for an election.
+const QUIET_FOR: Duration = LEASE.saturating_mul(2);
 
 /// Keeps the status up to date, until Raft stops. This task only ever stops the replica serving;
 /// [`resume`] starts it again.
 pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
-    let within = |limit, at: Option<Instant>| at.is_some_and(|at| at.elapsed() < limit);
+    let within =
+        |limit, at: Option<Instant>| at.is_some_and(|at| node.delays().is_within(limit, at));
     let (metrics, mut heard, mut leadership) = (raft.metrics(), None, Leadership::new());
+    let mut minority = Minority { since: Instant::now() };
+    let (mut committed, mut last_commit) = (0, Instant::now());
     loop {
+        let last_look = Instant::now();
         sleep(TICK).await;
         let metrics = metrics.borrow_watched();
         if let Err(fatal) = &metrics.running_state {
             return Error::Stopped(fatal.to_string());
         }
-        // Check this before counting the latest contact, so that a pause of this process is
-        // noticed.
-        let unbroken = within(LEASE, heard);
         heard = heard.max(contact(&metrics));
+        if replace(&mut committed, metrics.cluster_committed.next_index()) < committed {
+            last_commit = last_look;
+        }
         let lagging =
             metrics.cluster_committed.next_index() > metrics.last_applied.next_index() + MAX_LAG;
-        let current = !lagging && within(MAX_STALENESS, *lock(&node.confirmed));
+        let confirmed = *lock(&node.confirmed);
+        let advances = last_commit.elapsed() < MAX_STANDSTILL
+            || confirmed.is_some_and(|at| at.elapsed() < MAX_STALENESS);
+        let current =
+            !lagging && advances && within(LEASE, heard) && within(MAX_STALENESS, confirmed);
         let leader = metrics.current_leader.filter(|_| within(LEASE, contact(&metrics)));
-        let stalled = leadership.review(node, &metrics, unbroken && leader == Some(metrics.id));
+        minority.review(node, &metrics);
+        let stalled = leadership.review(node, &metrics, leader == Some(metrics.id));
         node.stalled.store(stalled, Ordering::Relaxed);
         let term = metrics.current_term;
         let awaited = match leader {
@@ -84,12 +89,37 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Error {
         node.change_status(|old| Status {
             leader,
             term,
-            serving: old.serving && unbroken && current && !node.applier.checkpoints.is_in_doubt(),
+            serving: old.serving && current && !node.applier.checkpoints.is_in_doubt(),
         });
         let serving = node.status.borrow().serving;
         let veto = node.is_vetoed.load(Ordering::Relaxed).then_some(Awaited::Keys);
         node.set_awaited(veto.or((!serving).then_some(awaited)));
         node.publish_crashed();
+        node.metrics.allowance_seconds.set(node.delays().allowance().as_secs_f64());
+    }
+}
+
+/// Silences a leader that only a minority answers, so that those replicas are free to elect another.
+/// A leader that no one answers keeps no one from voting, and carries on when its followers wake.
+struct Minority {
+    /// Some replica has answered this leader ever since.
+    since: Instant,
+}
+
+impl Minority {
+    fn review(&mut self, node: &Node, metrics: &RaftMetrics<Types>) {
+        let is_recent = |at| node.delays().is_within(LEASE, at);
+        let others = metrics.heartbeat.iter().flatten().filter(|(id, _)| **id != metrics.id);
+        let answered = others.filter_map(|(_, at)| at.as_deref().map(instant)).max();
+        let quorum = contact(metrics);
+        if !answered.is_some_and(is_recent) || node.connections.is_muted() {
+            self.since = Instant::now();
+        } else if let since = quorum.map_or(self.since, |at| at.max(self.since))
+            && !is_recent(since)
+            && answered > Some(since + LEASE / 2)
+        {
+            node.connections.mute_for(QUIET_FOR + node.delays().allowance());
+        }
     }
 }
 
@@ -118,16 +148,20 @@ impl Leadership {
         {
             (self.committed, self.progressed) = (committed, Instant::now());
         }
+        // It vouches for no one once it has stalled by the clock, but steps down only if its own
+        // machine's stalls do not explain that. A successor on the same host would do no better.
         let stalled = self.progressed.elapsed() > MAX_STALL;
+        let stuck = !node.delays().is_within(MAX_STALL, self.progressed);
 
         let voters = || metrics.membership_config.voter_ids();
         let most =
             |are: &dyn Fn(&AnchorId) -> bool| 2 * voters().filter(are).count() > voters().count();
+        let is_recent = |at| node.delays().is_within(UNREACHED_AFTER, at);
         let calls =
-            |id: &AnchorId| *id == metrics.id || node.callers.called_within(*id, UNREACHED_AFTER);
-        let unreached = self.since.elapsed() > UNREACHED_AFTER && !most(&calls);
-        if (stalled || unreached) && most(&|id| *id != metrics.id && is_following(metrics, *id)) {
-            let reason = if stalled { "nothing commits" } else { "they cannot reach its port" };
+            |id: &AnchorId| *id == metrics.id || node.callers.last_call(*id).is_some_and(is_recent);
+        let unreached = !is_recent(self.since) && !most(&calls);
+        if (stuck || unreached) && most(&|id| *id != metrics.id && is_following(metrics, *id)) {
+            let reason = if stuck { "nothing commits" } else { "they cannot reach its port" };
             tracing::warn!("this anchor leaves the leadership to the other voters: {reason}");
             node.connections.mute_for(STEP_ASIDE_FOR);
             *self = Self::new();
@@ -144,10 +178,11 @@ pub(crate) async fn ping(node: &Node) -> Infallible {
         sleep(PING_EVERY).await;
         let (leader, asked) = (node.status.borrow().leader, Instant::now());
         let Some(leader) = leader else { continue };
-        let reply = timeout(MAX_STALENESS, ask_member(node, leader, Request::Ping)).await;
+        let reply =
+            node.delays().timeout(MAX_STALENESS, ask_member(node, leader, Request::Ping)).await;
         let has_applied = |(_, count): &mut (Instant, u64)| node.applier.count() >= *count;
         let mut reached = unreached.take_if(has_applied);
-        if let Ok(Some(Reply::Applied(count))) = reply {
+        if let Some(Some(Reply::Applied(count))) = reply {
             unreached.get_or_insert((asked, count));
             reached = unreached.take_if(has_applied).or(reached);
         }
@@ -169,7 +204,8 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
         if through_leader(node, Request::ReadIndex).await.is_err() {
             continue;
         }
-        if asked.elapsed() > MAX_STALENESS
+        if !node.delays().is_within(MAX_STALENESS, asked)
+            || asked.elapsed() > MAX_STANDSTILL
             || !may_vote
             || node.applier.checkpoints.is_in_doubt()
             || is_needed_as_voter(node)

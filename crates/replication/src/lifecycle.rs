@@ -163,7 +163,6 @@ async fn take_part(
     let for_elections = SmallRng::from_rng(&mut random);
     let campaigning = async {
         rejoin::reach_floor(node).await?;
-        raft.runtime_config().elect(true);
         let electing = elections::replace_dead_leaders(node, raft, for_elections).map(Ok);
         try_join(electing, orders::clean_up(node)).await.map(|(never, ())| never)
     };

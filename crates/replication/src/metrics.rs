@@ -1,5 +1,7 @@
 //! What a replica tells Prometheus.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -9,13 +11,14 @@ pub(crate) struct Metrics {
     pub(crate) term: Gauge,
     pub(crate) sync_seconds: Histogram,
     pub(crate) rivals: Gauge,
+    pub(crate) allowance_seconds: Gauge<f64, AtomicU64>,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
         let [leader, term, rivals] = Default::default();
-        Self { leader, term, sync_seconds, rivals }
+        Self { leader, term, sync_seconds, rivals, allowance_seconds: Gauge::default() }
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
@@ -26,5 +29,7 @@ impl Metrics {
         registry.register("sync_seconds", help, self.sync_seconds.clone());
         let help = "Anchors that hold another ledger of this cluster, until the operator chooses";
         registry.register("rivals", help, self.rivals.clone());
+        let help = "How much this anchor adds to its timeouts, for recent stalls and round trips";
+        registry.register("allowance_seconds", help, self.allowance_seconds.clone());
     }
 }

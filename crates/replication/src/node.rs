@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use link::Delays;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, Membership, TokioInstant};
+use openraft::{Instant as _, Membership};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::ancestry::LogSummary;
@@ -57,7 +58,7 @@ pub(crate) struct Node {
     pub(crate) is_cut_back: watch::Sender<bool>,
     pub(crate) status: watch::Sender<Status>,
     /// The latest time as of which this replica is known to have all that the leader had applied.
-    pub(crate) confirmed: Mutex<Option<TokioInstant>>,
+    pub(crate) confirmed: Mutex<Option<Instant>>,
     /// Whether this replica is the leader and has been unable to commit.
     pub(crate) stalled: AtomicBool,
     /// Whether this replica has been told that it is about to be stopped.
@@ -86,6 +87,10 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    pub(crate) fn delays(&self) -> &Delays {
+        self.connections.links.delays()
+    }
+
     pub(crate) fn report(&self) -> Report {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         Report {

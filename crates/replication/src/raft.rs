@@ -6,16 +6,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::rt::deterministic_rng::DeterministicRng;
 use openraft::type_config::alias;
-use openraft::{Config, Instant as _, LogIdOptionExt, RaftMetrics, SnapshotPolicy, TokioRuntime};
+use openraft::{
+    Config, Instant as _, LogIdOptionExt, RaftMetrics, SnapshotPolicy, TokioInstant, TokioRuntime,
+};
 use protocol::AnchorId;
+use tokio::time::Instant;
 
 pub(crate) use crate::command::Command;
 use crate::machine::{Digest, FrozenState};
 use crate::membership::policy::Member;
 
 /// How long a follower waits for a silent leader, and how long a leader goes on without hearing
-/// from a quorum. A stall that is shorter than this causes no election.
+/// from a quorum. Like every timeout, it is stretched by the node's recent [`link::Delays`].
 pub(crate) const LEASE: Duration = Duration::from_millis(300);
+/// openraft's own lease, which `elections` ends early. A leader takes no proposal while its latest
+/// acknowledgement is older, so this is as long as a commit may take in a cluster that serves.
+const LONGEST_LEASE: Duration = Duration::from_secs(3);
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(30);
 /// How often leases are checked, since no event announces that one has run out.
 pub(crate) const TICK: Duration = Duration::from_millis(10);
@@ -47,6 +53,23 @@ pub(crate) enum SnapshotData {
     Received(Bytes, Digest),
 }
 
+/// A moment in Raft's metrics, which openraft offers no way to unwrap.
+pub(crate) fn instant(at: &TokioInstant) -> Instant {
+    let age = at.elapsed();
+    Instant::now() - age
+}
+
+/// When the present leader was last known to lead: from its quorum, or from its own messages.
+pub(crate) fn contact(metrics: &RaftMetrics<Types>) -> Option<Instant> {
+    if !metrics.state.is_leader() {
+        return metrics.last_leader_contact.as_deref().map(instant);
+    }
+    if metrics.membership_config.voter_ids().eq([metrics.id]) {
+        return Some(Instant::now());
+    }
+    metrics.last_quorum_acked.as_deref().map(instant)
+}
+
 /// Whether a replica answers this leader's heartbeats, and has nearly all its entries.
 pub(crate) fn is_following(metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
     let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(&id)?);
@@ -56,17 +79,14 @@ pub(crate) fn is_following(metrics: &RaftMetrics<Types>, id: AnchorId) -> bool {
 }
 
 pub(crate) fn config() -> Arc<Config> {
-    let lease_ms = LEASE.as_millis() as u64;
     let config = Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        election_timeout_min: lease_ms / 2,
-        election_timeout_max: lease_ms,
-        // `rejoin` says when this replica may campaign.
+        election_timeout_min: LEASE.as_millis() as u64 / 2,
+        election_timeout_max: LONGEST_LEASE.as_millis() as u64,
+        // `rejoin` and `elections` say when this replica may campaign.
         enable_elect: false,
         enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),
-        // A leader without a quorum falls silent, so that its followers are free to elect another.
-        quorum_loss_probe_interval: Some(2 * lease_ms),
         // A follower may come back with less than it acknowledged; `rejoin` makes that safe.
         allow_log_reversion: Some(true),
         backoff: Some("10ms 20ms 40ms ...100ms".into()),

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use link::{Link, Links, MAX_MESSAGE_BYTES};
+use link::{Delays, Link, Links, MAX_MESSAGE_BYTES};
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use prometheus_client::registry::Registry;
@@ -90,6 +90,11 @@ impl<M: Machine> Replica<M> {
     ) -> Option<T> {
         let stored = lock(&self.node.stored).take()?;
         self.node.disk.io_mode().without_delay().run(move || stored.decode().map(read)).await
+    }
+
+    /// The delays that this replica's node has lately seen.
+    pub fn delays(&self) -> &Delays {
+        self.node.delays()
     }
 
     /// Watches this replica's status.

@@ -1,6 +1,6 @@
 //! A second anchor that sends a running stream's tokens too.
 //!
-//! A link that has failed silently is noticed only after 400 ms. Meanwhile the stream's tokens come
+//! A link that has failed silently is noticed only after 400 ms or more. Meanwhile the stream's tokens come
 //! through its backup, so its clients see no pause. The transcript drops whichever copy comes second.
 
 use protocol::serving::{FromGateway, SealKey};

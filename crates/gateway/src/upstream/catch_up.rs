@@ -11,9 +11,9 @@ use std::time::Duration;
 use protocol::changes::ChangeCount;
 use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use super::{QUORUM_TIMEOUT, Upstream};
+use super::Upstream;
 
 /// The least time from one question to the next, unless a metered request is waiting.
 const SPACING: Duration = Duration::from_millis(20);
@@ -50,8 +50,8 @@ impl Upstream {
             own = wanted.any + 1;
             *wanted = Wanted { any: own, metered: if is_metered { own } else { wanted.metered } };
         });
-        match timeout(QUORUM_TIMEOUT, answered.wait_for(|&(covered, _)| covered >= own)).await {
-            Ok(Ok(answer)) => Ok(answer.1),
+        match self.before_giving_up(answered.wait_for(|&(covered, _)| covered >= own)).await {
+            Some(Ok(answer)) => Ok(answer.1),
             _ => Err(Refusal::Unavailable),
         }
     }

@@ -9,11 +9,13 @@ use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{KnownPage, Upstream};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// A silent anchor that is linked again this soon had only stalled, and was given up too early.
+const LONGEST_STALL: Duration = Duration::from_millis(500);
 /// An anchor that keeps its link alive but takes no message for this long is stuck.
 const SEND_TIME_LIMIT: Duration = Duration::from_secs(2);
 
@@ -100,16 +102,20 @@ pub(super) async fn maintain(
     links: Links,
     address: Address,
 ) {
-    let mut last_error = String::new();
+    let (mut last_error, mut given_up) = (String::new(), None::<Instant>);
     loop {
         let failure = match links.dial(&address, Purpose::Gateway).await {
             Ok(link) => {
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
+                if given_up.is_some_and(|at| at.elapsed() < LONGEST_STALL) {
+                    upstream.delays.observe(LONGEST_STALL);
+                }
                 let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
                 upstream.router().connected(connection, outbox);
                 let failure = pump(&upstream, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
+                given_up = matches!(failure, Error::Silent).then(Instant::now);
                 failure
             }
             Err(failure) => failure,
@@ -166,7 +172,7 @@ async fn pump(
             {
                 continue;
             }
-            let sent = timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
+            let sent = upstream.delays.timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
             if let Err(failure) = sent.unwrap_or(Err(Error::Silent)) {
                 return failure;
             }

@@ -25,7 +25,8 @@ pub(crate) fn stops<T>(action: impl FnOnce() -> T) -> bool {
 
 pub(super) fn upstream() -> Arc<Upstream> {
     let settings = Settings::new("gateway".into(), Vec::new(), Default::default(), 1);
-    Upstream::new(&settings, Arc::new(Metrics::new(&mut Default::default()))).into()
+    Upstream::new(&settings, Default::default(), Arc::new(Metrics::new(&mut Default::default())))
+        .into()
 }
 
 /// A finished transcript with a token for each of `texts`.

@@ -3,17 +3,17 @@
 //! Every attempt names the same stream, so repeating one is harmless. But a request might be one
 //! that crashes any anchor that reads it. So it is never sent to a second anchor while the first
 //! says that it is working on it, and it is held back once two links have broken while it was
-//! outstanding, unless a rotation of certificates explains that. A stall of half a second at either
+//! outstanding, unless a rotation of certificates explains that. A long stall at either
 //! end breaks links too, so it goes on if one of those anchors is linked again and has not restarted.
 
 use std::time::Duration;
 
 use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
+use super::Upstream;
 use super::answers::{Expected, News, Outcome};
-use super::{QUORUM_TIMEOUT, Upstream};
 
 /// An anchor that takes this long may be paused, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
@@ -33,24 +33,8 @@ pub(super) async fn ask<T: Expected>(
     request: impl Fn(u64) -> FromGateway,
     first: usize,
 ) -> Result<T, Refusal> {
-    let outcome = tokio::select! {
-        biased;
-        outcome = retry(upstream, request, first, T::IS_RISKY) => outcome?,
-        () = run_for_the_timeout() => return Err(Refusal::Unavailable),
-    };
-    T::of(outcome).ok_or(Refusal::Unavailable)
-}
-
-/// Waits for [`QUORUM_TIMEOUT`], of which a pause of this gateway uses up only a part, however long it
-/// is. Such a pause is no sign that the anchors cannot answer.
-async fn run_for_the_timeout() {
-    const PARTS: u32 = 4;
-    let mut ticks = interval(QUORUM_TIMEOUT / PARTS);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    // The first tick comes at once.
-    for _ in 0..=PARTS {
-        ticks.tick().await;
-    }
+    let outcome = upstream.before_giving_up(retry(upstream, request, first, T::IS_RISKY)).await;
+    T::of(outcome.ok_or(Refusal::Unavailable)??).ok_or(Refusal::Unavailable)
 }
 
 async fn retry(
@@ -62,7 +46,7 @@ async fn retry(
     let (sender, mut news) = mpsc::unbounded_channel();
     let (began, mut unanswered, mut lost) = (Instant::now(), Vec::new(), Vec::new());
     loop {
-        let mut next_attempt = Instant::now() + RETRY_AFTER;
+        let mut retry_at = Some(Instant::now() + RETRY_AFTER);
         lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
         if unanswered.len() < MAX_UNANSWERED
             && lost.len() < MAX_LOST
@@ -70,12 +54,18 @@ async fn retry(
         {
             unanswered.push(connection);
             next = connection.0 + 1;
-            next_attempt = Instant::now() + HEDGE_AFTER;
+            retry_at = None;
         }
-        while let Ok(Some((connection, news))) = timeout_at(next_attempt, news.recv()).await {
+        let mut heard = Instant::now();
+        while let Some((connection, news)) = tokio::select! {
+            biased;
+            news = news.recv() => news,
+            () = sleep_until(retry_at.unwrap_or(heard)), if retry_at.is_some() => None,
+            () = upstream.delays.expiry(HEDGE_AFTER, heard) => None,
+        } {
             match news {
                 News::Working => {
-                    next_attempt = Instant::now() + HEDGE_AFTER;
+                    (heard, retry_at) = (Instant::now(), None);
                     continue;
                 }
                 News::Lost(boot_id) => lost.push(boot_id),
@@ -84,7 +74,7 @@ async fn retry(
             }
             unanswered.retain(|&asked| asked != connection);
             // The pauses grow, so that a busy anchor is not sent a large request hundreds of times.
-            next_attempt = next_attempt.min(Instant::now() + RETRY_AFTER.max(began.elapsed() / 4));
+            retry_at.get_or_insert(Instant::now() + RETRY_AFTER.max(began.elapsed() / 4));
         }
     }
 }

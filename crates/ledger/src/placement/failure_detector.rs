@@ -3,8 +3,9 @@
 //! An anchor whose port refuses connections has lost its process, and is evicted at once. An anchor
 //! that is merely silent may still be running, so it is evicted only when its *lease* runs out. The
 //! lease is measured on the ledger's clock, which advances only as the leader's rounds are
-//! committed, so a stall of the leader or of the quorum does not count against it. If the network
-//! has stalled lately the lease grows, as in an accrual failure detector, but by no more than the
+//! committed, so a stall of the leader or of the quorum does not count against it. Every lease has
+//! the leader's [allowance](link::Delays) for recent delays added to it. If heartbeats have lately
+//! been later still, the lease grows further, as in an accrual failure detector, but by no more than the
 //! time that a wrong eviction would cost. So an anchor with few streams, which is cheap to replace,
 //! keeps a short lease.
 //!
@@ -39,8 +40,8 @@ const SLOW_LEASE: Duration = Duration::from_millis(1_400);
 /// The most that a lease can grow to. A longer silence counts as an outage and not as a stall, so
 /// it does not lengthen later leases.
 pub(crate) const LONGEST_LEASE: Duration = Duration::from_secs(2);
-/// The ledger's clock stands still during an election. So when an election ends, this much is added
-/// to the previous leader's silence.
+/// The ledger's clock stands still during an election. So when an election ends, this much and the
+/// allowance are added to the previous leader's silence.
 pub(crate) const ELECTION: Duration = Duration::from_millis(250);
 /// A wrong eviction copies an anchor's KV cache this many times: to the new owners, to their new
 /// standbys, and back when the anchor rejoins.
@@ -55,6 +56,8 @@ pub(super) struct FailureDetector {
     /// How many entries each anchor has stored, and when that number last changed.
     stored: BTreeMap<AnchorId, (u64, Duration)>,
     missed_rounds: MissedRounds,
+    /// As in the latest round.
+    allowance: Duration,
     /// When each recent stall ended, and its length.
     stalls: VecDeque<(Duration, Duration)>,
     /// The last leader before this one, and when it was replaced.
@@ -85,6 +88,7 @@ impl FailureDetector {
         round: Round<'_>,
     ) -> Vec<Decision> {
         self.observe(state);
+        self.allowance = round.allowance;
         self.observe_stored(round.stored_entries, now);
         if let Some(previous) = state.anchors().leader().filter(|&previous| previous != leader) {
             self.deposed = Some((previous, state.now()));
@@ -101,7 +105,7 @@ impl FailureDetector {
             let (id, silence) = (anchor.member.id, self.silence(anchor, now));
             let shortest = if self.is_storing(id, now) { REDIAL_LEASE } else { LEASE };
             round.crashed.contains(&id)
-                || (silence >= shortest && silence >= lease(id))
+                || (silence >= shortest + self.allowance && silence >= lease(id))
                 || self.has_missed_too_much(state, anchor, now)
         };
         let evict =
@@ -136,7 +140,11 @@ impl FailureDetector {
     fn silence(&self, anchor: &Anchor, now: Duration) -> Duration {
         let unheard = |(id, at)| id == anchor.member.id && anchor.heard <= at;
         now - anchor.heard
-            + if self.deposed.is_some_and(unheard) { ELECTION } else { Duration::ZERO }
+            + if self.deposed.is_some_and(unheard) {
+                ELECTION + self.allowance
+            } else {
+                Duration::ZERO
+            }
     }
 
     /// How long `anchor` may be silent: 1.5 times the second longest recent stall, within limits.

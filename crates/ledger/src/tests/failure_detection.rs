@@ -31,6 +31,16 @@ fn a_silent_anchor_is_evicted_when_its_lease_ends_and_a_crashed_one_at_once() {
 }
 
 #[test]
+fn the_leaders_allowance_lengthens_a_lease_but_is_not_given_twice_to_a_deposed_leader() {
+    let allowance = Duration::from_millis(250);
+    let mut cluster = Cluster { allowance, ..Cluster::new() };
+    assert_eq!(time_to_evict(&mut cluster, &[0, 1]), LEASE + allowance);
+    let mut cluster = Cluster { allowance, ..Cluster::new() };
+    cluster.run(LEASE - ELECTION, &[1, 2]);
+    assert_eq!(cluster.alive(), [1, 2]);
+}
+
+#[test]
 fn a_new_leader_soon_evicts_the_old_one_unless_it_is_heard_from() {
     for (heard, alive) in [(&[1, 2][..], &[1, 2][..]), (&[1, 2, 0], &[0, 1, 2])] {
         let mut cluster = Cluster::new();

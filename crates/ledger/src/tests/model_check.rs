@@ -157,8 +157,14 @@ impl Completion {
             Step::Plan => {
                 let (crashed, stored_entries) = &Default::default();
                 let (term, elapsed) = (1, Duration::ZERO);
-                let inputs =
-                    Round { term, elapsed, crashed, stored_entries, can_all_restart: true };
+                let inputs = Round {
+                    term,
+                    elapsed,
+                    allowance: Duration::ZERO,
+                    crashed,
+                    stored_entries,
+                    can_all_restart: true,
+                };
                 let settings = Settings::new(ANCHOR, Default::default(), CACHE_TOKENS);
                 let planned = Planner::new(&settings).plan(state, inputs);
                 (!planned.decisions.is_empty()).then_some(Command::Decide(planned))

@@ -66,6 +66,8 @@ pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
 /// Whether a voter can be reached now, and takes part in this ledger.
 async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
     let (connection, time) = (node.connections.get(id, member), attempt_time(&node.settings));
+    // Either voter may lead next, and dialling only then would add three round trips to a failover.
+    connection.bulk.dial_ahead();
     let calling = async {
         while connection.control.call(Request::Probe).await.is_err() {
             sleep(HEARTBEAT.max(time / 10)).await;

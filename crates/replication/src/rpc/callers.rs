@@ -26,8 +26,12 @@ impl Callers {
         lock(&self.0).iter().map(|(id, caller)| (*id, caller.address.clone())).collect()
     }
 
+    pub(crate) fn last_call(&self, id: AnchorId) -> Option<Instant> {
+        lock(&self.0).get(&id).map(|caller| caller.called)
+    }
+
     pub(crate) fn called_within(&self, id: AnchorId, time: Duration) -> bool {
-        lock(&self.0).get(&id).is_some_and(|caller| caller.called.elapsed() < time)
+        self.last_call(id).is_some_and(|at| at.elapsed() < time)
     }
 
     /// Those whose last call came from another ledger, within `time`.

@@ -70,6 +70,11 @@ impl Channel {
         Self(queue)
     }
 
+    /// Makes the link if there is none. A call that no one awaits is dialled for, but is not sent.
+    pub(crate) fn dial_ahead(&self) {
+        drop(self.call(Request::Probe));
+    }
+
     /// Queues a request at once, before the result is polled. It fails if the link does.
     pub(crate) fn call(
         &self,

@@ -16,7 +16,7 @@ use openraft::raft::{
 use openraft::{EntryPayload, Membership, RaftNetworkFactory, RaftNetworkV2};
 use protocol::AnchorId;
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::channel::Channel;
 use super::connections::{Connection, Connections};
@@ -138,9 +138,10 @@ impl Client {
         } else {
             self.withhold_uncommitted(&append.entries).await;
             let mut heard = self.connection.route.heard.subscribe();
+            let delays = self.connections.links.delays();
             let lately =
-                |heard: &Option<Instant>| heard.is_some_and(|at| at.elapsed() < DEAF_AFTER);
-            timeout(LEASE, heard.wait_for(lately)).await.map_err(|_| unreachable())?.ok();
+                |heard: &Option<Instant>| heard.is_some_and(|at| delays.is_within(DEAF_AFTER, at));
+            delays.timeout(LEASE, heard.wait_for(lately)).await.ok_or_else(unreachable)?.ok();
             self.add_promotion(&mut append).await;
             &self.connection.bulk
         };

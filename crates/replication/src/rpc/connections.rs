@@ -102,7 +102,7 @@ impl Connections {
         *lock(&self.muted_until) = Some(Instant::now() + time);
     }
 
-    pub(super) fn is_muted(&self) -> bool {
+    pub(crate) fn is_muted(&self) -> bool {
         lock(&self.muted_until).is_some_and(|until| Instant::now() < until)
     }
 }

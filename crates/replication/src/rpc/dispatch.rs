@@ -14,7 +14,7 @@ use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
-use crate::{Status, Unavailable};
+use crate::{Status, Unavailable, elections};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
@@ -97,10 +97,10 @@ pub(crate) async fn ask_raft(
         Request::Silence(id) => Reply::Silence(silence::testify(node, id).boxed().await),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
-            Reply::Voted(raft.pre_vote(request).await.ok()?)
+            Reply::Voted(elections::pre_vote(node, raft, request).boxed().await?)
         }
         Request::Vote(request) if node.floor.admits(request.last_log_id) => {
-            Reply::Voted(raft.vote(request).await.ok()?)
+            Reply::Voted(elections::vote(node, raft, request).boxed().await?)
         }
         Request::TransferLeader(request) if node.floor.admits(node.log.last()) => {
             Reply::LeaderTransferred(raft.handle_transfer_leader(request).await.ok()?)

@@ -1,0 +1,50 @@
+//! When the gateway gives a request up, and when it doubts what the anchors last told it.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::{SWEEP_EVERY, Upstream};
+
+/// How long a new request waits for a quorum: several elections' worth.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
+/// A request and one retry of it pass from node to node about this many times, and can meet a delay
+/// each time.
+const HOPS: u32 = 24;
+/// It is an outage if no anchor has served for this long.
+const OUTAGE_AFTER: Duration = Duration::from_secs(1);
+/// A shorter pause leaves a status young enough for the 3 s that `/health` promises.
+const LONG_PAUSE: Duration = Duration::from_secs(1);
+/// By this long after a pause, every link has brought news or been closed as silent.
+const SETTLES_IN: Duration = Duration::from_secs(1);
+
+impl Upstream {
+    /// The outcome of `work`, unless the anchors take too long. An outage must be reported promptly,
+    /// but anchors that are serving and only delayed are given longer.
+    pub(super) async fn before_giving_up<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let began = Instant::now();
+        let giving_up = async {
+            self.delays.expiry(QUORUM_TIMEOUT - OUTAGE_AFTER, began).await;
+            let mut served = Instant::now();
+            while self.delays.uptime_since(served) < OUTAGE_AFTER
+                && self.delays.uptime_since(began) < QUORUM_TIMEOUT + HOPS * self.delays.allowance()
+            {
+                sleep(SWEEP_EVERY).await;
+                if self.anchors_serving() > 0 {
+                    served = Instant::now();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            () = giving_up => None,
+        }
+    }
+
+    /// Whether this gateway has just been paused, as a virtual machine or a stopped process is. The
+    /// statuses that it holds are then as old as the pause, and so may be those in its sockets.
+    pub(super) fn has_just_woken(&self) -> bool {
+        self.delays.last_stall_over(LONG_PAUSE).is_some_and(|woke| woke.elapsed() < SETTLES_IN)
+    }
+}
