@@ -4,6 +4,7 @@
 mod firewall;
 mod kind;
 mod membership;
+mod stalls;
 mod step;
 
 use std::ops::Range;
@@ -132,6 +133,7 @@ impl Planner<'_> {
             Kind::LoseQuorum => return self.lose_quorum(),
             Kind::StaleMajority => return self.stale_majority(),
             Kind::ForcedRecovery => return self.forced_recovery(),
+            Kind::Stalls => return self.stalls(),
             Kind::Blackout => {
                 self.begin(Harm::Quorum, "every anchor".into());
                 self.blackout();

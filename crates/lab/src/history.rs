@@ -242,6 +242,8 @@ pub enum Harm {
     OneAnchor,
     /// Some of one anchor's packets, so that it may look well to the others.
     Partial,
+    /// Every anchor, again and again, each time for under half a second.
+    Stalls,
     /// One anchor, while another has already been dead for 15 s. The fault's `until` is when this
     /// one is started again.
     Restart,

@@ -28,7 +28,7 @@ use stand_in::{Target, Weights};
 
 use self::monitor::{Monitor, Seen};
 pub use self::nodes::CHANGING_KEY_SEEDS;
-pub use self::scenario::{ABSENT_GATEWAY_SEEDS, LATE_READER_SEEDS};
+pub use self::scenario::{ABSENT_GATEWAY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS};
 use crate::check::{Evidence, Rule, Violation, check};
 use crate::history::{Chat, History, Reply};
 

@@ -131,6 +131,10 @@ impl<'a> Injector<'a> {
                     self.cluster.signal(self.paused.push_mut(name), Signal::SIGSTOP)?;
                 }
             }
+            Step::Wake(host) => {
+                self.paused.retain(|name| *name != host.to_string());
+                self.cluster.signal(&host.to_string(), Signal::SIGCONT)?;
+            }
             Step::Start(host) => self.start(&host.to_string()).await?,
             Step::Cut(from, to, packets) => self.firewall.drop_packets(from, to, packets),
             Step::Reset => self.firewall.reset(),

@@ -18,6 +18,8 @@ const REFUSAL: Millis = 5_000;
 
 /// The longest gap that one crash may cause.
 const FAILOVER: Millis = 1_000;
+/// The longest gap that short stalls may cause.
+const STALLED: Millis = 2_500;
 /// The others wait for a silent anchor until its lease runs out, which takes at most this long.
 const LONGEST_LEASE: Millis = 2_000;
 /// After a fault, most streams have a copy of their KV cache on a standby again within this time.
@@ -92,9 +94,12 @@ fn time_covered<'a>(spans: impl Iterator<Item = &'a RangeInclusive<Millis>>) -> 
 /// At the peak, the limit of one second holds only if the other anchors learn of the loss at once
 /// and already have copies of the streams' KV caches. A silent anchor, or a fault within the last
 /// 10 s, adds a lease. An outage, or two faults within 2 s, allows the longest pause. Overload allows
-/// that too, and near a fault any gap that a client will wait out.
+/// that too, and near a fault any gap that a client will wait out. Stalls have a limit of their own.
 fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
+    let mut present = history.faults.iter().filter(|it| it.touches(gap)).peekable();
+    let only_stalls = present.peek().is_some() && present.all(|it| it.harm == Harm::Stalls);
     match history.setup.load {
+        Load::Tiny | Load::Quiet | Load::Peak if only_stalls => return STALLED,
         Load::Tiny | Load::Quiet => return FAILOVER,
         _ if gap.end().saturating_sub(*gap.start()) <= FAILOVER => return FAILOVER,
         Load::Peak | Load::Overload => {}

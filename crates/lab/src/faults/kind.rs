@@ -96,6 +96,8 @@ pub enum Kind {
     /// Send more requests at once than the anchors can hold.
     #[value(skip)]
     Surge,
+    /// Pause every anchor again and again for under half a second, together or each by itself.
+    Stalls,
     /// Stop and start each anchor in turn.
     RollingRestart,
     /// Drain an anchor, and then put it back to work.
@@ -113,13 +115,15 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Every kind that the simulation draws at random. It has a turn of its own for
-    /// [`ForcedRecovery`](Self::ForcedRecovery).
+    /// Every kind that the simulation draws at random. It has turns of their own for
+    /// [`ForcedRecovery`](Self::ForcedRecovery) and [`Stalls`](Self::Stalls).
     pub fn simulated() -> Vec<Self> {
         use Kind::*;
         let disks = [PowerLoss, SlowDisk, FullDisk, SlowDisks];
         let others = [HoldTraffic, DelayGateway, Delay, Surge, AddAnchor, ReplaceAnchor];
-        [Self::value_variants(), &disks, &others].concat()
+        let mut kinds = [Self::value_variants(), &disks, &others].concat();
+        kinds.retain(|kind| *kind != Stalls);
+        kinds
     }
 
     /// Whether the other anchors learn of it at once.

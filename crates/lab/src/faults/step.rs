@@ -41,6 +41,8 @@ pub(crate) enum Step {
     AwaitExit(Host),
     /// SIGSTOP.
     Pause(Host),
+    /// SIGCONT.
+    Wake(Host),
     /// Cuts an anchor's power. `chaos` cannot do that, and kills the process instead.
     PowerLoss(u32),
     Start(Host),

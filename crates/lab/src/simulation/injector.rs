@@ -32,6 +32,7 @@ impl Cluster {
             Step::Kill(host) => self.kill(host),
             Step::Terminate(host) => self.terminate(host),
             Step::Pause(host) => self.set_paused(host, true),
+            Step::Wake(host) => self.set_paused(host, false),
             Step::PowerLoss(id) => self.cut_power(id),
             Step::Start(host) => self.start(host),
             Step::Cut(from, to, Packets::All) => {
@@ -157,7 +158,7 @@ impl Cluster {
     /// Visits each of a host's links, except those to clients. turmoil never resends a lost
     /// segment, so on a link that was cut a stock client would wait for ever, where a real one
     /// would recover.
-    fn links(&self, host: Host, visit: impl Fn(&str, &str)) {
+    pub(super) fn links(&self, host: Host, visit: impl Fn(&str, &str)) {
         for other in self.hosts().into_iter().chain([Host::Peers]).filter(|other| *other != host) {
             visit(&host.to_string(), &other.to_string());
         }

@@ -5,6 +5,7 @@
 
 mod absent_gateways;
 mod changing_keys;
+mod delays;
 mod late_readers;
 
 use std::mem::ManuallyDrop;
@@ -17,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 use tokio_util::sync::CancellationToken;
 
 pub use self::absent_gateways::ABSENT_GATEWAY_SEEDS;
+pub use self::delays::DELAY_SEEDS;
 pub use self::late_readers::LATE_READER_SEEDS;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
@@ -65,6 +67,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     _ = match seed {
         _ if ABSENT_GATEWAY_SEEDS.contains(&seed) => scenario.play_absent_gateways(),
         _ if CHANGING_KEY_SEEDS.contains(&seed) => scenario.play_changing_keys(),
+        _ if DELAY_SEEDS.contains(&seed) => scenario.play_delays(),
         _ if LATE_READER_SEEDS.contains(&seed) => scenario.play_late_readers(),
         _ => scenario.play(),
     };
