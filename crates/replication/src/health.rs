@@ -197,10 +197,15 @@ fn confirm(node: &Node, at: Instant) {
 
 /// Begins service whenever this replica has a leader and has caught up with it.
 pub(crate) async fn resume(node: &Node) -> Infallible {
-    let mut status = node.status.subscribe();
+    let (mut status, mut has_flushed) = (node.status.subscribe(), false);
     loop {
         _ = status.wait_for(|status| status.leader.is_some() && !status.serving).await;
-        let (asked, may_vote) = (Instant::now(), node.log.is_caught_up());
+        let may_vote = node.log.is_caught_up();
+        // After a power cut a disk is trusted only if it says that it had caught up.
+        if may_vote && !replace(&mut has_flushed, true) {
+            node.log.flush().await;
+        }
+        let asked = Instant::now();
         if through_leader(node, Request::ReadIndex).await.is_err() {
             continue;
         }

@@ -134,6 +134,35 @@ fn a_stall_of_a_fifth_of_a_second_causes_no_election() {
 }
 
 #[test]
+fn once_a_leader_has_been_seen_to_stall_a_stall_of_nearly_half_a_second_causes_no_election() {
+    let mut cluster = Cluster::serving(3, 5);
+    let [leader, first, second] = cluster.roles();
+    let term = cluster.status(leader).term;
+    for stall in [290, 400, 480, 480, 480] {
+        cluster.hold(leader);
+        cluster.run(ms(stall));
+        cluster.heal();
+        cluster.always(ms(207), |cluster| cluster.status(first).term == term);
+    }
+    cluster.cut_power(leader);
+    assert!(cluster.commits_through(&[first, second]) < ms(750));
+}
+
+/// The three that can elect a new leader include the one that still hears the old.
+#[test]
+fn a_leader_that_only_a_minority_hears_lets_the_others_replace_it() {
+    let mut cluster = Cluster::serving(5, 7);
+    let [leader, dead, survivors @ ..] = cluster.roles::<5>();
+    cluster.cut_power(dead);
+    for &other in &survivors[1..] {
+        cluster.cut(leader, other);
+        cluster.cut(other, leader);
+    }
+    cluster.run(ms(10));
+    assert!(cluster.commits_through(&survivors) < ms(1_200));
+}
+
+#[test]
 fn without_a_quorum_nothing_is_acknowledged_and_no_one_serves() {
     let mut cluster = Cluster::serving(3, 6);
     let [leader, first, second] = cluster.roles();
