@@ -34,6 +34,12 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    /// A fault that a scenario inflicts by itself.
+    #[cfg(feature = "simulation")]
+    pub(crate) fn without_steps(what: String) -> Self {
+        Self { what, is_noticed: false, steps: Vec::new(), hold: 0 }
+    }
+
     /// Chooses a fault's details at random. The first of `anchors` is the victim. A `brief` plan
     /// waits a fifth as long. If the fault drops large packets, its size limit is one of
     /// `large_bytes`.

@@ -244,6 +244,8 @@ pub enum Harm {
     Partial,
     /// Every anchor, again and again, each time for under half a second.
     Stalls,
+    /// Nothing, but every round trip to an anchor takes this long.
+    RoundTrip(Millis),
     /// One anchor, while another has already been dead for 15 s. The fault's `until` is when this
     /// one is started again.
     Restart,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::process::Command;
 
 use draftmesh_lab::simulation::{
-    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, LATE_READER_SEEDS, Outcome, run_all,
+    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS, Outcome, run_all,
 };
 
 fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
@@ -56,6 +56,21 @@ fn clients_get_their_whole_replies_though_their_gateways_are_away_for_seconds() 
     let ran_on =
         outcomes.iter().filter(|it| it.evidence["streams that ran on with no gateway"] > 0);
     assert!(ran_on.count() > outcomes.len() / 2, "too few runs had a stream with no gateway");
+}
+
+#[test]
+fn short_stalls_and_long_round_trips_cause_few_elections_and_delay_no_repair() {
+    let first = DELAY_SEEDS.start;
+    let outcomes = outcomes(first..first + 60, std::thread::available_parallelism().unwrap());
+    for outcome in &outcomes {
+        assert!(outcome.violation.is_none(), "{outcome}");
+    }
+    // Nothing warns of a run's first stall, so that one may be taken for a failure.
+    for (cause, most) in [("stalls", 2), ("long round trips", 0)] {
+        let name = format!("elections and evictions for {cause}");
+        let worst = outcomes.iter().filter_map(|outcome| outcome.evidence.get(&name)).max();
+        assert!(*worst.unwrap() <= most, "{worst:?} {name} in one run");
+    }
 }
 
 #[test]

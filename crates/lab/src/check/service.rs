@@ -27,6 +27,9 @@ const MIRRORING: Millis = 2_000;
 /// After a fault, the streams are spread evenly over the anchors again within this time.
 const SETTLING: Millis = 10_000;
 
+/// A first token takes at least this many round trips when nothing fails, and they are no pause.
+const ROUND_TRIPS_TO_BEGIN: Millis = 5;
+
 /// A client gives up after this long without a token.
 const PATIENCE: Millis = 90_000;
 
@@ -130,7 +133,14 @@ fn first_wait(history: &History, chat: &Chat) -> Option<RangeInclusive<Millis>> 
         Load::Peak | Load::Overload => (0, attempt.head.map(|head| head.at)),
     };
     let end = end.unwrap_or(attempt.ended);
-    Some((attempt.sent + prefill).min(end)..=end)
+    let travel = |fault: &Fault| match fault.harm {
+        Harm::RoundTrip(time) if (fault.from..fault.until).contains(&attempt.sent) => {
+            ROUND_TRIPS_TO_BEGIN * time
+        }
+        _ => 0,
+    };
+    let travel: Millis = history.faults.iter().map(travel).sum();
+    Some((attempt.sent + prefill + travel).min(end)..=end)
 }
 
 /// Each span in which a client waited for its next event, or for the end of its reply.

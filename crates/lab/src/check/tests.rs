@@ -390,6 +390,24 @@ fn a_racers_wait_goes_on_from_a_silent_connection_when_the_other_is_cut() {
 }
 
 #[test]
+fn short_stalls_may_pause_a_reply_for_two_and_a_half_seconds_and_excuse_no_refusal() {
+    let stalls = [fault(Harm::Stalls, 0, 20_000)];
+    let judged = |attempt| broken(Behaviour::Stock, [attempt], &stalls);
+    assert_eq!(judged(paced([0, 0, 2_500, 2_500])), []);
+    assert_eq!(judged(paced([0, 0, 2_501, 2_501])), [Rule::ShortGaps]);
+    assert_eq!(judged(answered(100, None, 503)), [Rule::Available]);
+}
+
+#[test]
+fn long_round_trips_may_delay_a_first_token_and_excuse_no_later_gap() {
+    let far = [fault(Harm::RoundTrip(80), 0, 20_000)];
+    let judged = |times| broken(Behaviour::Stock, [paced(times)], &far);
+    assert_eq!(judged([1_400; 4]), []);
+    assert_eq!(judged([1_401; 4]), [Rule::ShortGaps]);
+    assert_eq!(judged([0, 0, 1_001, 1_001]), [Rule::ShortGaps]);
+}
+
+#[test]
 fn a_partial_failure_may_cost_five_seconds_and_no_more() {
     let partial = [fault(Harm::Partial, 0, 20_000)];
     assert_eq!(broken(Behaviour::Stock, [paced([0, 0, 5_000, 5_000])], &partial), []);

@@ -7,9 +7,9 @@ use std::time::Duration;
 use rand::RngExt;
 use tokio_util::sync::CancellationToken;
 
-use super::{CALM, ONE_ANCHOR_HOLD, Scenario, Stopped};
-use crate::faults::{Kind, Step};
-use crate::history::Millis;
+use super::{CALM, ONE_ANCHOR_HOLD, Scenario, Stopped, now};
+use crate::faults::{Kind, Plan, Step};
+use crate::history::{Harm, Millis};
 
 /// The seeds that delay every anchor, instead of running the usual mixture of faults.
 pub const DELAY_SEEDS: Range<u64> = 8_000_000..9_000_000;
@@ -26,6 +26,8 @@ impl Scenario {
         let is_far_apart = self.rng.random_ratio(1, 3);
         let (cause, kind) = if is_far_apart {
             let round_trip = self.rng.random_range(ROUND_TRIP);
+            let plan = Plan::without_steps(format!("round trips of {round_trip} ms"));
+            self.faults.note(&plan, Step::Begin(Harm::RoundTrip(round_trip)), now());
             self.set_round_trip(round_trip);
             self.wait(8_000..12_000)?;
             ("long round trips", Kind::Kill)
