@@ -43,7 +43,7 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let arrived = Instant::now();
         let (client, kind) = (ClientConnection::of(request), RequestKind::of(request));
         if let Some(id) = patrons::caller(request).filter(|_| gateway.patrons) {
-            let permit = client.admit_patron(id, kind, &request.headers)?;
+            let permit = client.admit_patron(id, kind)?;
             let page = page_for(request, gateway).await?;
             return Ok(Self { id, arrived, privacy: Privacy::Open, permit, page });
         }

@@ -88,7 +88,7 @@ pub struct Settings {
     pub certificate: Option<Acceptor>,
     /// Take plain HTTP from other machines too, because something in front provides TLS.
     pub behind_proxy: bool,
-    /// The proxies whose `X-Forwarded-For` header gives a patron's address.
+    /// The proxies whose `X-Forwarded-For` header gives a client's address.
     pub trusted_proxies: Vec<TrustedProxy>,
     /// Pages of these origins may call the API. `localhost` stands for any port, and `*` for all.
     pub allowed_origins: Vec<String>,

@@ -174,7 +174,7 @@ async fn serve_http(
         // nginx takes even a reset for the proper end of a connection that has TLS.
         request.extensions_mut().insert(Framing { shows_a_cut: has_chunks || !is_tls });
         request.extensions_mut().insert(client.clone());
-        let (guard, answer) = (client.begin_request(), router.call(request));
+        let (guard, answer) = (client.begin_request(request.headers()), router.call(request));
         async move {
             let Ok(mut response) = answer.await;
             guard.pace().await;

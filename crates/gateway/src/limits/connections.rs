@@ -6,7 +6,7 @@
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::http::HeaderMap;
@@ -31,7 +31,7 @@ const PENDING_SHARE: usize = 8;
 /// How many pending connections are kept while memory is short.
 const PENDING_WHEN_CROWDED: usize = 512;
 /// However many unmetered requests its address has sent, a connection gets an answer this often, and
-/// its first at once. A proxy or a library is one address, where one client must not delay the others.
+/// its first at once. A whole library may be one address, where one client must not delay the others.
 const SLOWEST_PACE: Duration = Duration::from_millis(100);
 /// The quota of the patrons at one address. It is ample for a large branch.
 const PATRONS_AT_ONCE: Option<NonZeroU32> = NonZeroU32::new(128);
@@ -55,9 +55,16 @@ pub(crate) struct ClientConnection {
     limits: Arc<ConnectionLimits>,
     from: IpAddr,
     serving: watch::Sender<Option<Admitted>>,
-    origins_turns: Arc<Semaphore>,
+    client: Arc<Mutex<Client>>,
     /// When it last had an answer that was charged to no quota.
     last_unmetered: Arc<Mutex<Option<Instant>>>,
+}
+
+/// Whoever sent a connection's latest request. All that is counted by address is counted for this
+/// client, so that the clients of a trusted proxy do not share its limits.
+struct Client {
+    address: IpAddr,
+    turns: Arc<Semaphore>,
 }
 
 /// A request in progress.
@@ -88,6 +95,10 @@ impl ConnectionLimits {
         })
     }
 
+    fn client_at(&self, address: IpAddr) -> Client {
+        Client { address, turns: self.turns.of(Payer::Origin(link::origin(address))) }
+    }
+
     /// Evicts most pending connections if the process holds too much memory. Those of the addresses
     /// that have most go first.
     pub(crate) fn shed_if_crowded(&self, resident_bytes: usize) {
@@ -99,9 +110,9 @@ impl ConnectionLimits {
 
 impl ClientConnection {
     pub(crate) fn new(limits: Arc<ConnectionLimits>, from: IpAddr) -> Self {
-        let origins_turns = limits.turns.of(Payer::Origin(link::origin(from)));
+        let client = Arc::new(Mutex::new(limits.client_at(from)));
         let (serving, last_unmetered) = (watch::Sender::new(None), Arc::default());
-        Self { limits, from, serving, origins_turns, last_unmetered }
+        Self { limits, from, serving, client, last_unmetered }
     }
 
     /// Does the connection's `work` within the share of the threads that belongs to the account
@@ -109,7 +120,7 @@ impl ClientConnection {
     pub(crate) async fn take_turns<T>(&self, work: impl Future<Output = T>) -> T {
         let turns = || match &*self.serving.borrow() {
             Some(request) => request.accounts_turns.clone(),
-            None => self.origins_turns.clone(),
+            None => self.client().turns.clone(),
         };
         turns::take(turns, work).await
     }
@@ -118,8 +129,18 @@ impl ClientConnection {
         request.extensions.get().expect("every request comes from a connection")
     }
 
-    pub(crate) fn begin_request(&self) -> RequestGuard {
+    pub(crate) fn begin_request(&self, headers: &HeaderMap) -> RequestGuard {
+        let address = client_address(self.from, headers, &self.limits.trusted_proxies);
+        if address != self.client().address {
+            *self.client() = self.limits.client_at(address);
+            // This moves it to that address among the pending connections.
+            self.serving.send_modify(|_| {});
+        }
         RequestGuard(self.clone())
+    }
+
+    fn client(&self) -> MutexGuard<'_, Client> {
+        self.client.lock().expect("no holder panics")
     }
 
     /// Charges the current request to `grant`.
@@ -140,7 +161,6 @@ impl ClientConnection {
         &self,
         patron: CallerId,
         kind: RequestKind,
-        headers: &HeaderMap,
     ) -> Result<Arc<Permit>, ApiError> {
         let (at_once, per_minute, none) =
             (PATRONS_AT_ONCE, PATRONS_PER_MINUTE, KeyLimits::default());
@@ -148,7 +168,7 @@ impl ClientConnection {
         let (owner, limits) = if self.limits.behind_proxy && trusted.is_empty() {
             (QuotaOwner::Caller(patron.account()), none)
         } else {
-            let origin = link::origin(client_address(self.from, headers, trusted));
+            let origin = link::origin(self.client().address);
             (QuotaOwner::Origin(origin), KeyLimits { at_once, per_minute, ..none })
         };
         Ok(self.serve(None, self.limits.quotas.admit(owner, &limits, kind)?))
@@ -180,7 +200,7 @@ impl ClientConnection {
                 },
                 Some(None) => serving.changed().await.expect("this holds the sender"),
                 None => {
-                    let place = pending.enter(self.from);
+                    let place = pending.enter(self.client().address);
                     pending.trim((max_connections - quotas.in_progress()).max(1));
                     if place.during(serving.changed()).await.is_none() {
                         return;
@@ -195,13 +215,14 @@ impl RequestGuard {
     /// Waits before an answer is sent, if its request was charged to no quota and its address has sent
     /// too many of those.
     pub(crate) async fn pace(&self) {
-        let ClientConnection { limits, from, serving, last_unmetered, .. } = &self.0;
+        let ClientConnection { limits, serving, last_unmetered, .. } = &self.0;
         if serving.borrow().is_some() {
             return;
         }
         let last_unmetered = || last_unmetered.lock().expect("no holder panics");
         let (now, last) = (Instant::now(), *last_unmetered());
-        if let (Some(due), Some(last)) = (limits.unmetered.charge(*from, now), last) {
+        let address = self.0.client().address;
+        if let (Some(due), Some(last)) = (limits.unmetered.charge(address, now), last) {
             sleep_until(due.min(last + SLOWEST_PACE)).await;
         }
         *last_unmetered() = Some(Instant::now());

@@ -155,6 +155,25 @@ async fn patrons_behind_a_trusted_proxy_are_limited_by_their_own_networks() {
     assert_eq!(patrons_status(&rig, "192.0.2.1").await, 429, "a patron was taken at their word");
 }
 
+/// How long it takes to ask for a path that no quota covers so many `times`, over one connection.
+async fn time_for_unmetered(rig: &Rig, forwarded_for: &str, times: usize) -> Duration {
+    let head = format!("GET /nothing HTTP/1.1\r\nX-Forwarded-For: {forwarded_for}\r\n");
+    let requests = format!("{head}\r\n").repeat(times - 1) + &head + "Connection: close\r\n\r\n";
+    let (mut reader, mut writer) = tokio::io::split(rig.connect().await.unwrap());
+    let (began, mut answers) = (tokio::time::Instant::now(), String::new());
+    tokio::try_join!(writer.write_all(requests.as_bytes()), reader.read_to_string(&mut answers))
+        .unwrap();
+    assert_eq!(answers.matches("HTTP/1.1 404").count(), times);
+    began.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_trusted_proxy_a_flood_that_no_quota_covers_slows_only_its_own_address() {
+    let rig = behind_a_proxy(&["10.0.0.1"]).await;
+    assert!(time_for_unmetered(&rig, "192.0.2.66", 1500).await > Duration::from_secs(1));
+    assert_eq!(time_for_unmetered(&rig, "192.0.2.1", 100).await, Duration::ZERO);
+}
+
 #[tokio::test(start_paused = true)]
 async fn behind_a_proxy_with_none_trusted_patrons_are_not_held_to_the_limit_of_one_address() {
     let rig = behind_a_proxy(&[]).await;
