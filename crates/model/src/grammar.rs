@@ -11,7 +11,7 @@
 //! - Each reply has a process of its own among the [`workers`], which runs the [`service`]. So a
 //!   costly grammar can be stopped without disturbing any other reply.
 //! - A [`session`] is one reply's questions and answers. On an anchor, the threads of an
-//!   [`account_queue`] take them to the worker and back.
+//!   [`account_queue`] take them to the worker and back. Calls that may be long run in [`slices`].
 //! - [`limits`] says what all of this may cost.
 //!
 //! An answer depends only on the grammar and the text. The limits decide only whether an answer is
@@ -23,6 +23,7 @@ mod json_schema;
 mod limits;
 mod service;
 mod session;
+mod slices;
 pub(crate) mod source;
 mod tagged_arguments;
 mod trial;
@@ -107,7 +108,7 @@ impl Grammar {
         while self.queue.is_none() && self.reply.session().awaits(path) {
             let pause = self.reply.session().pause();
             std::thread::sleep(pause);
-            self.reply.make_call();
+            self.reply.make_call(None);
         }
         self.reply.session().answer(path)
     }
@@ -123,7 +124,7 @@ impl Drop for Grammar {
         self.reply.session().close();
         match &self.queue {
             Some(queue) => queue.close(&self.reply),
-            None => self.reply.make_call(),
+            None => self.reply.make_call(None),
         }
     }
 }

@@ -34,6 +34,8 @@ static TIME_OUT_AT: AtomicU64 = AtomicU64::new(NEVER);
 static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
 /// False while an answer is being written, since a heartbeat must not land in the middle of one.
 pub(crate) static IS_COMPUTING: AtomicBool = AtomicBool::new(false);
+/// Whether the running call waits for the parent after each heartbeat.
+pub(crate) static IS_SLICED: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn serve<S: Service>() -> ! {
     // A panic's message could quote a patron's text, so it is not printed.
@@ -96,7 +98,8 @@ fn answer_call<Request: DeserializeOwned, Response: Serialize>(
     handle: impl FnOnce(Request) -> Response,
 ) -> io::Result<()> {
     let heap_before = memory::heap_bytes();
-    let (limits, request): (Limits, Request) = frame::read(input)?;
+    let (limits, is_sliced, request): (Limits, bool, Request) = frame::read(input)?;
+    IS_SLICED.store(is_sliced, Relaxed);
 
     // While a timer runs, only the thread's clock is precise enough to measure a short call.
     let (began, clock) = (ProcessTime::now().as_duration(), ThreadTime::now());

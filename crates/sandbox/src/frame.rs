@@ -15,7 +15,8 @@ pub(crate) mod tag {
     /// How much more memory the worker needs follows, in eight bytes. The parent grants it by sending
     /// one byte, or else hangs up.
     pub(crate) const NEEDS_MEMORY: u8 = 1;
-    /// The call is still running. Nothing follows.
+    /// The call is still running. Nothing follows. If the call runs in slices, it now waits until the
+    /// parent sends one byte.
     pub(crate) const HEARTBEAT: u8 = 9;
     /// This and the tags below are the worker's last byte before it exits.
     pub(crate) const OUT_OF_TIME: u8 = 2;

@@ -123,7 +123,7 @@ impl<S: Service> Pool<S> {
         // Clear the environment, which may hold keys.
         command.env_clear().env(SERVICE_VARIABLE, S::NAME).stderr(Stdio::null());
         let process = Connection::spawn(command, S::NAME)?;
-        worker::call::<()>(&process, &self.setup, self.setup_limits, |_| {})?;
+        worker::call::<()>(&process, &self.setup, self.setup_limits, None, |_| {})?;
         Ok(process)
     }
 

@@ -250,6 +250,9 @@ extern "C" fn on_signal(signal: c_int) {
     child::check_time();
     if child::IS_COMPUTING.load(Relaxed) {
         _ = Parent.write(&[tag::HEARTBEAT]);
+        if child::IS_SLICED.load(Relaxed) && Parent.read_exact(&mut [0]).is_err() {
+            exit();
+        }
     }
 }
 

@@ -46,10 +46,21 @@ impl<S: Service> Worker<S> {
         request: S::Request,
         limits: Limits,
     ) -> Result<(S::Response, Usage), Stopped> {
+        self.call_in_slices(request, limits, None)
+    }
+
+    /// Like [`call`](Self::call), but on Unix the process stops after each 5 ms of CPU time, and goes on
+    /// when `between_slices` has returned. So the caller can share a few processors among many calls.
+    pub fn call_in_slices(
+        &mut self,
+        request: S::Request,
+        limits: Limits,
+        between_slices: Option<&mut dyn FnMut()>,
+    ) -> Result<(S::Response, Usage), Stopped> {
         let answer = match &mut self.instance {
             Instance::InThisProcess(service) => Ok((service.handle(request), Usage::default())),
             Instance::Process(process, share) => {
-                call(process, &request, limits, |bytes| share.grow(bytes))
+                call(process, &request, limits, between_slices, |bytes| share.grow(bytes))
                     .map_err(|stopped| if share.is_evicted() { Stopped::Evicted } else { stopped })
             }
         };
@@ -94,18 +105,26 @@ pub(crate) fn call<Response: DeserializeOwned>(
     process: &Connection,
     request: &impl Serialize,
     limits: Limits,
+    mut between_slices: Option<&mut dyn FnMut()>,
     mut make_room: impl FnMut(usize),
 ) -> Result<(Response, Usage), Stopped> {
     let mut has_spoken = false;
     let mut exchange = || -> io::Result<_> {
         process.allow_silence(limits.silence)?;
         let (mut input, mut output) = (process.input(), BufReader::new(process.output()));
-        input.write_all(&frame::append(Vec::new(), &(limits, request))?)?;
+        input
+            .write_all(&frame::append(Vec::new(), &(limits, between_slices.is_some(), request))?)?;
         loop {
             let message = frame::read_bytes(&mut output)?;
             has_spoken = true;
             return Ok(match message {
-                [tag::HEARTBEAT] => continue,
+                [tag::HEARTBEAT] => {
+                    if let Some(wait) = &mut between_slices {
+                        wait();
+                        input.write_all(&[0])?;
+                    }
+                    continue;
+                }
                 [tag::NEEDS_MEMORY] => {
                     make_room(u64::from_le_bytes(frame::read_bytes(&mut output)?) as usize);
                     input.write_all(&[0])?;

@@ -102,6 +102,26 @@ fn process_of(worker: &mut Worker<Unruly>) -> i32 {
     worker.call(Order::Nothing, LIMITS).unwrap().0
 }
 
+#[test]
+fn a_call_in_slices_computes_nothing_between_them_and_is_still_held_to_its_limits() {
+    let mut worker = worker();
+    let schedstat = format!("/proc/{}/schedstat", process_of(&mut worker));
+    let nanos = || {
+        let figures = std::fs::read_to_string(&schedstat).unwrap();
+        figures.split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let mut while_held = Vec::new();
+    let mut hold = || {
+        let before = nanos();
+        std::thread::sleep(Duration::from_millis(50));
+        while_held.push(Duration::from_nanos(nanos() - before));
+    };
+    worker.call_in_slices(Order::SpinFor(LIMITS.cpu_time / 2), LIMITS, Some(&mut hold)).unwrap();
+    assert!(*while_held.iter().max().unwrap() < Duration::from_millis(15), "{while_held:?}");
+    let endless = worker.call_in_slices(Order::Spin, LIMITS, Some(&mut || {}));
+    assert_eq!(endless.err(), Some(Stopped::OutOfTime));
+}
+
 fn template_of(process: i32) -> i32 {
     let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap();
     stat.rsplit(") ").next().unwrap().split(' ').nth(1).unwrap().parse().unwrap()

@@ -22,12 +22,15 @@ pub(super) fn after_a_shelf(schema: Value) -> Value {
 
 /// Whether a new owner can go on with a reply to such a schema, whose second value begins with `text`.
 fn can_go_on(schema: Value, text: &str) -> bool {
+    sampler(&prepare(&after_a_shelf(schema)).unwrap(), &up_to_the_code(text)).can_sample()
+}
+
+fn up_to_the_code(text: &str) -> Vec<Token> {
     let tokenizer = Weights::built_in().tokenizer();
     let tokens = || (0..tokenizer.vocabulary_size()).map(Token);
     let spell = |byte| tokens().find(|&token| tokenizer.bytes(token) == [byte]).unwrap();
     let text = format!(r#"{{"shelf": "{}", "code": {text}"#, "3 ".repeat(64));
-    let reply: Vec<_> = text.bytes().map(spell).collect();
-    sampler(&prepare(&after_a_shelf(schema)).unwrap(), &reply).can_sample()
+    text.bytes().map(spell).collect()
 }
 
 fn request() -> Request {
@@ -82,4 +85,29 @@ fn a_mask_is_given_although_it_takes_longer_than_the_usual_limit() {
     let window = |class, length| json!({"pattern": format!("^[a-z]*[{class}][a-z]{{{length}}}$")});
     let schema = json!({"type": "string", "allOf": [window("aeiou", 230), window("a-m", 229)]});
     assert!(can_go_on(schema, "\"abcdefgh"));
+}
+
+/// Bug 185. Each costly reply is in a cache scope of its own, so no two share a grammar.
+#[test]
+fn a_reply_that_rebuilds_does_not_wait_for_its_accounts_costlier_replies() {
+    let window = |class, length| json!({"pattern": format!("^[a-z]*[{class}][a-z]{{{length}}}$")});
+    let costly = json!({"type": "string", "allOf": [window("aeiou", 230), window("a-m", 229)]});
+    let (costly, cheap) = (prepare(&after_a_shelf(costly)).unwrap(), request());
+    let reply = generate(&cheap).tokens;
+    let begin = |request, reply: &[Token], scope| {
+        let mut sampler = sampler(request, reply);
+        sampler.never_wait(1, scope);
+        sampler
+    };
+    let others =
+        Vec::from_iter((0..30).map(|scope| begin(&costly, &up_to_the_code("\"abcdefgh"), scope)));
+    assert!(!others.iter().any(|other| other.can_sample()));
+    let mut sampler = begin(&cheap, &[], 0);
+    for &token in &reply {
+        while !sampler.can_sample() {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        sampler.extend(&[token]);
+    }
+    assert!(!others.iter().any(|other| other.can_sample()), "it waited for a costly mask");
 }

@@ -2,31 +2,22 @@
 //!
 //! Accounts share no queue, thread or worker, so one account's call never waits for another's. They
 //! share only the processors, and an account with many replies gets no more of those than an account
-//! with [`THREADS`] replies.
+//! with a few.
 //!
-//! Within an account, replies that have overrun lately get only some of the threads, those whose time has
-//! been extended get one of their own, and a reply that waits for a worker holds none. Nothing tells
-//! whether a reply that has overrun will need an extension. So such replies take turns by grammar, and one
-//! costly grammar leaves a thread for another's rebuild, however many replies it has.
+//! Within an account, ordinary calls are short, and take turns. A reply that has overrun lately may make
+//! a long call, for which no other may have to wait. So each such call begins at once, on a thread of its
+//! own, and is run in [slices](super::slices). A reply that waits for a worker holds no thread.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use super::session::{Cost, Session};
+use super::session::Session;
+use super::slices::Slices;
 use super::workers::Reply;
 
-/// The most calls that one account's replies make at once, within the usual limit on time.
-const USUAL_CALLS: usize = 4;
-/// How many of those calls may be for replies that have overrun lately. A grammar that had them all to
-/// itself counts once against a second, which thus borrows one more until a call of the first ends.
-const COSTLY_CALLS: usize = 2;
-/// While several grammars want those calls, and for this long afterwards, each gets only one. A reply
-/// leaves the queue between its tokens, and would otherwise wait for a call to end at every token.
-const SHARING_TIME: Duration = Duration::from_secs(2);
-/// The most calls whose time has been extended. They have the lowest priority.
-const EXTENDED_CALLS: usize = 1;
-const THREADS: usize = USUAL_CALLS + EXTENDED_CALLS;
+/// The most ordinary calls that one account's replies make at once.
+const ORDINARY_CALLS: usize = 4;
 /// A thread ends after it has had nothing to do for this long.
 const IDLE_TIME: Duration = Duration::from_secs(2);
 
@@ -51,6 +42,7 @@ impl AccountQueues {
 pub(super) struct AccountQueue {
     state: Mutex<State>,
     has_work: Condvar,
+    slices: Slices,
 }
 
 #[derive(Default)]
@@ -58,63 +50,42 @@ struct State {
     turns: VecDeque<Turn>,
     threads: usize,
     idle_threads: usize,
-    /// The cost of each call that is being made.
-    running: Vec<Cost>,
-    /// When replies with several grammars last wanted costly calls.
-    last_shared: Option<Instant>,
+    /// How many calls of each kind are being made.
+    ordinary_calls: usize,
+    costly_calls: usize,
 }
 
 /// A reply's next call.
 struct Turn {
     reply: Arc<Reply>,
-    cost: Cost,
+    is_costly: bool,
     not_before: Instant,
 }
 
 impl Turn {
     fn new(reply: &Arc<Reply>, session: &Session) -> Self {
         let not_before = Instant::now() + session.pause();
-        Self { reply: reply.clone(), cost: session.cost(), not_before }
+        Self { reply: reply.clone(), is_costly: session.is_costly(), not_before }
     }
 }
 
 impl State {
     /// Takes the first turn that may begin.
     fn take_turn(&mut self, now: Instant) -> Option<Turn> {
-        self.note_sharing(now);
-        let may_begin = |turn: &Turn| turn.not_before <= now && self.has_room_for(turn.cost);
+        let has_room = self.ordinary_calls < ORDINARY_CALLS;
+        let may_begin = |turn: &Turn| turn.not_before <= now && (turn.is_costly || has_room);
         let turn = self.turns.remove(self.turns.iter().position(may_begin)?)?;
-        if matches!(turn.cost, Cost::Costly(_)) && self.last_shared.is_some() {
-            // Its grammar has had a turn, so the other replies with that grammar go to the back.
-            self.turns.make_contiguous().sort_by_key(|other| other.cost == turn.cost);
-        }
-        self.running.push(turn.cost);
+        *self.calls(turn.is_costly) += 1;
         Some(turn)
     }
 
-    fn note_sharing(&mut self, now: Instant) {
-        let costs = self.turns.iter().map(|turn| turn.cost).chain(self.running.iter().copied());
-        let mut grammars = costs.filter(|cost| matches!(cost, Cost::Costly(_)));
-        if grammars.next().is_some_and(|first| grammars.any(|other| other != first)) {
-            self.last_shared = Some(now);
-        }
-        self.last_shared.take_if(|it| now >= *it + SHARING_TIME);
+    fn calls(&mut self, are_costly: bool) -> &mut usize {
+        if are_costly { &mut self.costly_calls } else { &mut self.ordinary_calls }
     }
 
-    fn has_room_for(&self, cost: Cost) -> bool {
-        let count = |cost| self.running.iter().filter(|it| **it == cost).count();
-        let usual = self.running.len() - count(Cost::Extended);
-        let grammars = (self.running.iter())
-            .filter_map(|it| if let Cost::Costly(grammar) = it { Some(grammar) } else { None });
-        match cost {
-            Cost::Extended => count(cost) < EXTENDED_CALLS,
-            _ if usual >= USUAL_CALLS => false,
-            Cost::Ordinary => true,
-            Cost::Costly(_) if count(cost) == 0 => {
-                BTreeSet::from_iter(grammars).len() < COSTLY_CALLS
-            }
-            Cost::Costly(_) => self.last_shared.is_none() && count(cost) < COSTLY_CALLS,
-        }
+    fn needs_a_thread(&self) -> bool {
+        let costly = self.costly_calls + self.turns.iter().filter(|turn| turn.is_costly).count();
+        self.turns.len() > self.idle_threads && self.threads < ORDINARY_CALLS + costly
     }
 }
 
@@ -129,7 +100,7 @@ impl AccountQueue {
         drop(session);
         let mut state = self.state();
         state.turns.push_back(turn);
-        if state.turns.len() > state.idle_threads && state.threads < THREADS {
+        if state.needs_a_thread() {
             self.add_thread(&mut state);
         }
         drop(state);
@@ -160,31 +131,42 @@ impl AccountQueue {
         }
     }
 
-    fn serve(&self) {
+    fn serve(self: &Arc<Self>) {
         let mut next = self.next_turn(self.state());
-        while let Some(Turn { reply, cost, .. }) = next {
-            reply.make_call();
+        while let Some(Turn { reply, is_costly, .. }) = next {
+            if is_costly {
+                let had = reply.session().slices;
+                self.slices.run(had, |wait| {
+                    reply.make_call(Some(&mut || {
+                        reply.session().slices += 1;
+                        wait();
+                    }));
+                });
+            } else {
+                reply.make_call(None);
+            }
             let mut session = reply.session();
             session.is_queued = session.has_call();
             let unfinished = session.is_queued.then(|| Turn::new(&reply, &session));
             drop(session);
             drop(reply);
             let mut state = self.state();
-            state.note_sharing(Instant::now());
-            let at = state.running.iter().position(|it| *it == cost);
-            state.running.swap_remove(at.expect("its turn has been taken"));
+            *state.calls(is_costly) -= 1;
             state.turns.extend(unfinished);
             next = self.next_turn(state);
         }
     }
 
     /// Waits for a turn that may begin. `None` if the thread should end.
-    fn next_turn(&self, mut state: MutexGuard<'_, State>) -> Option<Turn> {
+    fn next_turn(self: &Arc<Self>, mut state: MutexGuard<'_, State>) -> Option<Turn> {
         let mut is_idle = false;
         loop {
             let now = Instant::now();
             if let Some(turn) = state.take_turn(now) {
-                // The turn that this thread has just put back may be free for an idle one to take.
+                // The turn that this thread has just put back may be free for another to take.
+                if state.needs_a_thread() {
+                    self.add_thread(&mut state);
+                }
                 if !state.turns.is_empty() {
                     self.has_work.notify_one();
                 }
@@ -210,7 +192,6 @@ impl AccountQueue {
 
 #[cfg(test)]
 mod tests {
-    use super::Cost::{Costly, Extended, Ordinary};
     use super::*;
     use crate::grammar::{Grammar, GrammarWorkers};
     use crate::{Token, Vocabulary};
@@ -240,7 +221,7 @@ mod tests {
     fn a_reply_that_ends_before_its_turn_does_not_stay_in_the_queue() {
         let queue = Arc::<AccountQueue>::default();
         // No further thread will start, as if all were busy with the account's other replies.
-        queue.state().threads = THREADS;
+        queue.state().threads = ORDINARY_CALLS;
         let mut grammar = Grammar::new("start: /a+/", &OneLetter::default());
         grammar.queue = Some(queue.clone());
         grammar.prefetch([Vec::new()]);
@@ -250,136 +231,21 @@ mod tests {
         assert!(reply.upgrade().is_none());
     }
 
-    /// A queue in which a reply of each of these costs may begin at `now`.
-    fn queued(costs: impl IntoIterator<Item = Cost>, now: Instant) -> State {
-        let vocabulary = OneLetter::default();
-        let turn = |cost| {
+    #[test]
+    fn every_costly_call_begins_at_once_and_takes_no_ordinary_ones_turn() {
+        let (vocabulary, now) = (OneLetter::default(), Instant::now());
+        let turn = |is_costly| {
             let reply = Grammar::new("start: /a+/", &vocabulary).reply.clone();
-            Turn { reply, cost, not_before: now }
+            Turn { reply, is_costly, not_before: now }
         };
-        State { turns: costs.into_iter().map(turn).collect(), ..State::default() }
-    }
-
-    fn begin(state: &mut State, now: Instant) -> Vec<Cost> {
-        std::iter::from_fn(|| state.take_turn(now)).map(|turn| turn.cost).collect()
-    }
-
-    /// For how many rounds a reply of cost `last` waits behind the `flood`. In each round, every call that
-    /// has begun runs until its time is up.
-    fn rounds_behind(flood: impl IntoIterator<Item = Cost>, last: Cost) -> Option<usize> {
-        let now = Instant::now();
-        let mut state = queued(flood.into_iter().chain([last]), now);
-        (0..100).position(|_| {
-            state.running.clear();
-            begin(&mut state, now).contains(&last)
-        })
-    }
-
-    #[test]
-    fn replies_that_rebuild_or_wait_for_a_worker_leave_threads_for_the_others() {
-        let now = Instant::now();
-        let mut state = queued((0..THREADS as u64).map(Costly).chain([Ordinary; 2]), now);
-        state.turns[THREADS].not_before += IDLE_TIME;
-        assert_eq!(begin(&mut state, now), [Costly(0), Costly(1), Ordinary]);
-    }
-
-    #[test]
-    fn replies_whose_time_has_been_extended_leave_a_thread_for_those_that_only_rebuild() {
-        let now = Instant::now();
-        let mut state = queued([Extended, Extended, Extended, Costly(0)], now);
-        assert_eq!(begin(&mut state, now), [Extended, Costly(0)]);
-    }
-
-    #[test]
-    fn the_thread_for_extended_calls_makes_no_others() {
-        let now = Instant::now();
-        assert_eq!(begin(&mut queued([Ordinary; THREADS], now), now), [Ordinary; USUAL_CALLS]);
-    }
-
-    /// Bug 247.
-    #[test]
-    fn replies_that_share_their_accounts_only_costly_grammar_rebuild_two_at_a_time() {
-        let now = Instant::now();
-        assert_eq!(begin(&mut queued([Costly(0); 30], now), now), [Costly(0); COSTLY_CALLS]);
-    }
-
-    /// Bug 247.
-    #[test]
-    fn replies_that_share_their_accounts_only_costly_grammar_keep_their_places_in_the_queue() {
-        let now = Instant::now();
-        let mut state = queued([Costly(0); 30].into_iter().chain([Ordinary; 30]), now);
-        assert_eq!(begin(&mut state, now), [Costly(0), Costly(0), Ordinary, Ordinary]);
-    }
-
-    /// Bug 185.
-    #[test]
-    fn the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar() {
-        let now = Instant::now();
-        let mut state = queued([Extended, Costly(0)].repeat(15), now);
-        begin(&mut state, now);
-        state.turns.extend(queued([Costly(1)], now).turns);
-        assert_eq!(begin(&mut state, now), [Costly(1)], "it waits for a call to end");
-    }
-
-    #[test]
-    fn only_one_thread_is_borrowed_from_ordinary_replies_and_only_until_a_call_ends() {
-        let now = Instant::now();
-        let mut state = queued([Costly(0); 30], now);
-        begin(&mut state, now);
-        state.turns.extend(queued((1..30).map(Costly).chain([Ordinary; 30]), now).turns);
-        assert_eq!(begin(&mut state, now), [Costly(1), Ordinary]);
-        state.running.remove(0);
-        assert_eq!(begin(&mut state, now), [Ordinary]);
-    }
-
-    #[test]
-    fn one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it() {
-        let now = Instant::now();
-        let mut state = queued([Costly(0), Extended].repeat(15), now);
-        assert_eq!(begin(&mut state, now), [Costly(0), Extended, Costly(0)]);
-        for _token in 0..3 {
-            state.turns.extend(queued([Costly(1)], now).turns);
-            state.running.truncate(2);
-            assert_eq!(begin(&mut state, now), [Costly(1)]);
-            state.running.pop();
-            assert_eq!(begin(&mut state, now), []);
+        let turns = [true; 31].into_iter().chain([false; 30]).map(turn).collect();
+        let mut state = State { turns, ..State::default() };
+        // The first has to wait for a worker.
+        state.turns[0].not_before += IDLE_TIME;
+        while state.needs_a_thread() && state.take_turn(now).is_some() {
+            state.threads += 1;
         }
-        assert_eq!(begin(&mut state, now + SHARING_TIME), [Costly(0)]);
-    }
-
-    #[test]
-    fn a_reply_that_only_rebuilds_does_not_wait_for_new_replies_of_one_other_costly_grammar() {
-        assert_eq!(rounds_behind([Costly(0); 30], Costly(1)), Some(0));
-    }
-
-    /// Bug 185. The costly replies have the same grammar as the one that only rebuilds.
-    #[test]
-    #[should_panic(expected = "it waits for the new costly replies")]
-    fn a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar() {
-        let now = Instant::now();
-        let mut state = queued([Costly(0); 31], now);
-        let cheap = state.turns[30].reply.clone();
-        let rounds = (0..).position(|_| {
-            state.running.clear();
-            std::iter::from_fn(|| state.take_turn(now)).any(|it| Arc::ptr_eq(&it.reply, &cheap))
-        });
-        assert!(rounds <= Some(1), "it waits for the new costly replies, for {rounds:?} rounds");
-    }
-
-    #[test]
-    fn grammars_take_turns_however_many_replies_each_has() {
-        assert_eq!(rounds_behind([Costly(0), Costly(1)].repeat(15), Costly(2)), Some(1));
-    }
-
-    /// Bug 185. Each of the costly replies has a grammar of its own.
-    #[test]
-    #[should_panic(expected = "it waits for the new costly replies")]
-    fn a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time() {
-        let rounds = rounds_behind((0..30).map(Costly), Costly(30));
-        assert!(
-            matches!(rounds, Some(0 | 1)),
-            "it waits for the new costly replies, for {rounds:?} rounds"
-        );
+        assert_eq!((state.costly_calls, state.ordinary_calls), (30, ORDINARY_CALLS));
     }
 
     #[test]
@@ -387,7 +253,7 @@ mod tests {
         let queue = Arc::<AccountQueue>::default();
         let mut grammar = Grammar::new("start: /a+/", &OneLetter::default());
         grammar.queue = Some(queue.clone());
-        queue.state().threads = THREADS;
+        queue.state().threads = ORDINARY_CALLS;
         grammar.prefetch([Vec::new()]);
         queue.state().threads = 0;
         let context = std::task::Context::from_waker(std::task::Waker::noop());

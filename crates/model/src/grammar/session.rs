@@ -12,13 +12,12 @@
 //!
 //! Time decides nothing, since it differs between machines. If a fresh worker runs out of it, the next
 //! gets an *extension*, until one gives the mask or exceeds its count of memory or of work. The reply keeps
-//! its extensions, so that it does not take turns with less costly replies again at its next token.
+//! its extensions, so that it does not waste those shorter tries again at its next token.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -60,6 +59,8 @@ const PEER_START_ATTEMPTS: u32 = 10;
 pub(super) struct Session {
     /// Whether it is in its account's queue, or one of that queue's threads is serving it.
     pub(super) is_queued: bool,
+    /// How many slices its calls have had since its last mask.
+    pub(super) slices: u32,
     /// The account to which its memory is charged.
     pub(super) account: u64,
     /// The cache scope within which its compiled grammar may be reused, if it may be.
@@ -70,7 +71,6 @@ pub(super) struct Session {
     /// The remaining tokens that the grammar forces, as an earlier answer listed them.
     pub(super) forced: Vec<Token>,
     source: Arc<str>,
-    source_hash: u64,
     limits: GrammarLimits,
     reply: Vec<Token>,
     /// The answers so far, each under the path of draft tokens that it is for.
@@ -131,17 +131,6 @@ pub(super) enum Start {
     WithRoom(usize),
 }
 
-/// How long a reply's calls may take. Its account's queue goes by this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Cost {
-    Ordinary,
-    /// It has overrun lately. The number is a hash of its grammar and its cache scope. Without the
-    /// scope, how long a reply waits would tell whether another caller has sent the same grammar.
-    Costly(u64),
-    /// Its calls may take longer than the usual limit.
-    Extended,
-}
-
 /// What a session must remember of a call to make sense of its response.
 pub(super) struct Call {
     pub(super) limits: Limits,
@@ -151,20 +140,16 @@ pub(super) struct Call {
     paths: Vec<Vec<Token>>,
 }
 
-fn hash(value: impl Hash) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
-}
-
 impl Session {
     pub(super) fn new(source: &str, limits: GrammarLimits) -> Self {
         Self {
             is_queued: false,
+            slices: 0,
             account: 0,
             scope: Some(0),
             is_optional: false,
             forced: Vec::new(),
             source: source.into(),
-            source_hash: hash(source),
             limits,
             reply: Vec::new(),
             answers: BTreeMap::new(),
@@ -255,18 +240,8 @@ impl Session {
         }
     }
 
-    pub(super) fn cost(&self) -> Cost {
-        if self.is_extended() {
-            Cost::Extended
-        } else if self.is_costly() {
-            Cost::Costly(hash((self.source_hash, self.scope)))
-        } else {
-            Cost::Ordinary
-        }
-    }
-
     /// Whether it has overrun lately. Its calls may then be long ones, and drafts get no masks.
-    fn is_costly(&self) -> bool {
+    pub(super) fn is_costly(&self) -> bool {
         self.is_in_doubt() || self.reply.len() < self.drafts_from
     }
 
@@ -399,7 +374,7 @@ impl Session {
             self.answers.insert(path.to_vec(), answer);
         }
         if !call.paths.is_empty() {
-            self.lost_workers = 0;
+            (self.lost_workers, self.slices) = (0, 0);
             if self.is_in_doubt() {
                 self.standing = Standing::Good;
             }

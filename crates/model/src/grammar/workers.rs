@@ -56,7 +56,7 @@ impl Reply {
     }
 
     /// Makes the session's next call, if it has one to make, and blocks until that has ended.
-    pub(super) fn make_call(&self) {
+    pub(super) fn make_call(&self, between_slices: Option<&mut dyn FnMut()>) {
         let mut slot = self.worker.lock().expect("no holder panics");
         let Some((request, call)) = self.session().next_call() else { return };
         let (pool, is_last) = (&self.workers.pool, matches!(request, Request::Close));
@@ -73,7 +73,7 @@ impl Reply {
         if !is_last && !matches!(call.start, Start::Any) {
             self.session().cancel_on_close(worker.canceller());
         }
-        let outcome = worker.call(request, call.limits);
+        let outcome = worker.call_in_slices(request, call.limits, between_slices);
         if is_last {
             pool.put_back(worker);
         } else if self.session().settle(call, outcome, worker.charged_bytes()) {

@@ -59,28 +59,6 @@ fn a_slow_machine_gets_time_to_compile_a_grammar_but_not_much_more_than_it_needs
 }
 
 #[test]
-fn replies_that_have_overrun_have_the_same_cost_only_if_they_have_the_same_grammar() {
-    let [first, same, other] = ["start: /a+/", "start: /a+/", "start: /a*/"].map(|source| {
-        let mut session = Session::new(source, GrammarLimits::new(2));
-        session.overrun(true);
-        session.cost()
-    });
-    assert!(first == same && first != other);
-}
-
-/// Bug 248.
-#[test]
-fn a_replys_turn_does_not_tell_whether_another_cache_scope_has_the_same_grammar() {
-    let [mine, theirs] = [1, 2].map(|scope| {
-        let mut session = Session::new("start: /a+/", GrammarLimits::new(2));
-        session.scope = Some(scope);
-        session.overrun(true);
-        session.cost()
-    });
-    assert_ne!(mine, theirs);
-}
-
-#[test]
 fn a_reply_that_has_needed_an_extension_is_not_taken_for_one_that_only_rebuilds() {
     let mut session = Session::new("start: /a+/", GrammarLimits::new(2));
     let mut settle = |outcome: Result<Response, Stopped>| {
