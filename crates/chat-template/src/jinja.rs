@@ -87,8 +87,8 @@ pub(crate) struct Jinja(Pool<Renderer>);
 
 impl Jinja {
     pub(crate) fn new(program: Program) -> Self {
-        // When the budget is used up, the largest rendering is stopped.
-        Self(Pool::new(program, LIMITS, 184 << 20))
+        // The pool needs no budget and no accounts, since a server renders few chats at once.
+        Self(Pool::new(program, LIMITS, usize::MAX))
     }
 
     pub(crate) fn render(&self, rendering: &Rendering, is_limited: bool) -> Result<String, Error> {

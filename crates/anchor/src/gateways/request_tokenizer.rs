@@ -82,11 +82,11 @@ impl RequestTokenizer {
         tokenizing: Tokenizing,
     ) -> Self {
         // A rendering may take 2 MiB in the first two queues, and 32 MiB in the next two.
-        let ordinary = FairQueue::new(2048, 128).with_width_per_account(2).with_width_for_costly(1);
+        let ordinary = FairQueue::new(2048, 12).with_width_per_account(2).with_width_for_costly(1);
         let ordinary_long =
-            FairQueue::new(128, 64).with_places_per_account(32).with_width_per_account(1);
-        let slow = FairQueue::new(1024, 64).with_width_per_account(1);
-        let long = FairQueue::new(64, 64).with_width_per_account(1);
+            FairQueue::new(128, 4).with_places_per_account(32).with_width_per_account(1);
+        let slow = FairQueue::new(1024, 3).with_width_per_account(1);
+        let long = FairQueue::new(64, 2).with_width_per_account(1);
         let trials = FairQueue::new(4096, TRIALS).with_width_per_account(TRIALS_PER_ACCOUNT);
         Self { tokenizer, context_tokens, tokenizing, ordinary, ordinary_long, slow, long, trials }
     }
