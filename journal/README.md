@@ -55,6 +55,8 @@ since changed; [a table below](#old-words) translates them.
   anchor, and fairness between callers.
 - [placing-by-tpot.md](placing-by-tpot.md): one estimate for where streams and good peers go; private chats, restarted anchors and a first terminal.
 - [least-speed.md](least-speed.md): why replies were slow under overload, admitting streams by the time that they cost, and waiting briefly for room.
+- [slow-anchors.md](slow-anchors.md): measuring each anchor's speed, and giving a slow one less work.
+- [between-passes.md](between-passes.md): why the model waits between passes, and the pass loop's own thread.
 - [metering.md](metering.md): limiting the bytes that each account can store, bounding uncommitted tokens, and finding a
   stream that crashes its anchors.
 - [costs-of-inputs.md](costs-of-inputs.md): the full list of what each input could cost, and what bounded it.

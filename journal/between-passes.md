@@ -1,36 +1,37 @@
-# The time between two passes
+# The time between passes
 
-At `peak` with peers, the model spent about 4% of its time outside passes, and `peak` and `full-pool` missed their floors at p99 by 2 and 5%.
-We expected to win most of that time back. **We won about 0.4% of the time per token, because most of the gap is the export of KV blocks.**
+## The problem
+At the fast cost, the model had been measured to be in passes for only 70% of the time with peers, against 89% without.
 
 ## Where the time goes
-The model exports the blocks that have filled while the pass loop plans the next pass, so the gap lasts as long as the slower of the two.
-These are means in ms, from timers in a build that could run in each of the three ways. Each column is one run of `peak` with peers on the
-same VM of 8 cores, in which a pass took about 65 ms. Each figure is from the last 300 passes of all three anchors.
+The pass loop was timed step by step, in `draftmesh bench peak --cost fast --arm mesh`. The whole cluster and its clients had 8 cores of a busy Zen 5, three of which the models kept spinning. A pass took 17 ms.
 
-| | scoring peers in the gap | scoring them during the next pass | that, and the pass loop on a thread of its own |
-|---|---|---|---|
-| waking the pass loop | 0.11 | 0.10 | 0.16 |
-| advancing the streams | 0.93 | 0.33 | 0.32 |
-| the ledger, and events that are waiting | 0.08 | 0.08 | 0.13 |
-| planning | 0.32 | 0.46 | 0.50 |
-| **the pass loop in all** | 1.44 | 0.97 | 1.11 |
-| **the exports, meanwhile** | 1.47 | 1.49 | 1.47 |
-| **the gap** | 1.86 | 1.65 | 1.77 |
+| step | ms a pass | the model waits |
+|---|---|---|
+| from the end of the pass until the loop runs | 1.1 | yes |
+| advancing the streams | 0.85 | yes |
+| peers' drafts that arrived meanwhile | 0.35 | yes |
+| planning | 0.75 | yes |
+| scoring peers and renewing their jobs | 2.0 | no |
+| maintenance | 0.5, rising to 1.8 | if a pass ends during it |
 
-The exports are the benchmark's price for about 480 new tokens a pass, so no change to the pass loop can make the gap shorter than about 1.5 ms.
-They cost the same for each token in every arm, which is why they weigh more on the arm that makes tokens faster.
+So the first guess was wrong. Peers' messages were already handled during passes, and only a ninth of the gap was theirs. They cost time indirectly: the loop shared the runtime's threads, and their caches, with 200 connections.
 
-## What was kept
-Peers are scored while the next pass runs (`75ecc47`). A plan needs only the part of each draft tree that continues the text, and it reads that
-from the tree as it stands. Moving the tree's root, updating reputations and quarantining wait until the pass has started. If a draft for a stream
-arrives before then, that stream is scored first.
+Maintenance grew because it asked the ledger about every stream in the prefix cache, ten times a second. Each question took the ledger's lock and verified its checksum.
 
-So a peer that fails is quarantined just after the next pass has been planned, and not just before. What that pass can take from it is only what
-follows the tokens that it had right. The arm with no peers has nothing to score, and gains nothing.
+## What each change gained
+| change | before | after |
+|---|---|---|
+| one lock for all those streams: maintenance, in ms a pass, late in a run | 1.4 to 1.8 | 0.6 to 0.7 |
+| a thread for the loop: p50 in ms, three seeds, alternated | 16.9, 16.3, 16.5 | 16.3, 16.1, 16.1 |
+| the same at p99 | 18.7, 18.0, 18.7 | 17.9, 17.4, 18.0 |
 
-## What was not
-A thread of its own for the pass loop, so that it would never queue behind other tasks, was no faster. It was a switch in the timed build only.
+On its own thread the loop's work took a fifth to a half less time. Its wait to be woken fell only to 0.8 ms, since those cores were oversubscribed.
 
-We had guessed that scoring took 1.5 ms of a gap of 2.6, and that all of it could be saved. On this machine it took 0.6 ms, part of which was
-reading the trees from memory. Planning now pays for that instead.
+## The 70% needs a machine that is short of cores
+With 12 cores of an otherwise idle Zen 3, d5a60263, which has neither change, was in passes for 88 to 92% of the time with peers, and 91 to 93% without. Exporting KV blocks takes about 4% more in both arms.
+A comparison with the changes on that machine was spoiled, because only their runs had three other clusters beside them. Those gave 84 to 89% and 89 to 92%.
+
+## Not built
+- **Planning on the model's thread** would save the wake-up. But exports could then no longer run during the planning, and they take as long.
+- **Planning before the pass has ended** would gain only with the stand-in, whose logits are ready before its cost has been paid. A real model has no such time.

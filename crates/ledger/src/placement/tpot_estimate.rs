@@ -3,7 +3,8 @@
 //! The same estimate decides where a new stream goes, when a running one moves, and where good
 //! peers should be. It is the cost of the anchor's passes with no drafts, which follows from the
 //! streams that the ledger has given it and from its [speed](super::slowness), divided by the speed-up
-//! that drafts give there. The aim is to lower the p99, so it is the TPOT of the anchor's slowest streams that counts.
+//! that drafts give there. The aim is to lower the p99, so it is the TPOT of the anchor's slowest
+//! streams that counts.
 //!
 //! Times are in units of what one new token adds to a pass of the fastest anchor.
 
