@@ -60,6 +60,7 @@ const MAX_TOKENS: u32 = 380;
 const MEASURED: LoadReport = LoadReport {
     prefill_backlog_tokens: 0,
     prefill_tokens_per_s: 10_000.0,
+    prefill_burst_tokens: 0.0,
     token_s: 63e-6,
     pass_cost: 350.0,
     context_token_cost: 0.002,

@@ -15,6 +15,8 @@ pub struct LoadReport {
     pub prefill_backlog_tokens: u32,
     /// How fast it prefills a backlog while it goes on decoding its other streams.
     pub prefill_tokens_per_s: f32,
+    /// How much any account may still prefill there, before it is held to [`Self::PREFILL_SHARE`].
+    pub prefill_burst_tokens: f32,
     /// What a new token adds to a pass, in seconds.
     pub token_s: f32,
     /// What an empty pass costs, as a multiple of what a new token adds to it.

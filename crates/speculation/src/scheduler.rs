@@ -322,6 +322,7 @@ impl Scheduler {
         let share = 1.0 / (1.0 + self.usual.decoding.0.sqrt());
         LoadReport {
             prefill_tokens_per_s: known * share / token.0,
+            prefill_burst_tokens: known * self.prefill.least_burst_tokens,
             token_s: known * token.0,
             context_token_cost: known * (self.cost.context_token() / token),
             pass_cost: known * (self.cost.time(PassShape::ONE_TOKEN) / token),

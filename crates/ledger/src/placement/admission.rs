@@ -231,7 +231,7 @@ impl Plan<'_> {
     /// An anchor shares its prefill time equally between accounts. So the request waits for its own
     /// account's backlog, and for at most the same amount of each other account's. If other
     /// accounts have streams decoding there, its account also gets only a share of the anchor's
-    /// time.
+    /// time, once it has used its burst.
     fn starts_in_time(&self, anchor: &AnchorLoad, account: AccountId) -> bool {
         // An anchor that has not measured its prefill rate yet is assumed to be as fast as the
         // others.
@@ -260,7 +260,8 @@ impl Plan<'_> {
         let slowed = decoding - anchor.decoding.get(&account).unwrap_or(&0);
         let slowed = slowed as f64 / decoding.max(1) as f64;
         let share = 1.0 - slowed * f64::from(1.0 - LoadReport::PREFILL_SHARE);
-        (own + ahead.sum::<f64>()).max(own / share)
+        let beyond_burst = own - f64::from(anchor.report.prefill_burst_tokens);
+        (own + ahead.sum::<f64>()).max(beyond_burst / share)
             <= rate * self.policy.longest_queue.as_secs_f64()
     }
 }

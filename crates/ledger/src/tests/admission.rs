@@ -162,6 +162,18 @@ fn a_flood_among_other_accounts_streams_is_admitted_only_at_its_share_of_the_pre
 }
 
 #[test]
+fn on_a_slow_model_one_document_does_not_get_its_accounts_next_request_refused() {
+    let admitted = |prefill_burst_tokens| {
+        let report = LoadReport { prefill_tokens_per_s: 700.0, prefill_burst_tokens, ..MEASURED };
+        let mut cluster = Cluster::with(|cluster| cluster.report = report);
+        cluster.open_many(0, 100..130);
+        cluster.advance(false);
+        cluster.submit_all((0..6).map(|stream| of_length(stream, AccountId(1), 1000)))
+    };
+    assert_eq!([admitted(7000.0), admitted(0.0)], [6, 3]);
+}
+
+#[test]
 fn a_flash_crowd_is_cut_off_at_five_seconds_and_its_long_prompts_fare_no_worse() {
     let mut cluster = Cluster::measured();
     let length = |n| if n % 10 == 0 { 4000 } else { 200 };

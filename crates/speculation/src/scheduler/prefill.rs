@@ -29,6 +29,8 @@ pub(super) struct PrefillQueue {
     charges: BTreeMap<StreamId, Charge>,
     /// The cost of a token, by which the clocks and the prompts' turns were set.
     token: Option<Seconds>,
+    /// What is left of the burst of the account that has used most of it.
+    pub(super) least_burst_tokens: f32,
 }
 
 #[derive(Debug)]
@@ -168,6 +170,8 @@ impl PrefillQueue {
             stream.phase = Phase::Prefilling(table, turn);
             is_idle = false;
         }
+        let lead = self.clocks.values().max().map_or(Duration::ZERO, |&clock| clock - now);
+        self.least_burst_tokens = Seconds::from(burst.saturating_sub(lead)) * SHARE / token;
     }
 }
 
