@@ -19,7 +19,7 @@ type Entry = u8;
 type Replicas = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Log(u128);
+pub(crate) struct Log(u128);
 
 impl Log {
     /// Holds only the first membership, as a founder's command line does.
@@ -64,20 +64,24 @@ struct Replica {
     /// The replica has lost something that it had synced. The checker knows this, but the replica
     /// does not.
     damaged: bool,
+    /// It is damaged, and a survey of its has left out a voter.
+    needs_commit: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Cluster {
+pub(crate) struct Cluster {
     replicas: [Replica; REPLICAS],
     /// The first log of each ballot that has won.
     won: Vec<Log>,
     committed: u128,
+    /// The entries that have been written since a disk was last damaged, while that matters.
+    fresh: u128,
     campaigns: u8,
     restarts: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Event {
+pub(crate) enum Event {
     Campaign(usize),
     Vote { by: usize, candidate: usize },
     Win(usize),
@@ -87,29 +91,41 @@ enum Event {
     ChangeMembers(usize),
     Restart(usize),
     RestartOnOldDisk(usize, Log),
-    TakePart { replica: usize, ballot: Ballot, floor: Entry },
+    TakePart { replica: usize, ballot: Ballot, floor: Entry, is_partial: bool },
 }
 
 #[derive(Clone, Copy)]
-struct Rule {
-    replicas: usize,
+pub(crate) struct Rule {
+    pub(crate) replicas: usize,
     /// Each membership in turn, as two sets with a bit for each replica: the voters, and the members
     /// that a restarted voter must hear from.
-    stages: &'static [(Replicas, Replicas)],
+    pub(crate) stages: &'static [(Replicas, Replicas)],
+    /// The stages in which the voters are locked, so that a survey may leave some out.
+    pub(crate) locked: &'static [u8],
+    /// How many it may leave out.
+    pub(crate) most_unheard: u32,
+    /// Whether a disk that such a survey admits counts as damaged until it holds a later commit.
+    pub(crate) awaits_commit: bool,
+    /// How many disks may be damaged at one time.
+    pub(crate) most_damaged: u32,
     /// Whether a learner needs a leader to confirm that it is one, or believes any replica's
     /// report.
-    learners_register: bool,
+    pub(crate) learners_register: bool,
     /// Whether a leader leaves its own demotion to a successor.
-    leaders_resign: bool,
+    pub(crate) leaders_resign: bool,
     /// Whether a voter that has the entry that demotes it may still campaign, as in openraft.
-    demoted_campaign: bool,
-    campaigns: u8,
-    restarts: u8,
+    pub(crate) demoted_campaign: bool,
+    pub(crate) campaigns: u8,
+    pub(crate) restarts: u8,
 }
 
-const PROMOTION: Rule = Rule {
+pub(crate) const PROMOTION: Rule = Rule {
     replicas: 4,
     stages: &[(0b0111, 0b0111), (0b0111, 0b1111), (0b1111, 0b1111)],
+    locked: &[],
+    most_unheard: 1,
+    awaits_commit: true,
+    most_damaged: 1,
     learners_register: true,
     leaders_resign: true,
     demoted_campaign: false,
@@ -196,19 +212,45 @@ impl Rule {
             cluster.replicas[..self.replicas].iter().filter(|it| it.log.last() >= own.log.last())
         {
             let consulted = self.consulted(best.log);
-            let asked = (0..REPLICAS).filter(|&id| id != me && has(consulted, id));
-            let reports = asked.map(|id| cluster.replicas[id]);
-            let ballot = reports.clone().map(|it| it.ballot).max().unwrap();
-            let floor = reports.map(|it| it.log.last()).max().unwrap();
-            let loyal = those(cluster, |it| it.role != Role::Starting && it.ballot == best.ballot);
-            let confirms = matches!(best.role, Role::Leader { committed: true, .. })
-                && self.is_quorum(loyal, best.log);
-            if has(consulted, me) && floor <= best.log.last() {
-                events.push(Event::TakePart { replica: me, ballot, floor });
-            } else if !has(consulted, me) && (confirms || !self.learners_register) {
-                let (ballot, floor) = (best.ballot, best.log.last());
-                events.push(Event::TakePart { replica: me, ballot, floor });
+            if !has(consulted, me) {
+                let loyal =
+                    those(cluster, |it| it.role != Role::Starting && it.ballot == best.ballot);
+                let confirms = matches!(best.role, Role::Leader { committed: true, .. })
+                    && self.is_quorum(loyal, best.log);
+                if confirms || !self.learners_register {
+                    let (ballot, floor) = (best.ballot, best.log.last());
+                    events.push(Event::TakePart { replica: me, ballot, floor, is_partial: false });
+                }
+                continue;
             }
+            let others = consulted & !(1 << me);
+            let is_locked = self.locked.contains(&best.log.stage());
+            let fewest = others.count_ones() - if is_locked { self.most_unheard } else { 0 };
+            for heard in (1..=others).filter(|it| it & !others == 0 && it.count_ones() >= fewest) {
+                let asked = (0..REPLICAS).filter(|&id| has(heard, id));
+                let reports = asked.map(|id| cluster.replicas[id]);
+                let ballot = reports.clone().map(|it| it.ballot).max().unwrap();
+                let floor = reports.map(|it| it.log.last()).max().unwrap();
+                if floor <= best.log.last() {
+                    let is_partial = heard != others;
+                    events.push(Event::TakePart { replica: me, ballot, floor, is_partial });
+                }
+            }
+        }
+    }
+
+    /// Lets the replicas that have caught up campaign, and another disk be damaged.
+    fn heal(&self, cluster: &mut Cluster) {
+        let may_damage_more = cluster.restarts < self.restarts;
+        for it in cluster.replicas.iter_mut().filter(|it| it.role != Role::Starting) {
+            it.needs_commit &= may_damage_more && it.log.0 & cluster.committed & cluster.fresh == 0;
+            if it.log.last() >= it.floor {
+                (it.floor, it.damaged) = (0, it.needs_commit);
+            }
+        }
+        // Forgetting what no later event depends on keeps the search small.
+        if those(cluster, |it| it.damaged) == 0 || !may_damage_more || self.locked.is_empty() {
+            cluster.fresh = 0;
         }
     }
 }
@@ -230,7 +272,14 @@ impl Replica {
     }
 
     fn restart(&mut self, log: Log) {
-        *self = Self { log, role: Role::Starting, unsynced: false, floor: 0, ..*self };
+        *self = Self {
+            log,
+            role: Role::Starting,
+            unsynced: false,
+            floor: 0,
+            needs_commit: false,
+            ..*self
+        };
     }
 }
 
@@ -244,10 +293,18 @@ impl Model for Rule {
     fn init_states(&self) -> Vec<Cluster> {
         let ballot = REPLICAS as Ballot;
         let (log, role) = (Log::EMPTY.with(ballot, 0), Role::Follower);
+        let [unsynced, damaged, needs_commit] = [false; 3];
         let mut replicas =
-            [Replica { ballot, log, role, unsynced: false, floor: 0, damaged: false }; REPLICAS];
+            [Replica { ballot, log, role, unsynced, floor: 0, damaged, needs_commit }; REPLICAS];
         replicas[0].role = Role::Leader { synced: 0b1111, committed: true };
-        vec![Cluster { replicas, won: vec![log], committed: log.0, campaigns: 0, restarts: 0 }]
+        vec![Cluster {
+            replicas,
+            won: vec![log],
+            committed: log.0,
+            fresh: 0,
+            campaigns: 0,
+            restarts: 0,
+        }]
     }
 
     fn actions(&self, cluster: &Cluster, events: &mut Vec<Event>) {
@@ -258,7 +315,7 @@ impl Model for Rule {
             }
             if cluster.restarts < self.restarts {
                 events.push(Event::Restart(me));
-                if those(cluster, |it| it.damaged) & !(1 << me) == 0 {
+                if (those(cluster, |it| it.damaged) & !(1 << me)).count_ones() < self.most_damaged {
                     let old = [Log::EMPTY, own.log.shortened(), own.log];
                     events.extend(old.map(|log| Event::RestartOnOldDisk(me, log)));
                 }
@@ -283,6 +340,7 @@ impl Model for Rule {
             Event::Win(me) => {
                 new[me].write(old[me].log.stage());
                 cluster.won.push(new[me].log);
+                cluster.fresh |= 1 << new[me].log.last();
             }
             Event::Sync(me) => {
                 new[me].unsynced = false;
@@ -297,7 +355,10 @@ impl Model for Rule {
                 new[me].role = Role::Leader { synced: 0b1111, committed: true };
                 cluster.committed |= 1 << old[me].log.last();
             }
-            Event::ChangeMembers(me) => new[me].write(old[me].log.stage() + 1),
+            Event::ChangeMembers(me) => {
+                new[me].write(old[me].log.stage() + 1);
+                cluster.fresh |= 1 << new[me].log.last();
+            }
             Event::Restart(me) => {
                 let Replica { log, unsynced, .. } = old[me];
                 new[me].restart(if unsynced { log.shortened() } else { log });
@@ -306,20 +367,19 @@ impl Model for Rule {
             Event::RestartOnOldDisk(me, log) => {
                 new[me].restart(log);
                 (new[me].ballot, new[me].damaged) = (log.ballot(), true);
-                cluster.restarts += 1;
+                (cluster.restarts, cluster.fresh) = (before.restarts + 1, 0);
             }
-            Event::TakePart { replica, ballot, floor } if old[replica].role == Role::Starting => {
-                new[replica].follow(old[replica].ballot.max(ballot));
-                new[replica].floor = floor;
-            }
-            Event::TakePart { replica, floor, .. } => {
-                new[replica].floor = old[replica].floor.min(floor);
+            Event::TakePart { replica, ballot, floor, is_partial } => {
+                let own = &mut new[replica];
+                own.needs_commit |= own.damaged && is_partial && self.awaits_commit;
+                if own.role == Role::Starting {
+                    own.follow(own.ballot.max(ballot));
+                    own.floor = floor;
+                }
+                own.floor = own.floor.min(floor);
             }
         }
-        for it in new.iter_mut().filter(|it| it.role != Role::Starting && it.log.last() >= it.floor)
-        {
-            (it.floor, it.damaged) = (0, false);
-        }
+        self.heal(&mut cluster);
         Some(cluster)
     }
 

@@ -1,0 +1,93 @@
+//! The model of `membership.rs`, with four voters that are locked, so that a survey may leave one out.
+
+use crate::membership::{PROMOTION, Rule};
+use crate::search::{is_caught, is_safe};
+
+/// Each is the voters, and the members that are consulted.
+const TWO: (u8, u8) = (0b0011, 0b0011);
+const TWO_AND_A_THIRD: (u8, u8) = (0b0011, 0b0111);
+const THREE: (u8, u8) = (0b0111, 0b0111);
+const THREE_AND_A_FOURTH: (u8, u8) = (0b0111, 0b1111);
+const FOUR: (u8, u8) = (0b1111, 0b1111);
+
+/// The second stage changes nothing, and so stands for any command.
+const STEADY: Rule = Rule { stages: &[FOUR, FOUR], locked: &[0, 1], ..PROMOTION };
+const ADDITION: Rule =
+    Rule { stages: &[THREE, THREE_AND_A_FOURTH, FOUR, FOUR], locked: &[3], ..PROMOTION };
+const REMOVAL: Rule =
+    Rule { stages: &[FOUR, FOUR, THREE_AND_A_FOURTH, THREE], locked: &[0], ..PROMOTION };
+/// The fourth loses its vote, and a replica with any disk takes its place.
+const REPLACEMENT: Rule = Rule {
+    stages: &[FOUR, FOUR, THREE_AND_A_FOURTH, THREE, THREE_AND_A_FOURTH, FOUR, FOUR],
+    locked: &[0, 6],
+    ..PROMOTION
+};
+/// The fourth is removed, and the leader then takes a third for dead.
+const REMOVAL_AND_DEATH: Rule = Rule {
+    stages: &[FOUR, FOUR, THREE_AND_A_FOURTH, THREE, TWO_AND_A_THIRD, TWO],
+    locked: &[0],
+    ..PROMOTION
+};
+/// A voter that was taken for dead regains its vote, and the fourth is added at once.
+const RETURN_AND_ADDITION: Rule = Rule {
+    stages: &[TWO, TWO_AND_A_THIRD, THREE, THREE_AND_A_FOURTH, FOUR, FOUR],
+    locked: &[5],
+    ..PROMOTION
+};
+const CHANGES: [Rule; 5] = [ADDITION, REMOVAL, REPLACEMENT, REMOVAL_AND_DEATH, RETURN_AND_ADDITION];
+
+const fn with_two_restarts(rule: Rule) -> Rule {
+    Rule { campaigns: 1, restarts: 2, ..rule }
+}
+
+#[test]
+fn hearing_two_of_three_others_loses_nothing_while_one_disk_at_a_time_is_old() {
+    is_safe(STEADY);
+    is_safe(Rule { campaigns: 1, restarts: 3, ..STEADY });
+}
+
+#[test]
+fn hearing_all_the_others_loses_nothing_although_two_disks_are_old_together() {
+    is_safe(Rule { most_unheard: 0, most_damaged: 2, ..with_two_restarts(STEADY) });
+}
+
+#[test]
+fn no_change_to_or_from_four_locked_voters_loses_anything_over_two_restarts() {
+    CHANGES.map(with_two_restarts).into_iter().for_each(is_safe);
+}
+
+#[test]
+#[ignore = "takes minutes and several GiB; journal/witness.md has its results"]
+fn no_change_to_or_from_four_locked_voters_loses_anything_over_two_campaigns() {
+    CHANGES.into_iter().for_each(is_safe);
+}
+
+#[test]
+fn hearing_only_one_other_loses_a_commit() {
+    is_caught(Rule { most_unheard: 2, ..with_two_restarts(REMOVAL) });
+}
+
+#[test]
+fn a_second_old_disk_before_the_first_holds_a_later_commit_loses_a_commit() {
+    is_caught(Rule { awaits_commit: false, ..with_two_restarts(STEADY) });
+}
+
+#[test]
+fn leaving_one_out_while_two_disks_are_old_loses_a_commit() {
+    is_caught(Rule { most_damaged: 2, ..with_two_restarts(STEADY) });
+}
+
+#[test]
+fn locking_the_voters_with_the_promotion_of_the_fourth_loses_a_commit() {
+    is_caught(Rule { locked: &[2, 3], ..ADDITION });
+}
+
+#[test]
+fn demoting_a_voter_before_they_are_unlocked_loses_a_commit() {
+    is_caught(Rule { locked: &[0, 1], ..REMOVAL });
+}
+
+#[test]
+fn locking_three_voters_loses_a_commit() {
+    is_caught(Rule { stages: &[THREE, THREE], ..STEADY });
+}
