@@ -48,7 +48,7 @@ groups:
           runbook: docs/runbooks.md#draftmeshnodedown
 
       - alert: DraftmeshAnchorNotServing
-        expr: draftmesh_serving == 0 and on () max(draftmesh_serving) == 1
+        expr: (draftmesh_serving == 0 or draftmesh_witness_ready == 0) and on () max(draftmesh_serving) == 1
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -29,7 +29,10 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
     loop {
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
         let has_joined = |id| members.iter().any(|member| member.id == id);
-        let listed = listings.into_iter().map(|(id, listing)| (listing.address, has_joined(id)));
+        // A witness never joins, but has a copy of the ledger by the time that it votes.
+        let listed = listings
+            .into_iter()
+            .map(|(id, it)| (it.address, has_joined(id) || (it.witness && it.voter)));
         let anchors = next_list(listed, &known);
         survivors.update(ledger.survivors()).await;
         if !anchors.is_empty() && *ledger.serving().borrow() {

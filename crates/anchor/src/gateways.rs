@@ -149,7 +149,8 @@ impl Connection {
                             // Pass on the list of anchors only while serving. Otherwise this replica's list may
                             // be out of date.
                             Ok(()) = listings.changed(), if is_serving => {
-                                let listings = listings.borrow_and_update().clone();
+                                let mut listings = listings.borrow_and_update().clone();
+                                listings.retain(|_, listing| !listing.witness);
                                 self.correct_membership().await?;
                                 let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
                                 self.send(ToGateway::Anchors(anchors.collect())).await?;

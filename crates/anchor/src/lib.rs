@@ -5,16 +5,19 @@
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 mod addresses;
+mod error;
 pub mod gateways;
 mod keys;
 mod kv_transfer;
 pub mod main_loop;
 mod maintenance;
+mod member;
 mod model_folder;
 mod models;
 mod operators;
 pub mod peers;
 mod pins;
+mod witness;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,7 +25,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use ledger::{Ledger, ModelRefusal, TokenTable};
-use link::{Identity, Incoming, Links, Listener, Network, Purpose};
+use link::{Identity, Incoming, Links, Network, Purpose};
 use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::Address;
@@ -33,6 +36,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+pub use self::error::Error;
 use self::gateways::{GatewayService, RequestTokenizer, Tokenizing};
 use self::kv_transfer::{HostFile, KvTransfer, Receiving};
 pub use self::main_loop::ModelThread;
@@ -42,13 +46,10 @@ pub use self::maintenance::ModelChanges;
 pub use self::model_folder::{DRAFT_MODEL, ModelFolder, ModelSettings};
 pub use self::models::Models;
 use self::peers::{DraftModelFile, JoinRules, TerminalLimits};
+pub use self::witness::{Witness, WitnessSettings};
 
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
-/// The most connections that may wait to be accepted. It has room for a dead anchor's peers, who dial
-/// the survivors at once. It must not be much longer: a peer gives up after 4 s, so if a busy anchor
-/// took longer than that to work through a full queue, it would reach only peers that had gone.
-const BACKLOG: u32 = 1024;
 /// A pause before exiting, so that gateways hear that this anchor has stopped serving, and get its
 /// last answers.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(100);
@@ -108,64 +109,6 @@ impl KvCacheSettings {
     }
 }
 
-/// Why an anchor cannot run.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// An address is taken, or is not this machine's.
-    #[error("cannot listen at {address}: {reason}; give {flag} a free address of this machine")]
-    Listen {
-        /// The setting at fault.
-        flag: &'static str,
-        /// Its value.
-        address: Address,
-        /// What the network said.
-        reason: std::io::Error,
-    },
-    /// Its replica of the ledger has stopped.
-    #[error(transparent)]
-    Ledger(#[from] replication::Error),
-    /// This anchor's model is not the one that the cluster serves: either the cluster has changed
-    /// its model, or this anchor's file has changed.
-    #[error(
-        "the cluster serves a model with another fingerprint; restore any setting of the model that \
-         you changed here, or run `draftmesh invite` for this server on another"
-    )]
-    OtherModel {
-        /// This anchor's model.
-        own: Fingerprint,
-        /// The cluster's.
-        served: Fingerprint,
-        /// The digest of the draft model that was ordered with it.
-        draft: Option<[u8; 32]>,
-    },
-    /// The anchors were restarted with another model's file while replies were running.
-    #[error(
-        "the previous model has replies to finish ({streams}), so nothing was changed; start every \
-         anchor with that model, let them finish, and then change it. \
-         To give them up instead, add --cancel-replies-of {model}"
-    )]
-    UnfinishedReplies {
-        /// How many.
-        streams: u32,
-        /// The previous model.
-        model: Fingerprint,
-    },
-    /// A pass has taken so long that it will never end.
-    #[error(
-        "the model has not finished a pass of {tokens} tokens in {seconds} s, so this anchor stops and \
-         leaves its streams to the others; check the machine's memory and devices, and start it again"
-    )]
-    Hung {
-        /// The size of the pass.
-        tokens: usize,
-        /// How long it was given.
-        seconds: u64,
-    },
-    /// A task that should run for ever has ended. This is a bug.
-    #[error("a part of the anchor stopped; please report this, with the log")]
-    Broken,
-}
-
 /// A running anchor. Dropping it stops it as a crash would.
 pub struct Anchor {
     ledger: Ledger,
@@ -194,11 +137,12 @@ impl Anchor {
             ..
         } = settings;
         let (id, model, fingerprint) = (settings.ledger.id, &models.target, models.fingerprint);
-        let link_listener = listen(&*network, "--listen", settings.listen).await?;
-        let peer_listener = listen(&*network, "--peer-listen", settings.peer_listen).await?;
+        let link_listener = member::listen(&*network, "--listen", settings.listen).await?;
+        let peer_listener =
+            member::listen(&*network, "--peer-listen", settings.peer_listen).await?;
         let tls = settings.identity.acceptor();
         let server_certificate = settings.identity.server_certificate();
-        let challenge_key = blake3::derive_key("draftmesh challenges", &settings.ledger.secret);
+        let challenge_key = member::challenge_key(&settings.ledger);
         let links = Links::new(network.clone(), settings.identity);
         let incoming = links.incoming(link_listener);
         // The ledger must count room in the same blocks as the KV cache. Otherwise it would admit
@@ -277,11 +221,8 @@ impl Anchor {
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
         parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
-            parts.spawn(keys::export(folder.clone(), ledger.clone()).map(|()| Error::Broken));
-            let watching = pins::watch(folder.clone(), ledger.clone(), network);
-            parts.spawn(watching.map(|()| Error::Broken));
-            let recording = addresses::record(folder, configured, ledger.clone());
-            parts.spawn(recording.map(|()| Error::Broken));
+            let keeping = member::keep_folder(folder, configured, ledger.clone(), network);
+            parts.spawn(keeping.map(|()| Error::Broken));
         }
         if let Some(folder) = model_folder {
             parts.spawn(finish_change(folder, ledger.clone()).then(|()| std::future::pending()));
@@ -311,15 +252,7 @@ impl Anchor {
     pub async fn run(mut self, stop: impl Future) -> Result<(), Error> {
         tokio::select! {
             biased;
-            error = self.ledger.failed() => {
-                // An anchor that is removed while it runs exits normally. It is an error only to
-                // start an anchor that has already been removed.
-                if error != replication::Error::Removed || !self.ledger.has_been_member() {
-                    return Err(error.into());
-                }
-                tracing::info!("removed from the cluster");
-                return Ok(());
-            }
+            ended = member::until_removed(&self.ledger) => return Ok(ended?),
             refusal = self.ledger.other_model() => return Err(exit_with(self.model, &self.ledger, refusal).await),
             Some(stopped) = self.parts.join_next() => return Err(stopped.unwrap_or(Error::Broken)),
             _ = stop => {}
@@ -375,15 +308,6 @@ async fn finish_change(folder: ModelFolder, ledger: Ledger) {
     }
 }
 
-async fn listen(
-    network: &dyn Network,
-    flag: &'static str,
-    address: Address,
-) -> Result<Box<dyn Listener>, Error> {
-    let listener = network.listen_with_backlog(&address, BACKLOG).await;
-    listener.map_err(|reason| Error::Listen { flag, address, reason })
-}
-
 async fn take_links(
     mut incoming: Incoming,
     receiving: Receiving,
@@ -393,22 +317,10 @@ async fn take_links(
     let mut connections = JoinSet::new();
     loop {
         match incoming.next().await {
-            (Purpose::Replication, link) => service.ledger.accept(link),
-            (Purpose::KvTransfer, link) => drop(connections.spawn(receiving.clone().serve(link))),
-            (Purpose::Operator, link) => {
-                drop(connections.spawn(operators::serve(service.ledger.clone(), link)))
-            }
-            (Purpose::Maintenance, link) => {
-                drop(connections.spawn(maintenance.clone().serve(link)))
-            }
-            (Purpose::Keys, link) => {
-                let (folder, ledger) = (maintenance.secrets.clone(), service.ledger.clone());
-                drop(connections.spawn(keys::serve(folder, ledger, link)))
-            }
-            (Purpose::Gateway, link) => {
-                drop(connections.spawn(gateways::serve(service.clone(), link)))
-            }
-        }
+            (Purpose::KvTransfer, link) => connections.spawn(receiving.clone().serve(link)),
+            (Purpose::Gateway, link) => connections.spawn(gateways::serve(service.clone(), link)),
+            (purpose, link) => connections.spawn(member::serve(maintenance.clone(), purpose, link)),
+        };
         while connections.try_join_next().is_some() {}
     }
 }

@@ -159,6 +159,8 @@ impl Maintenance {
             clock_ms: clock.as_millis() as u64,
             serving: *self.ledger.serving().borrow(),
             anchors: listings.into_iter().map(|(id, listing)| (id, listing.address)).collect(),
+            witnesses: self.ledger.witnesses().iter().map(|witness| witness.id).collect(),
+            is_witness: self.ledger.is_witness(),
             survivors,
             survivors_in_folder,
             peer_address: own.map(|member| member.peer_address),

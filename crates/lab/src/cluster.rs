@@ -72,6 +72,7 @@ impl Cluster {
             ports: Some(layout.ports),
         };
         cluster.nodes(Role::Anchor).try_for_each(|node| cluster.spawn(node))?;
+        cluster.nodes(Role::Witness).try_for_each(|node| cluster.spawn(node))?;
         cluster.nodes(Role::Gateway).try_for_each(|node| cluster.spawn(node))?;
         let founding = secrets::found(&settings.data, &layout.first_anchor);
         cluster.starting("the cluster to be founded", founding).await??;
@@ -202,11 +203,14 @@ impl Cluster {
         scrapes.into_iter().flatten().fold(Metrics::default(), |sum, one| sum.plus(&one))
     }
 
-    /// Returns once every anchor and every gateway serves.
+    /// Returns once every anchor and every gateway serves, and any witness is up to date.
     pub async fn until_serving(&self) {
-        let anchors = self.nodes(Role::Anchor).count() as f64;
-        while self.scrape_all(Role::Anchor).await.sum("draftmesh_serving") < anchors {
-            sleep(POLL).await;
+        for (role, metric) in
+            [(Role::Anchor, "draftmesh_serving"), (Role::Witness, "draftmesh_witness_ready")]
+        {
+            while self.scrape_all(role).await.sum(metric) < self.nodes(role).count() as f64 {
+                sleep(POLL).await;
+            }
         }
         for url in &self.manifest.urls {
             while Http::default().get(&format!("{url}/health?for=new")).await.is_err() {

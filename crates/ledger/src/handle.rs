@@ -15,7 +15,7 @@ use model::Fingerprint;
 use prometheus_client::registry::Registry;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::drafting::TicketKey;
-use protocol::report::{LedgerReport, Listed};
+use protocol::report::{LedgerReport, Listed, Witness};
 use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply};
 use replication::{Disk, Listing, Status};
 use tokio::sync::watch;
@@ -61,7 +61,8 @@ impl Ledger {
         registry: &mut Registry,
     ) -> Result<(Self, OwnershipChanges), replication::Error> {
         let started = Instant::now();
-        let local = Arc::new(Local::new(&settings, model, Metrics::new(registry)));
+        let metrics = if settings.witness { Metrics::of_witness } else { Metrics::new };
+        let local = Arc::new(Local::new(&settings, model, metrics(registry)));
         let changes = OwnershipChanges::new(local.clone());
         let machine = Applier(local.clone());
         let replica = Replica::start(settings.replication(model), machine, links, disk).await?;
@@ -73,7 +74,9 @@ impl Ledger {
         let heartbeat =
             Heartbeater::new(settings.clone(), local.clone(), replica.clone(), departure.clone());
         tasks.spawn(heartbeat.run());
-        tasks.spawn(controller::run(local.clone(), replica.clone()));
+        if !settings.witness {
+            tasks.spawn(controller::run(local.clone(), replica.clone()));
+        }
         tasks.spawn(track_serving(
             local.clone(),
             replica.status(),
@@ -102,12 +105,12 @@ impl Ledger {
 
     /// Whether this anchor has joined at any time since it started.
     pub fn has_joined(&self) -> bool {
-        self.local.session().is_some()
+        *self.local.has_joined.borrow()
     }
 
     /// Resolves once this anchor has joined.
     pub async fn joined(&self) {
-        _ = self.local.changes().wait_for(Option::is_some).await;
+        _ = self.local.has_joined.subscribe().wait_for(|has_joined| *has_joined).await;
     }
 
     /// Tells the leader how busy this anchor is, with the next heartbeat. The report must cover
@@ -151,6 +154,11 @@ impl Ledger {
         self.replica.ledger()
     }
 
+    /// See [`Settings::witness`].
+    pub fn is_witness(&self) -> bool {
+        self.settings.witness
+    }
+
     /// See [`Replica::is_lone`].
     pub fn is_lone(&self) -> bool {
         self.replica.is_lone()
@@ -176,6 +184,18 @@ impl Ledger {
         self.local.state().anchors().members().cloned().collect()
     }
 
+    /// The cluster's witnesses, by id.
+    pub fn witnesses(&self) -> Vec<Witness> {
+        let listings = self.listings().borrow().clone();
+        let describe = |(id, Listing { address, voter, .. })| Witness {
+            id,
+            address,
+            voter,
+            answering: self.replica.hears(id),
+        };
+        listings.into_iter().filter(|(_, listing)| listing.witness).map(describe).collect()
+    }
+
     /// The ledger as this replica has it, for the operator.
     pub fn report(&self) -> LedgerReport {
         let Status { leader, term, .. } = *self.replica.status().borrow();
@@ -183,7 +203,7 @@ impl Ledger {
         let mut planner = self.local.planner();
         let state = self.local.state();
         let Usage { reserved_tokens, capacity_tokens, .. } = planner.usage(&state);
-        let listed = |(id, Listing { address, voter })| Listed {
+        let listed = |(id, Listing { address, voter, .. })| Listed {
             id,
             address,
             voter,
@@ -193,7 +213,8 @@ impl Ledger {
             leader,
             term,
             awaited: self.awaited().borrow().clone(),
-            anchors: listings.into_iter().map(listed).collect(),
+            anchors: listings.into_iter().filter(|(_, it)| !it.witness).map(listed).collect(),
+            witnesses: self.witnesses(),
             running_streams: state.streams().running().len() as u32,
             kept_streams: state.streams().ended().len() as u32,
             reserved_tokens,
@@ -265,7 +286,7 @@ async fn track_serving(
     mut departure: watch::Receiver<Departure>,
     announce: watch::Sender<bool>,
 ) {
-    let _ = local.changes().wait_for(Option::is_some).await;
+    let _ = local.has_joined.subscribe().wait_for(|has_joined| *has_joined).await;
     let mut draining = local.draining.subscribe();
     loop {
         let staying = *departure.borrow_and_update() == Departure::Staying;

@@ -51,6 +51,9 @@ impl Heartbeater {
     }
 
     pub(crate) async fn run(mut self) {
+        if self.settings.witness {
+            return self.join_as_witness().await;
+        }
         let mut session = None;
         while session.is_some() || self.intent() == Intent::Stay {
             // Send heartbeats only while this replica is serving. Otherwise an anchor that can send
@@ -95,7 +98,18 @@ impl Heartbeater {
         self.departure.send_replace(Departure::Left);
     }
 
-    async fn join(&mut self) -> Result<Outcome, Unavailable> {
+    /// The state has no record of a witness, so it sends no heartbeats, and has no session to end.
+    async fn join_as_witness(mut self) {
+        while self.status.wait_for(|status| status.serving).await.is_ok() {
+            if self.catch_up().await.is_ok() {
+                self.local.has_joined.send_replace(true);
+                return;
+            }
+        }
+    }
+
+    /// Fails if the ledger turns out to be an old copy.
+    async fn catch_up(&self) -> Result<(), Unavailable> {
         self.replica.catch_up().await?;
         let is_vetoed = self.local.session().is_none() && self.is_behind_its_folder();
         self.replica.set_vetoed(is_vetoed);
@@ -103,6 +117,11 @@ impl Heartbeater {
             sleep(IDLE_INTERVAL).await;
             return Err(Unavailable);
         }
+        Ok(())
+    }
+
+    async fn join(&mut self) -> Result<Outcome, Unavailable> {
+        self.catch_up().await?;
         if let Some(old_keys) = self.settings.old_keys.clone() {
             self.replica.propose(Command::Import(old_keys)).await?;
         }

@@ -39,6 +39,8 @@ pub(crate) struct Local {
     pub exported: watch::Sender<Option<u64>>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
     pub revision: watch::Sender<(Option<Session>, u64)>,
+    /// Whether this process has been given a session. A witness needs none, and has only to catch up.
+    pub has_joined: watch::Sender<bool>,
     /// Notified when a client is waiting for the leader to decide something.
     pub decision_needed: Notify,
     /// To avoid deadlock, lock this before `state`.
@@ -75,6 +77,7 @@ impl Local {
             page: watch::Sender::default(),
             exported: watch::Sender::default(),
             revision,
+            has_joined: watch::Sender::default(),
             decision_needed,
             planner,
             state,
@@ -114,6 +117,7 @@ impl Local {
     pub(crate) fn begin_session(&self, session: Session) {
         self.session.send_replace(Some(session));
         self.revision.send_modify(|_| {});
+        self.has_joined.send_replace(true);
     }
 
     /// Signals every change of the state or of the session.

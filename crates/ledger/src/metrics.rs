@@ -53,6 +53,13 @@ impl Metrics {
         }
     }
 
+    /// A witness serves no gateway, so it must not be counted among the anchors that do.
+    pub(crate) fn of_witness(registry: &mut Registry) -> Self {
+        let help = "1 while this witness is up to date with the ledger";
+        let serving = add(registry, "draftmesh_witness_ready", help);
+        Self { serving, ..Self::new(&mut Registry::default()) }
+    }
+
     pub(crate) fn observe(&self, state: &State, usage: Usage) {
         self.running_streams.set(state.streams().running().len() as i64);
         self.ended_streams.set(state.streams().ended().len() as i64);

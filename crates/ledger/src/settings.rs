@@ -40,6 +40,8 @@ pub struct Settings {
     pub old_formats: Option<Arc<dyn OldFormats>>,
     /// See [`replication::Settings::trust_disk`].
     pub trust_disk: bool,
+    /// This is a witness: it keeps the ledger and votes, but has no model, and neither runs nor places streams.
+    pub witness: bool,
     /// The operator can change the model while the cluster runs. Replicas with different models
     /// must then share the ledger for a moment, so it is the ledger that says which may join.
     pub changeable_model: bool,
@@ -100,6 +102,7 @@ impl Settings {
             old_keys: None,
             old_formats: None,
             trust_disk: false,
+            witness: false,
             changeable_model: false,
             tried_models: Vec::new(),
             gave_up_new_model: false,
@@ -134,6 +137,7 @@ impl Settings {
             founding_command: Some(founding_command(self.export.clone())),
             trust_disk: self.trust_disk,
             old_formats: self.old_formats.clone(),
+            model: (!self.witness).then_some(model),
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

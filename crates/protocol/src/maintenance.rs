@@ -91,6 +91,10 @@ pub struct Inspection {
     pub serving: bool,
     /// The cluster's anchors, as it knows them.
     pub anchors: BTreeMap<AnchorId, Address>,
+    /// Those of them that are witnesses.
+    pub witnesses: BTreeSet<AnchorId>,
+    /// Whether it is a witness itself. Its fingerprints are then zeros.
+    pub is_witness: bool,
     /// `None` if no anchor has been removed since the last revocation of certificates.
     pub survivors: Option<Survivors>,
     /// The same anchors as its secrets folder records them, whatever has become of the ledger.

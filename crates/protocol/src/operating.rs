@@ -29,6 +29,8 @@ pub struct AnchorInfo {
     pub voter: bool,
     /// It leads the ledger.
     pub leader: bool,
+    /// It keeps the ledger and has no model.
+    pub witness: bool,
     /// It has been heard from lately.
     pub alive: bool,
     /// It is given no streams.

@@ -73,6 +73,8 @@ pub struct LedgerReport {
     pub awaited: Option<Awaited>,
     /// Every anchor of the cluster, dead or alive.
     pub anchors: Vec<Listed>,
+    /// Its witnesses, which are not among those.
+    pub witnesses: Vec<Witness>,
     /// Streams running on any anchor.
     pub running_streams: u32,
     /// Ended streams that are kept for a resume.
@@ -94,6 +96,19 @@ pub struct Listed {
     pub voter: bool,
     /// The operator wants it to have no streams and no peers.
     pub draining: bool,
+}
+
+/// A member that keeps the ledger and has no model.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Witness {
+    /// Which.
+    pub id: AnchorId,
+    /// Where the anchors reach it.
+    pub address: Address,
+    /// Whether it counts towards a quorum.
+    pub voter: bool,
+    /// It has answered in the last few seconds.
+    pub answering: bool,
 }
 
 /// What an anchor's pass loop is doing.

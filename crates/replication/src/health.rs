@@ -17,9 +17,10 @@ use protocol::cluster::Awaited;
 use tokio::time::{sleep, timeout};
 
 use crate::applier::Raft;
+use crate::membership::{policy, rejoin, witness};
 use crate::node::Node;
 use crate::raft::{LEASE, MAX_LAG, TICK, Types, is_following};
-use crate::rpc::dispatch::{ask_member, through_leader};
+use crate::rpc::dispatch::ask_member;
 use crate::rpc::messages::{Reply, Request};
 use crate::{Error, Status, lock};
 
@@ -166,7 +167,7 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
     loop {
         _ = status.wait_for(|status| status.leader.is_some() && !status.serving).await;
         let (asked, may_vote) = (Instant::now(), node.log.is_caught_up());
-        if through_leader(node, Request::ReadIndex).await.is_err() {
+        if rejoin::catch_up(node).await.is_err() {
             continue;
         }
         if asked.elapsed() > MAX_STALENESS
@@ -182,11 +183,10 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
     }
 }
 
-/// Whether the cluster has fewer than three voters and this replica could be another. It does not
-/// start serving until it has its vote: an operator who sees it serve may stop the next anchor, and
-/// two voters cannot survive that.
+/// A replica does not start serving until it has any vote that the cluster needs it to have, since an
+/// operator who sees it serve may stop the next anchor.
 fn is_needed_as_voter(node: &Node) -> bool {
-    let (members, id) = (node.applier.members(), node.settings.id);
-    let stays = members.get_node(&id).is_some_and(|member| !member.leaving);
-    stays && members.voter_ids().count() < 3 && members.voter_ids().all(|voter| voter != id)
+    let members = node.applier.members();
+    witness::is_mislisted(&node.settings, members.membership())
+        || policy::awaits_vote(members.membership(), node.settings.id)
 }

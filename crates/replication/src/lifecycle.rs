@@ -22,7 +22,7 @@ use crate::founding::orders::{self, Orders};
 use crate::founding::rivals;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
-use crate::membership::{controller, rejoin, silence};
+use crate::membership::{controller, rejoin, silence, witness};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::preview::Stored;
@@ -101,6 +101,7 @@ pub(crate) async fn start(
         failure: FatalError::default(),
         raft: OnceLock::new(),
         floor: Floor::default(),
+        needs_commit: Default::default(),
         is_cut_back: Default::default(),
         status: watch::Sender::default(),
         members,
@@ -181,6 +182,8 @@ async fn take_part(
         never = follow_membership(node, raft) => Ok(never),
         never = silence::listen(node, raft) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
+        never = witness::announce(node) => Ok(never),
+        never = witness::hand_over(node, raft) => Ok(never),
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }

@@ -1,16 +1,18 @@
 //! Who belongs to the cluster, who votes, and how a replica takes part again after a restart.
 //!
 //! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
-//! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `witnesses`
+//! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `lost_disks`
 //! keeps it from serving again after it was retired and erased. `requests` answers those who ask to
-//! join or to leave, and `silence` decides when a voter is gone.
+//! join or to leave, and `silence` decides when a voter is gone. `witness` has what a replica with no
+//! model does differently.
 
 pub(crate) mod controller;
 pub(crate) mod floor;
 pub(crate) mod hearing;
+pub(crate) mod lost_disks;
 pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod requests;
 pub(crate) mod silence;
 mod survey;
-pub(crate) mod witnesses;
+pub(crate) mod witness;

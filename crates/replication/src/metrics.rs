@@ -9,13 +9,14 @@ pub(crate) struct Metrics {
     pub(crate) term: Gauge,
     pub(crate) sync_seconds: Histogram,
     pub(crate) rivals: Gauge,
+    pub(crate) voters: Gauge,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
-        let [leader, term, rivals] = Default::default();
-        Self { leader, term, sync_seconds, rivals }
+        let [leader, term, rivals, voters] = Default::default();
+        Self { leader, term, sync_seconds, rivals, voters }
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
@@ -26,5 +27,6 @@ impl Metrics {
         registry.register("sync_seconds", help, self.sync_seconds.clone());
         let help = "Anchors that hold another ledger of this cluster, until the operator chooses";
         registry.register("rivals", help, self.rivals.clone());
+        registry.register("voters", "Anchors and witnesses that vote", self.voters.clone());
     }
 }

@@ -53,6 +53,8 @@ pub(crate) struct Node {
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
+    /// Whether a survey has left out a voter, and this replica has seen no commit of its own since.
+    pub(crate) needs_commit: AtomicBool,
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(crate) is_cut_back: watch::Sender<bool>,
     pub(crate) status: watch::Sender<Status>,
@@ -123,9 +125,10 @@ impl Node {
             return;
         }
         self.members.send_replace(new.clone());
+        self.metrics.voters.set(new.voter_ids().count() as i64);
         let listings = members.nodes().map(|(id, member)| {
             let voter = members.voter_ids().any(|voter| voter == *id);
-            (*id, Listing { address: member.address.clone(), voter })
+            (*id, Listing { address: member.address.clone(), voter, witness: member.witness })
         });
         let listings: BTreeMap<_, _> = listings.collect();
         self.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);
@@ -155,9 +158,9 @@ impl Node {
         _ = timeout(TRANSFER_TIMEOUT, self.status.subscribe().wait_for(succeeded)).await;
     }
 
-    /// The best voter to hand the leadership to: of those that answer and are not leaving, the one
-    /// with the most entries.
-    fn successor(&self) -> Option<AnchorId> {
+    /// The best voter to hand the leadership to: of those that have a model, answer and are not leaving,
+    /// the one with the most entries.
+    pub(crate) fn successor(&self) -> Option<AnchorId> {
         let metrics = self.raft.get()?.metrics().borrow_watched().clone();
         let (matched, heard) = metrics.replication.zip(metrics.heartbeat)?;
         let answers = |id: &AnchorId| {
@@ -166,6 +169,8 @@ impl Node {
         };
         let others = metrics.membership_config.voter_ids().filter(|id| *id != self.settings.id);
         let stays = |id| metrics.membership_config.get_node(&id).is_some_and(|it| !it.leaving);
-        others.filter(answers).max_by_key(|id| (stays(*id), matched.get(id)))
+        let has_model =
+            |id: &AnchorId| metrics.membership_config.get_node(id).is_some_and(|it| !it.witness);
+        others.filter(has_model).filter(answers).max_by_key(|id| (stays(*id), matched.get(id)))
     }
 }

@@ -190,7 +190,10 @@ async fn try_to_recover(
 
 /// Also returns the answers of the survivors.
 fn plan(answers: &[Answer]) -> Result<(Recovery, Vec<&Answer>), Refusal> {
-    if let Some(answer) = answers.iter().find(|answer| answer.report.serving) {
+    // The anchors may refuse a ledger in which a witness sees nothing wrong, so only their word counts.
+    let has_anchors = answers.iter().any(|answer| !answer.report.is_witness());
+    let serves = |report: &Report| report.serving && !(has_anchors && report.is_witness());
+    if let Some(answer) = answers.iter().find(|answer| serves(&answer.report)) {
         return Err(Refusal::Serving(answer.report.id));
     }
     let reports = Vec::from_iter(answers.iter().map(|answer| &answer.report));

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::applier::Raft;
+use crate::membership::policy::is_locked;
 use crate::membership::silence;
 use crate::node::Node;
 use crate::raft::{Command, is_following};
@@ -138,6 +139,11 @@ impl<M: Machine> Replica<M> {
         self.node.crashed.subscribe()
     }
 
+    /// Whether a witness has answered this replica in the last few seconds, as a member of its ledger.
+    pub fn hears(&self, witness: AnchorId) -> bool {
+        silence::hears(&self.node, witness)
+    }
+
     /// If this replica leads, how many entries each replica that follows it has on disk. A count
     /// that goes on rising shows that the replica, its disk and the link to it all work.
     pub fn stored_entries(&self) -> BTreeMap<AnchorId, u64> {
@@ -156,7 +162,9 @@ impl<M: Machine> Replica<M> {
         let mut consulted = metrics.membership_config.nodes().filter(|(_, it)| it.consulted);
         let is_present = |id| id == settings.id || is_following(&metrics, id);
         metrics.state.is_leader()
-            && (settings.trust_disk || consulted.all(|(id, _)| is_present(*id)))
+            && (settings.trust_disk
+                || is_locked(metrics.membership_config.membership())
+                || consulted.all(|(id, _)| is_present(*id)))
     }
 
     /// Tells the others that this replica is about to be stopped, so that its restart need not wait

@@ -41,7 +41,8 @@ pub struct Settings {
     /// One whose process has ended may lose it after a tenth of this.
     pub replace_after: Duration,
     /// The fingerprint of this anchor's model. Replicas serve together only if theirs are equal.
-    pub model: Fingerprint,
+    /// `None` makes this replica a *witness*, which keeps the log and votes beside any model.
+    pub model: Option<Fingerprint>,
     /// How often the log is compacted. Data that the machine has dropped is gone from the disk
     /// within twice this time.
     pub compact_every: Duration,
@@ -65,7 +66,7 @@ impl Settings {
             founding_command: None,
             old_formats: None,
             trust_disk: false,
-            model,
+            model: Some(model),
             compact_every: Duration::from_secs(300),
             compact_after_bytes: 128 << 20,
             seed: 0,
@@ -80,6 +81,10 @@ impl Settings {
     /// Whether this replica is the whole cluster, as far as its settings say.
     pub(crate) fn is_lone(&self) -> bool {
         self.anchors.len() == 1 && self.join.is_empty()
+    }
+
+    pub(crate) fn is_witness(&self) -> bool {
+        self.model.is_none()
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anchor::peers::DraftModelFile;
 use anchor::{
     Anchor, DRAFT_MODEL, KvCacheSettings, ModelChanges, ModelFolder, ModelSettings, ModelThread,
-    Models, Settings,
+    Models, Settings, Witness, WitnessSettings,
 };
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -58,8 +58,8 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
     /// Where to listen for peers
-    #[arg(long, value_name = "ADDR")]
-    pub peer_listen: SocketAddr,
+    #[arg(long, value_name = "ADDR", required_unless_present = "witness")]
+    pub peer_listen: Option<SocketAddr>,
     /// Where peers reach --peer-listen [default: that port on this anchor's host in --anchors]
     #[arg(long, value_name = "HOST:PORT")]
     peer_address: Option<Address>,
@@ -72,6 +72,12 @@ pub(crate) struct Flags {
     /// A copy of the folder that `draftmesh secrets init` made
     #[arg(long, value_name = "DIR")]
     pub secrets: PathBuf,
+    // Beside three anchors, this lets any three of the four machines serve with no operator. It is off
+    // because an anchor with it runs no stream. Turn it on for a small fourth machine. See
+    // journal/witness.md.
+    /// Only keep the ledger and vote, with no model. The settings for models, streams and peers are ignored
+    #[arg(long, conflicts_with = "no_standby")]
+    pub witness: bool,
     /// What a pass is charged: reference, fast, compute-bound, free, or a JSON file
     /// [default: reference; with --model, nothing beyond what it takes]
     #[arg(long, value_name = "NAME|FILE")]
@@ -121,7 +127,7 @@ pub(crate) struct Flags {
     /// Promise that --data is never restored from a copy. After a restart any majority of the voters
     /// then resumes service, without waiting for the rest or for `anchors recover`
     #[arg(long)]
-    trust_disk: bool,
+    pub trust_disk: bool,
     // This lets an anchor start with a new model while replies of the old one are unfinished. It is
     // off because those replies are lost. Give it only if the old model cannot be run again. There
     // is no gain to measure. See journal/bugs/bug-139-restart-with-another-file-cuts-replies.md.
@@ -166,10 +172,12 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         flags.find_models()?;
         return try_model(&flags);
     }
-    flags.resolve_models()?;
-    flags.count_start()?;
-    flags.find_models()?;
-    flags.resolve_model_settings()?;
+    if !flags.witness {
+        flags.resolve_models()?;
+        flags.count_start()?;
+        flags.find_models()?;
+        flags.resolve_model_settings()?;
+    }
     if let Err(error) = flags.name_new_pilot() {
         tracing::warn!("cannot give this pilot's cluster an id of its own: {error:#}");
     }
@@ -225,6 +233,9 @@ async fn run(flags: Flags) -> Result<()> {
             "this machine's clock is years behind, so replies will have wrong dates; set it"
         );
     }
+    if flags.witness {
+        return run_witness(flags).await;
+    }
     if let Some(hardware) = flags.choice.hardware() {
         tracing::info!("loading the model, which will run on {hardware}");
     }
@@ -232,10 +243,7 @@ async fn run(flags: Flags) -> Result<()> {
     let disk = Arc::new(Folder::new(&flags.data));
     crate::upgrade::inherit(&*disk, &mut *target, flags.same_model_as, &mut settings)?;
     tokio::spawn(crate::upgrade::remove_old_keys(flags.secrets.clone()));
-    // Only a revocation needs this key, so the anchor serves without it.
-    if let Err(error) = secrets::load_server_key(&flags.data, &settings.identity) {
-        tracing::warn!(%error, "this server has no key, so `rotate --revoke-old` cannot reach it");
-    }
+    flags.load_server_key(&settings.identity);
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
 
@@ -246,7 +254,31 @@ async fn run(flags: Flags) -> Result<()> {
     Ok(anchor.run(stop).await?)
 }
 
+async fn run_witness(flags: Flags) -> Result<()> {
+    let secrets = crate::secrets::keys::open(&flags.secrets).context("cannot use --secrets")?;
+    let settings = WitnessSettings {
+        ledger: flags.ledger(&secrets, 0)?,
+        listen: flags.listen.to_string(),
+        identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
+        secrets: Some(secrets),
+    };
+    flags.load_server_key(&settings.identity);
+    let metrics_listener = scraping::listen(flags.metrics_listen).await?;
+    let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
+    let (disk, mut registry) = (Arc::new(Folder::new(&flags.data)), Registry::default());
+    let witness = Witness::start(settings, Arc::new(Tcp), disk, &mut registry).await?;
+    tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
+    Ok(witness.run(stop).await?)
+}
+
 impl Flags {
+    /// Only a revocation needs this key, so the anchor serves without it.
+    fn load_server_key(&self, identity: &link::Identity) {
+        if let Err(error) = secrets::load_server_key(&self.data, identity) {
+            tracing::warn!(%error, "this server has no key, so `rotate --revoke-old` cannot reach it");
+        }
+    }
+
     /// Downloads or converts the models that need it. Any folder that --model names after this is
     /// a [`ModelFolder`].
     pub(crate) fn resolve_models(&mut self) -> Result<()> {
@@ -354,7 +386,7 @@ impl Flags {
             }),
             ledger: self.ledger(&secrets, kv_cache.tokens as u64)?,
             listen: self.listen.to_string(),
-            peer_listen: self.peer_listen.to_string(),
+            peer_listen: self.peer_listen.context("an anchor needs --peer-listen")?.to_string(),
             identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
             secrets: Some(secrets),
             max_peers: self.max_peers,
@@ -439,7 +471,7 @@ impl Flags {
         let may_found = self.no_standby && old_keys.is_none();
         let export = if may_found { secrets.close() } else { secrets.export() };
         let host = own.rsplit_once(':').map_or(own.as_str(), |(host, _)| host);
-        let usual_peer_address = format!("{host}:{}", self.peer_listen.port());
+        let usual_peer_address = self.peer_listen.map(|it| format!("{host}:{}", it.port()));
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
         Ok(ledger::Settings {
             join,
@@ -452,7 +484,7 @@ impl Flags {
             gave_up_new_model: self.gave_up_new_model,
             cancel_replies_of: self.cancel_replies_of,
             trust_disk: self.trust_disk,
-            peer_address: self.peer_address.clone().unwrap_or(usual_peer_address),
+            peer_address: self.peer_address.clone().or(usual_peer_address).unwrap_or_default(),
             retention: self.retention,
             storage_bytes: u64::from(self.storage_mib) << 20,
             tombstone_bytes: (15 * (u64::from(self.storage_mib) << 16))

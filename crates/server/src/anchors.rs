@@ -161,6 +161,7 @@ fn print(list: &[AnchorInfo]) {
         };
         let state = match anchor {
             AnchorInfo { alive: false, .. } => "down",
+            AnchorInfo { witness: true, .. } => "witness",
             AnchorInfo { draining: true, streams: 0, .. } => "drained",
             AnchorInfo { draining: true, .. } => "draining",
             _ => "serving",

@@ -16,6 +16,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use model::Fingerprint;
+use protocol::maintenance::Inspection;
 use protocol::{Address, AnchorId};
 
 use crate::anchor;
@@ -62,15 +63,8 @@ impl Findings {
 
 pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) -> Result<()> {
     let mut findings = Findings::default();
-    if let Err(error) = flags.resolve_models() {
-        findings.fail("model", format!("{error:#}"), "see docs/real-models.md");
-    }
-    if let Err(error) = flags.find_models() {
-        findings.fail(
-            "model",
-            format!("{error:#}"),
-            "run `draftmesh invite` for this server on another",
-        );
+    if !flags.witness {
+        find_models(&mut flags, &mut findings);
     }
     let mut sessions = reach_anchors(&flags, &mut findings).await?;
     let is_own = |id: &AnchorId, address: &Address| {
@@ -93,18 +87,56 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
     }
     disk::check(&flags.data, &mut findings);
     let running = own.map(|own| (own.model, own.vocabulary));
-    check_models(&flags, running, &sessions, &mut findings);
+    sessions.retain(|session| !session.found.is_witness);
+    if !flags.witness {
+        check_models(&flags, running, &sessions, &mut findings);
+    }
     for file in flags.choice.model.iter().chain(&flags.draft_model).filter(|file| file.exists()) {
         check_service_can_read(file, &flags.secrets, &mut findings);
     }
-    if sessions.iter().any(|session| session.found.anchors.len() == 1) {
-        let fix = "add two servers with `draftmesh invite`";
-        findings.warn_if(true, "anchor", crate::setup::NO_STANDBY, fix);
+    if let Some(session) = sessions.iter().max_by_key(|session| session.found.serving) {
+        check_members(&session.found, flags.trust_disk, &findings);
     }
     let servers: Vec<_> = sessions.iter().map(Session::host).collect();
     requests::check(&servers, &host, gateway_port, &flags.secrets, &mut findings).await?;
     ensure!(findings.faults == 0, "checks that failed: {}", findings.faults);
     Ok(())
+}
+
+fn find_models(flags: &mut anchor::Flags, findings: &mut Findings) {
+    if let Err(error) = flags.resolve_models() {
+        findings.fail("model", format!("{error:#}"), "see docs/real-models.md");
+    }
+    if let Err(error) = flags.find_models() {
+        findings.fail(
+            "model",
+            format!("{error:#}"),
+            "run `draftmesh invite` for this server on another",
+        );
+    }
+}
+
+/// Advises on the machines that the cluster has, as one anchor has `found` them.
+fn check_members(found: &Inspection, trusts_disk: bool, findings: &Findings) {
+    const ADD_WITNESS: &str =
+        "on any small machine, add a witness with `draftmesh invite --witness NAME`";
+    match (found.anchors.len(), found.witnesses.len()) {
+        (1, _) => {
+            let fix = "add two servers with `draftmesh invite`";
+            findings.warn_if(true, "anchor", crate::setup::NO_STANDBY, fix);
+        }
+        (4.., 1..) => {
+            findings.ok("voters", "with a witness, one machine may stay down after a power cut")
+        }
+        (3.., witnesses) if !trusts_disk => {
+            let finding =
+                "after a power cut, nothing is served until every voter is back or you act";
+            let fix =
+                if witnesses == 0 { ADD_WITNESS } else { "add a server with `draftmesh invite`" };
+            findings.warn_if(true, "voters", finding, fix);
+        }
+        _ => {}
+    }
 }
 
 /// Connects to the anchors that the ledger lists, or, if no anchor has a ledger, to those that this
@@ -142,10 +174,11 @@ async fn reach_anchors(flags: &anchor::Flags, findings: &mut Findings) -> Result
 
 fn check_ports_are_free(flags: &anchor::Flags, findings: &mut Findings) {
     for (setting, address) in [
-        ("listen", flags.listen),
-        ("peer-listen", flags.peer_listen),
-        ("metrics-listen", flags.metrics_listen),
+        ("listen", Some(flags.listen)),
+        ("peer-listen", flags.peer_listen.filter(|_| !flags.witness)),
+        ("metrics-listen", Some(flags.metrics_listen)),
     ] {
+        let Some(address) = address else { continue };
         match TcpListener::bind(address) {
             Ok(_) => findings.ok("ports", format!("{address} is free for this anchor")),
             Err(error) => findings.fail(

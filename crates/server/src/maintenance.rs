@@ -87,15 +87,35 @@ impl Session {
         opening.await.with_context(|| format!("no answer from the anchor at {address}"))
     }
 
-    /// Opens one to every anchor of the cluster, as the first of `known` that serves lists them.
+    /// Opens one to every anchor and witness, as the first of `known` that serves lists them.
     pub(crate) async fn open_all(links: &Links, known: &[Address]) -> Result<Vec<Self>> {
+        Self::open_each(links, Self::find_serving(links, known).await?.anchors.values()).await
+    }
+
+    /// The same, but leaves out the witnesses.
+    pub(crate) async fn open_all_with_models(
+        links: &Links,
+        known: &[Address],
+    ) -> Result<Vec<Self>> {
+        let Inspection { mut anchors, witnesses, .. } = Self::find_serving(links, known).await?;
+        anchors.retain(|id, _| !witnesses.contains(id));
+        Self::open_each(links, anchors.values()).await
+    }
+
+    async fn find_serving(links: &Links, known: &[Address]) -> Result<Inspection> {
         let find_serving = async || {
             let answers = join_all(known.iter().map(|address| Self::open(links, address))).await;
             answers.into_iter().flatten().find(|session| session.found.serving).context(NoneServes)
         };
-        let serving = retrying(find_serving).await?;
+        Ok(retrying(find_serving).await?.found)
+    }
+
+    async fn open_each(
+        links: &Links,
+        addresses: impl Iterator<Item = &Address>,
+    ) -> Result<Vec<Self>> {
         let open = |address| retrying(async move || Self::open(links, address).await);
-        let sessions = serving.found.anchors.values().map(open);
+        let sessions = addresses.map(open);
         let advice = "nothing was changed; start it, or run `draftmesh anchors remove`";
         try_join_all(sessions).await.map_err(|error| anyhow!("{error:#}; {advice}"))
     }

@@ -60,7 +60,7 @@ struct Cluster {
 impl Cluster {
     async fn open(&self) -> Result<Vec<Session>> {
         let known = known_anchors(&self.anchors, &self.secrets)?;
-        Session::open_all(&links(&self.secrets)?, &known).await
+        Session::open_all_with_models(&links(&self.secrets)?, &known).await
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use link::{Generation, Links};
 use protocol::keys::KeyAction;
-use protocol::maintenance::Request;
+use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId};
 use secrets::{Authority, KeyLimits, Kind, check_host, write_private};
 use tokio::time::{Instant, sleep};
@@ -54,6 +54,10 @@ pub(crate) struct Init {
 pub(crate) struct Invite {
     /// A new server's name, or that of one which is to be set up again
     server: String,
+    // It is off because a witness runs no stream. See the flag of the same name of `draftmesh anchor`.
+    /// Make it a witness, which only keeps the ledger and votes. Any small machine will do
+    #[arg(long)]
+    witness: bool,
     #[command(flatten)]
     inviting: Inviting,
 }
@@ -183,41 +187,61 @@ async fn new_id(
 }
 
 /// Hands this server's settings, secrets and models to one more.
-pub(crate) async fn invite(Invite { server, inviting }: Invite) -> Result<()> {
+pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Result<()> {
     check_host(&server)?;
     check_resolves(&server)?;
     let here = inviting.installation;
     let own = environment::settings_to_pass_on(&here, &here.read_settings()?)?;
+    ensure!(
+        !installation::is_witness(&own),
+        "a witness has no model to pass on; run this on a server"
+    );
     let name = installation::own_name(&own).context("the settings do not name this server")?;
     let links = links(&here.secrets_path())?;
     let address = format!("{server}:{LINK_PORT}");
     let inviter = format!("{name}:{LINK_PORT}");
     let sent_model = models::settled_model(&links, &inviter).await?;
-    let listed = retrying(async || Session::open(&links, &inviter).await).await?.found.anchors;
+    let Inspection { anchors: listed, witnesses, .. } =
+        retrying(async || Session::open(&links, &inviter).await).await?.found;
     ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
     let known = listed.iter().find(|(_, listed)| **listed == address);
+    let was_witness = known.map(|(id, _)| witnesses.contains(id));
+    ensure!(
+        !witness || was_witness != Some(false),
+        "{server} is an anchor; to make it a witness, first run `draftmesh anchors remove`"
+    );
+    ensure!(
+        !witness || listed.len() > 1,
+        "a witness cannot stand in for a lone server; first invite a second server"
+    );
+    let witness = was_witness.unwrap_or(witness);
     let id = match known {
         Some((id, _)) => *id,
         None => new_id(&links, &inviter, &address, installation::founder_ids(&own)).await?,
     };
     let anchors = Vec::from_iter(listed.values().cloned());
-    let settings = installation::settings_for(&own, &server, id, &anchors);
+    let mut settings = installation::settings_for(&own, &server, id, &anchors);
+    if witness {
+        settings = installation::as_witness(settings);
+    }
     let mut rotation = rotate::Flags::default();
     (rotation.dir, rotation.host) = (here.secrets_path(), vec![server.clone()]);
     let advice = format!("draftmesh secrets rotate {} --host {server}", rotation.dir.display());
     // Adding the name to the certificates needs the authority's key. Without that the server works,
     // but browsers refuse its name.
-    let needs_name = known.is_none() && !installation::has_patrons_names(&own);
+    let needs_name = known.is_none() && !witness && !installation::has_patrons_names(&own);
     // Adding an IP address would lock out the browsers that use the others, so that is not done unasked.
     let is_address = server.parse::<IpAddr>().is_ok();
     let lacks_name = needs_name && (is_address || rotate::run(rotation).await.is_err());
     let invitation = Invitation::new(&here, server, settings)?;
     invitation::hand_out(&here, inviting.listen, &name, vec![invitation]).await?;
+    let work = if witness { "copy the ledger" } else { "load the model" };
     println!(
-        "Waiting for it to load the model. `journalctl -u draftmesh-anchor` there shows how far it is."
+        "Waiting for it to {work}. `journalctl -u draftmesh-anchor` there shows how far it is."
     );
+    let has_joined = |it: &Inspection| it.peer_address.is_some() || (it.is_witness && it.serving);
     tokio::select! {
-        joined = await_anchor(&links, &address, |found| found.peer_address.is_some()) => joined?,
+        joined = await_anchor(&links, &address, has_joined) => joined?,
         error = models::outdated(&links, &inviter, sent_model) => return Err(error),
     }
     println!("It is {id} of the cluster.");

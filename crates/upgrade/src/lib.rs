@@ -95,7 +95,18 @@ fn member(old: folder::Member) -> Member {
     let folder::Member { address, founder, consulted, ever_consulted, leaving, removals } = old;
     let removals = removals.into_iter().map(|(id, index)| (AnchorId(id), index)).collect();
     let (version, extensions) = (ledger::VERSION, Default::default());
-    Member { address, founder, consulted, ever_consulted, leaving, removals, version, extensions }
+    Member {
+        address,
+        founder,
+        consulted,
+        ever_consulted,
+        leaving,
+        removals,
+        version,
+        extensions,
+        witness: false,
+        locked: false,
+    }
 }
 
 /// Gives an inheritance to the replica and keeps no copy, which would hold text after its erasure.

@@ -9,6 +9,7 @@ export const TONES = {
   serving: "good",
   recovery: "good",
   follower: "plain",
+  witness: "plain",
   drained: "plain",
   idle: "plain",
   change: "plain",

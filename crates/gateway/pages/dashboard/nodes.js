@@ -6,16 +6,16 @@ import { badge, count, duration, ms, percent, row, times, words } from "./format
 const fact = (name, value, className = "") =>
   element("div", className, element("dt", "", name), element("dd", "", value));
 
-export function drawAnchors({ anchors, ledger }) {
+export function drawAnchors({ anchors, witnesses, ledger }) {
   const leader = ledger?.leader == null ? "has no leader" : `is led by anchor-${ledger.leader}`;
   const kept =
     ledger &&
     `The ledger ${leader} in term ${ledger.term}, and keeps ${count(ledger.kept_streams)} ended streams for a resume.`;
   setText(byId("ledger"), kept ?? "");
-  patch(byId("anchors"), anchors.map(drawAnchor));
+  patch(byId("anchors"), [...anchors.map(drawAnchor), ...witnesses.map(drawWitness)]);
 }
 
-function drawAnchor({ id, address, role, voter, activity }) {
+function drawCard({ id, address, voter }, role, contents) {
   const where = voter ? address : `${address}, no vote`;
   const title = element(
     "div",
@@ -24,17 +24,23 @@ function drawAnchor({ id, address, role, voter, activity }) {
     element("span", "quiet", where),
     badge(role),
   );
+  return element("article", `card anchor ${role}`, title, ...contents);
+}
+
+function drawAnchor(anchor) {
   const silence = element(
     "p",
     "quiet",
     "It does not answer this gateway. If it has stopped, the others take over its streams and peers for as long as they have a quorum.",
   );
-  return element(
-    "article",
-    `card anchor ${role}`,
-    title,
-    ...(activity ? drawActivity(activity) : [silence]),
-  );
+  return drawCard(anchor, anchor.role, anchor.activity ? drawActivity(anchor.activity) : [silence]);
+}
+
+function drawWitness(witness) {
+  const [role, text] = witness.answering
+    ? ["witness", "It keeps the ledger, and runs no model."]
+    : ["silent", "This witness does not answer the anchors. Start it again, or remove it."];
+  return drawCard(witness, role, [element("p", "quiet", text)]);
 }
 
 function drawActivity({ running_streams, waiting_streams, peers, cache_usage, speed, time }) {

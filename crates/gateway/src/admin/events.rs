@@ -48,6 +48,19 @@ pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)
             _ => None,
         });
     }
+    for witness in &after.witnesses {
+        let (address, was) =
+            (&witness.address, before.witnesses.iter().find(|it| it.id == witness.id));
+        events.extend(match (was.map(|it| it.answering), witness.answering) {
+            (Some(true), false) => {
+                Some((Kind::Failure, format!("The witness at {address} stopped answering.")))
+            }
+            (Some(false), true) => {
+                Some((Kind::Recovery, format!("The witness at {address} answers.")))
+            }
+            _ => None,
+        });
+    }
     if let Some(model) = after.model.as_ref().filter(|_| before.model != after.model) {
         events.push((Kind::Change, format!("The model is now {model}.")));
     }

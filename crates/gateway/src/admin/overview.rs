@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use protocol::cluster::Awaited;
-use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse};
+use protocol::report::{Listed, PeerState, PeerStats, Report, TimeUse, Witness};
 use protocol::{Address, AnchorId, Privacy};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub struct Overview {
     pub ledger: Option<Ledger>,
     /// Every anchor, answering or not.
     pub anchors: Vec<Anchor>,
+    /// Every witness, as the anchors hear it.
+    pub witnesses: Vec<Witness>,
     /// How many peers are in each state.
     pub peer_counts: BTreeMap<State, u32>,
     /// Some peers of each status from each anchor, the quarantined first.
@@ -215,8 +217,12 @@ impl Overview {
         let best = reports.iter().max_by_key(|report| (report.serving, report.ledger.term));
         let members = best.iter().flat_map(|report| &report.ledger.anchors);
         let anchors: Vec<_> = members.map(|listed| anchor(listed, &reports)).collect();
-        let (health, summary) =
-            diagnose(&anchors, reports.iter().filter_map(|it| it.ledger.awaited.as_ref()).max());
+        let witnesses = best.map_or(Vec::new(), |report| report.ledger.witnesses.clone());
+        let (health, summary) = diagnose(
+            &anchors,
+            &witnesses,
+            reports.iter().filter_map(|it| it.ledger.awaited.as_ref()).max(),
+        );
 
         let peer_counts = peer_counts(&reports);
         let mut peers: Vec<_> = reports.iter().flat_map(peers).collect();
@@ -234,22 +240,28 @@ impl Overview {
             speed,
             ledger,
             anchors,
+            witnesses,
             peer_counts,
             peers,
         }
     }
 }
 
-fn diagnose(anchors: &[Anchor], awaited: Option<&Awaited>) -> (Health, String) {
+fn diagnose(
+    anchors: &[Anchor],
+    witnesses: &[Witness],
+    awaited: Option<&Awaited>,
+) -> (Health, String) {
     let count = |test: fn(&&Anchor) -> bool| anchors.iter().filter(test).count();
-    let (all, voters) = (anchors.len(), count(|anchor| anchor.voter));
+    let with_votes = || witnesses.iter().filter(|witness| witness.voter);
+    let (all, voters) = (anchors.len(), count(|anchor| anchor.voter) + with_votes().count());
     let serving = count(|anchor| matches!(anchor.role, Role::Leader | Role::Follower));
     let drained = count(|anchor| anchor.role == Role::Drained);
     let voting = count(|anchor| {
         anchor.voter && !matches!(anchor.role, Role::NotServing | Role::Unreachable)
-    });
+    }) + with_votes().filter(|witness| witness.answering).count();
     let quorum = voters / 2 + 1;
-    let (health, summary) = match serving {
+    let (mut health, mut summary) = match serving {
         0 if let Some(awaited) = awaited => {
             (Health::Down, format!("No anchor is serving: {awaited}."))
         }
@@ -264,6 +276,10 @@ fn diagnose(anchors: &[Anchor], awaited: Option<&Awaited>) -> (Health, String) {
         }
         _ => (Health::Degraded, format!("{serving} of {all} anchors are serving.")),
     };
+    for witness in witnesses.iter().filter(|witness| serving > 0 && !witness.answering) {
+        health = Health::Degraded;
+        summary += &format!(" The witness at {} does not answer.", witness.address);
+    }
     let no_margin = health == Health::Degraded && (voting == quorum || serving == 1);
     let warning = if no_margin { " One more failure would stop the service." } else { "" };
     (health, summary + warning)

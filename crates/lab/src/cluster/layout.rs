@@ -15,6 +15,9 @@ use crate::fleet::Fleet;
 /// Enough processes that simulated peers do not queue behind one another.
 const PEERS_PER_PROCESS: usize = 300;
 
+/// The name of the witness, and of its folder.
+const WITNESS: &str = "witness-0";
+
 /// A cluster that is ready to start.
 pub(super) struct Layout {
     pub(super) manifest: Manifest,
@@ -28,10 +31,18 @@ pub(super) struct Layout {
 
 pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
     ensure!(settings.anchors > 0, "--anchors must be at least 1");
+    ensure!(settings.anchors > 1 || !settings.witness, "--witness needs at least two anchors");
     ensure!(settings.gateways > 0, "--gateways must be at least 1");
     fs::create_dir_all(settings.data.join("logs"))
         .with_context(|| format!("--data: cannot write in {}", settings.data.display()))?;
     let data = absolute("--data", &settings.data)?;
+    // A witness is one of the founders, so it is in every run of a cluster or in none.
+    let had_witness = settings.data.join(WITNESS).exists();
+    let has_witness = had_witness || settings.witness;
+    ensure!(
+        has_witness == had_witness || !settings.data.join("anchor-0").exists(),
+        "--witness: the cluster in {data} was founded without one; choose another --data"
+    );
     let mut ports = Ports::claim(Path::new(&data))?;
     let Issued { api_keys, operator_key, join_token } =
         secrets::ensure(&settings.data, settings.listen.ip())?;
@@ -49,10 +60,12 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         data,
         links: ports.take_many(settings.anchors)?,
         peer_addresses: ports.take_many(settings.anchors)?,
+        witness_link: ports.take_many(has_witness.into())?.pop(),
         ports,
         nodes: Vec::new(),
     };
     plan.add_anchors(&[("--model", &model), ("--draft-model", &draft_model)])?;
+    plan.add_witness()?;
     let urls = plan.add_gateways()?;
     let peers = settings.fleet.as_deref().map_or(Ok(0), |fleet| plan.add_fleet(fleet))?;
     draft_model.map_or(Ok(()), |path| plan.add_real_peers(&path))?;
@@ -86,6 +99,8 @@ struct Plan<'a> {
     links: Vec<String>,
     /// Where each anchor listens for peers.
     peer_addresses: Vec<String>,
+    /// Where the witness listens, if there is one.
+    witness_link: Option<String>,
     ports: Ports,
     nodes: Vec<Node>,
 }
@@ -97,12 +112,11 @@ impl Plan<'_> {
             Some(_) => cost.clone(),
             None => absolute("--cost is reference, fast, compute-bound, free or a file", cost)?,
         };
-        let members: Vec<_> = (0..*anchors).map(|id| format!("{id}={}", self.links[id])).collect();
         for id in 0..*anchors {
             let data = format!("{}/anchor-{id}", self.data);
             let mut flags = flags([
                 ("--id", id.to_string()),
-                ("--anchors", members.join(",")),
+                ("--anchors", self.founders()),
                 ("--listen", self.links[id].clone()),
                 ("--peer-listen", self.peer_addresses[id].clone()),
                 ("--data", data.clone()),
@@ -117,6 +131,27 @@ impl Plan<'_> {
             flags.extend((*anchors == 1).then(|| "--no-standby".into()));
             self.add(Role::Anchor, id, flags)?.data = Some(data.into());
         }
+        Ok(())
+    }
+
+    /// The value of every founder's `--anchors`.
+    fn founders(&self) -> String {
+        let links = self.links.iter().chain(&self.witness_link).enumerate();
+        Vec::from_iter(links.map(|(id, link)| format!("{id}={link}"))).join(",")
+    }
+
+    fn add_witness(&mut self) -> Result<()> {
+        let Some(link) = self.witness_link.clone() else { return Ok(()) };
+        let data = format!("{}/{WITNESS}", self.data);
+        let mut flags = flags([
+            ("--id", self.settings.anchors.to_string()),
+            ("--anchors", self.founders()),
+            ("--listen", link),
+            ("--data", data.clone()),
+            ("--secrets", format!("{}/secrets", self.data)),
+        ]);
+        flags.push("--witness".into());
+        self.add(Role::Witness, 0, flags)?.data = Some(data.into());
         Ok(())
     }
 
@@ -188,12 +223,13 @@ impl Plan<'_> {
 
     fn add(&mut self, role: Role, number: usize, flags: Vec<String>) -> Result<&mut Node> {
         let subcommand = match role {
-            Role::Anchor => "anchor",
+            Role::Anchor | Role::Witness => "anchor",
             Role::Gateway => "gateway",
             Role::Fleet => "fleet",
             Role::Peer => "peer",
         };
-        let name = format!("{subcommand}-{number}");
+        let name =
+            if role == Role::Witness { WITNESS.into() } else { format!("{subcommand}-{number}") };
         let metrics = self.ports.take()?;
         let mut command = vec![self.program.clone(), subcommand.into()];
         command.extend(flags);

@@ -21,7 +21,7 @@ pub struct Manifest {
     pub join_token: String,
     /// The name to ask for.
     pub model: String,
-    /// Anchors, then gateways, then fleets or peers.
+    /// Anchors, then any witness, then gateways, then fleets or peers.
     pub nodes: Vec<Node>,
 }
 
@@ -34,7 +34,7 @@ pub struct Node {
     pub role: Role,
     /// Its process, when this cluster last started it.
     pub pid: u32,
-    /// The folder of an anchor's ledger. No other node keeps anything.
+    /// The folder of an anchor's or a witness's ledger. No other node keeps anything.
     pub data: Option<PathBuf>,
     /// Where its output goes.
     pub log: PathBuf,
@@ -62,6 +62,8 @@ impl Node {
 pub enum Role {
     /// Runs the model and holds the ledger.
     Anchor,
+    /// Holds the ledger and votes.
+    Witness,
     /// Holds clients' sockets.
     Gateway,
     /// Runs a share of the simulated peers.

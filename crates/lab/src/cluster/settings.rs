@@ -30,6 +30,8 @@ pub struct Settings {
     pub data: PathBuf,
     /// How many anchors.
     pub anchors: usize,
+    /// Whether a witness joins them.
+    pub witness: bool,
     /// How many gateways.
     pub gateways: usize,
     /// The first gateway's address. The others take the ports after it; port 0 picks free ones.
@@ -63,6 +65,7 @@ impl Settings {
             program: program.into(),
             data: data.into(),
             anchors: 3,
+            witness: false,
             gateways: 1,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             fleet: Some(SMALL_FLEET.into()),

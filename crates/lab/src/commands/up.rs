@@ -16,6 +16,11 @@ pub(crate) struct Flags {
     /// How many anchors. A single one has no standby.
     #[arg(long, value_name = "N", default_value_t = 3)]
     anchors: usize,
+    // It is off because one machine loses its power all at once. Turn it on to try a witness out. See
+    // journal/witness.md.
+    /// Add a witness, which keeps the ledger and votes, and runs no model.
+    #[arg(long)]
+    witness: bool,
     /// How many gateways.
     #[arg(long, value_name = "N", default_value_t = 1)]
     gateways: usize,
@@ -102,6 +107,7 @@ impl Flags {
         let given = passed_on.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
         Ok(Settings {
             anchors: self.anchors,
+            witness: self.witness,
             gateways: self.gateways,
             listen: self.listen,
             fleet,

@@ -29,7 +29,11 @@ impl Ledger {
                 address: listing.address,
                 voter: listing.voter,
                 leader: leader == Some(id),
-                alive: member.is_some_and(|member| member.alive),
+                witness: listing.witness,
+                alive: match listing.witness {
+                    true => self.replica.hears(id),
+                    false => member.is_some_and(|member| member.alive),
+                },
                 draining: member.is_some_and(|member| member.draining),
                 streams: member.map_or(0, |member| member.streams),
             }
@@ -46,6 +50,8 @@ impl Ledger {
             let anchors = self.anchors();
             match request {
                 AdminRequest::List => {}
+                // A witness has nothing to drain.
+                AdminRequest::Drain(id) if anchors.iter().any(|it| it.id == id && it.witness) => {}
                 AdminRequest::Drain(anchor) => {
                     self.change_anchor(anchor, AnchorChange::Drain).await?
                 }

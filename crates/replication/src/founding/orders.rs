@@ -66,7 +66,8 @@ pub(crate) async fn await_restart(node: &Node, orders: &mut Orders) -> Result<In
         let (order, _obeyed) = orders.recv().await.expect("the node keeps the sender");
         let must_restart = match order {
             Order::Found(Founding { ancestry: next, .. }) | Order::Pledge(next) => {
-                !node.report().serving && pledge(node, &next).await?
+                (node.settings.is_witness() || !node.report().serving)
+                    && pledge(node, &next).await?
             }
             Order::Choose(ledger, address) => choose(node, ledger, address).await?,
         };

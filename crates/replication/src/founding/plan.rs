@@ -7,7 +7,7 @@ use openraft::{LogIdOptionExt, Membership};
 use protocol::{Address, AnchorId, ClusterId};
 
 use crate::ancestry::{Ancestor, Ancestry, Replacement};
-use crate::membership::policy::{Member, voters_among};
+use crate::membership::policy::{Member, has_witness, voters_among};
 use crate::raft::{Ballot, Command, LogId};
 use crate::rpc::messages::{Founding, Report};
 
@@ -24,10 +24,11 @@ pub(crate) fn with_voters(
     mut members: BTreeMap<AnchorId, Member>,
     mut candidates: Vec<AnchorId>,
 ) -> Membership<AnchorId, Member> {
-    candidates.truncate(voters_among(candidates.len()));
+    candidates.truncate(voters_among(candidates.len(), has_witness(members.values())));
     for (id, member) in &mut members {
         member.consulted = candidates.contains(id);
         member.ever_consulted |= member.consulted;
+        member.locked = false;
     }
     Membership::new(vec![candidates.into_iter().collect()], members).expect("voters are members")
 }
@@ -45,7 +46,7 @@ pub(crate) fn survivors<'a>(reports: &[&'a Report]) -> Result<Vec<&'a Report>, N
     ranked.sort_by_key(|report| {
         let log = report.held();
         let is_latest = !reports.iter().any(|other| log.follows(other.held()));
-        (Reverse((log.is_whole(), is_latest, log.last)), report.id)
+        (Reverse((log.is_whole(), is_latest, log.last)), report.is_witness(), report.id)
     });
     let source = *ranked.first().ok_or(NoSource::NoLedger)?;
     let (newest, ledger) = (source.held(), source.held().ledger().ok_or(NoSource::NoLedger)?);

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
-use model::Fingerprint;
 use protocol::cluster::LedgerId;
 use protocol::{AnchorId, ClusterId, encode};
 use serde::Serialize;
@@ -15,8 +14,8 @@ use stateright::{Checker, Model, Property};
 use super::meeting::{may_pledge, successor, unsettled_sources};
 use super::plan::{self, with_voters};
 use crate::ancestry::{Ancestry, LogSummary};
+use crate::membership::lost_disks::LostDisks;
 use crate::membership::policy::Member;
-use crate::membership::witnesses::Witnesses;
 use crate::raft::{Ballot, LogId, Members};
 use crate::rpc::messages::Report;
 use crate::storage::pledges::Pledge;
@@ -166,7 +165,7 @@ impl World {
             awaits_choice: false,
             chosen: *chosen,
             boot_id: self.orders,
-            model: Fingerprint([0; 16]),
+            model: None,
             serves_model: false,
             summary: log.summary(),
             former: former.as_ref().map(Log::summary),
@@ -233,11 +232,11 @@ impl Rules {
         };
         let has_heard_all =
             ALL.iter().all(|it| *it == replica || heard.contains(it) || !must_hear(it));
-        let witnesses =
-            Witnesses { log: best, reports: [others.clone(), vec![own.clone()]].concat() };
+        let lost_disks =
+            LostDisks { log: best, reports: [others.clone(), vec![own.clone()]].concat() };
         let is_free = self.bug == Some(Bug::PledgesAreIgnored);
         let is_admitted = has_heard_all
-            && witnesses.awaited().is_none()
+            && lost_disks.awaited().is_none()
             && (is_free || unsettled_sources(&own, best.ancestry.as_ref()?, &answers).is_empty());
         let is_trusted =
             self.trusts_disks && own.summary.is_whole() && (is_free || own.pledges.is_empty());

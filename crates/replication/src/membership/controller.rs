@@ -1,4 +1,4 @@
-//! The leader's task that changes the membership: it keeps three or five healthy voters, and takes
+//! The leader's task that changes the membership: it keeps enough healthy voters, and takes
 //! away the replicas that are leaving.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +17,7 @@ use crate::applier::Raft;
 use crate::membership::policy::{Change, Health, Member, MemberState, next_change};
 use crate::membership::silence::absent_voters;
 use crate::node::Node;
-use crate::raft::{LEASE, Members, Types, is_following};
+use crate::raft::{LEASE, Members, TICK, Types, is_following};
 
 const BETWEEN_CHANGES: Duration = Duration::from_millis(100);
 /// The most removals that one member keeps a record of. The oldest are forgotten first.
@@ -37,15 +37,22 @@ pub(crate) async fn run(node: &Node, raft: &Raft) -> Infallible {
             continue;
         }
         let absent = absent_voters(node, raft).await;
-        let metrics = raft.metrics().borrow_watched().clone();
-        let members = &metrics.membership_config;
-        let since = |id| listed_since.get(id).copied().unwrap_or_else(Instant::now);
-        listed_since = members.nodes().map(|(id, _)| (*id, since(id))).collect();
-        if let Some(replicas) = inspect(node, &metrics, &listed_since, &absent)
-            && let Some(change) = next_change(&replicas)
-            && make(node, raft, members, change).await
-        {
+        loop {
+            let metrics = raft.metrics().borrow_watched().clone();
+            let members = &metrics.membership_config;
+            let since = |id| listed_since.get(id).copied().unwrap_or_else(Instant::now);
+            listed_since = members.nodes().map(|(id, _)| (*id, since(id))).collect();
+            let replicas = inspect(node, &metrics, &listed_since, &absent);
+            let Some(change) = replicas.as_ref().and_then(next_change) else { break };
+            if !make(node, raft, members, change).await {
+                break;
+            }
             tracing::info!(?change, "changed the membership");
+            // While a dead voter is unlocked, a restart would wait for it. So its demotion follows at once.
+            if change != Change::Unlock {
+                break;
+            }
+            sleep(TICK).await;
         }
     }
 }
@@ -71,13 +78,24 @@ fn inspect(
             _ => Health::Behind,
         }
     };
-    let replicas = members.nodes().map(|(id, &Member { consulted, leaving, .. })| {
-        let voter = votes(id);
-        // A learner that the machine does not accept yet counts as one that is still catching up.
-        let may_vote = voter || node.applier.may_vote(*id);
-        let best = if may_vote { Health::Leading } else { Health::Behind };
-        (*id, MemberState { voter, consulted, leaving, health: health(id).min(best) })
-    });
+    let replicas =
+        members.nodes().map(|(id, &Member { consulted, leaving, witness, locked, .. })| {
+            let voter = votes(id);
+            // A learner that the machine does not accept yet counts as one that is still catching up.
+            let may_vote = voter || witness || node.applier.may_vote(*id);
+            let best = if may_vote { Health::Leading } else { Health::Behind };
+            (
+                *id,
+                MemberState {
+                    voter,
+                    consulted,
+                    leaving,
+                    witness,
+                    locked,
+                    health: health(id).min(best),
+                },
+            )
+        });
     Some(replicas.collect())
 }
 
@@ -98,6 +116,13 @@ async fn make(node: &Node, raft: &Raft, members: &Members, change: Change) -> bo
         }
         Change::Promote(id) => _ = voters.insert(id),
         Change::Demote(id) => _ = voters.remove(&id),
+        Change::Lock | Change::Unlock => {
+            for (id, member) in &mut nodes {
+                member.locked = change == Change::Lock && voters.contains(id);
+            }
+            let change = ChangeMembers::SetNodes(nodes);
+            return raft.change_membership_if(change, true, unchanged(members)).await.is_ok();
+        }
         Change::Remove(id) => {
             unlist(&mut nodes, id, node.settings.id, members.log_id().next_index());
             let change = ChangeMembers::ReplaceAllNodes(nodes);

@@ -4,20 +4,53 @@
 //! The replicas that it must hear from are marked *consulted*. A replica has that mark for the
 //! whole time in which it could campaign: the mark is committed before its promotion to voter, and
 //! removed only once its demotion is committed.
+//!
+//! A cluster with a witness has four or six voters, so that any two quorums share two of them. Its
+//! voters are *locked*, which lets one that restarts go on without hearing from all. That is not safe
+//! beside a quorum of any other list of voters. So they are locked only once their list is committed,
+//! and an entry that unlocks them is committed before the list changes again.
 
 use std::collections::BTreeMap;
 
+use openraft::Membership;
 use protocol::{Address, AnchorId};
 use serde::{Deserialize, Serialize};
 
 use crate::extensions::Extensions;
 
-/// More voters than this slow every commit and add little safety.
-const MAX_VOTERS: usize = 5;
+/// How many of `replicas` should vote. An even number survives no more failures than the odd number
+/// below it, so it is used only where a witness asks for it. More than six would slow every commit.
+pub(crate) fn voters_among(replicas: usize, has_witness: bool) -> usize {
+    let fewest = fewest_voters(has_witness);
+    if replicas < fewest + 2 { replicas.min(fewest) } else { fewest + 2 }
+}
 
-/// How many of `replicas` should vote. A fourth voter would survive no more failures than three.
-pub(crate) fn voters_among(replicas: usize) -> usize {
-    if replicas == 4 { 3 } else { replicas.min(MAX_VOTERS) }
+/// How many voters it takes to keep a cluster's promises through one failure.
+fn fewest_voters(has_witness: bool) -> usize {
+    if has_witness { 4 } else { 3 }
+}
+
+/// Whether any two quorums of this many voters share two, although a quorum is not all of them.
+fn can_be_locked(voters: usize) -> bool {
+    voters > 2 && voters.is_multiple_of(2)
+}
+
+pub(crate) fn has_witness<'a>(mut members: impl Iterator<Item = &'a Member>) -> bool {
+    members.any(|member| member.witness && !member.leaving)
+}
+
+pub(crate) fn is_locked(members: &Membership<AnchorId, Member>) -> bool {
+    members.nodes().any(|(_, member)| member.locked)
+}
+
+/// Whether the cluster has too few voters and the replica `id` could be another. A witness also waits
+/// for the voters to be locked, since that is what it is there for.
+pub(crate) fn awaits_vote(members: &Membership<AnchorId, Member>, id: AnchorId) -> bool {
+    let Some(own) = members.get_node(&id).filter(|own| !own.leaving) else { return false };
+    let voters = Vec::from_iter(members.voter_ids());
+    let are_too_few = voters.len() < fewest_voters(has_witness(members.nodes().map(|it| it.1)));
+    (are_too_few && !voters.contains(&id))
+        || (own.witness && can_be_locked(voters.len()) && !is_locked(members))
 }
 
 /// What the log records of each replica.
@@ -33,6 +66,10 @@ pub struct Member {
     pub ever_consulted: bool,
     /// The operator has asked for it to be removed.
     pub leaving: bool,
+    /// It has no model, and only keeps the log and votes.
+    pub witness: bool,
+    /// It votes, and the voters cannot change until this mark has been taken away.
+    pub locked: bool,
     /// Replicas that have been removed, each with an index after the last membership that listed it.
     /// Raft stores nothing beside its members, so each leader keeps the removals that it made.
     pub removals: BTreeMap<AnchorId, u64>,
@@ -49,6 +86,8 @@ pub struct Listing {
     pub address: Address,
     /// Whether it votes, or only keeps a copy.
     pub voter: bool,
+    /// Whether it is a witness, which has no model.
+    pub witness: bool,
 }
 
 /// How a replica is doing, as the leader has found.
@@ -71,6 +110,8 @@ pub(crate) struct MemberState {
     pub(crate) voter: bool,
     pub(crate) consulted: bool,
     pub(crate) leaving: bool,
+    pub(crate) witness: bool,
+    pub(crate) locked: bool,
     pub(crate) health: Health,
 }
 
@@ -82,32 +123,54 @@ pub(crate) enum Change {
     Demote(AnchorId),
     StopConsulting(AnchorId),
     Remove(AnchorId),
+    Lock,
+    Unlock,
     /// The leader is itself to be demoted, so it hands over and lets its successor do that. If it
     /// demoted itself, it would no longer be consulted, yet could still count an old
     /// acknowledgement from a voter that has since restarted.
     TransferLeadership,
 }
 
-/// The next step towards three or five healthy voters and no one leaving.
+/// The next step towards the right number of healthy voters and no one leaving.
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
+    let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
+    let is_locked = replicas.values().any(|it| it.locked);
+    let may_lock = has_witness && can_be_locked(replicas.values().filter(|it| it.voter).count());
+    match change_of_members(replicas, has_witness) {
+        Some(Change::Consult(_) | Change::Promote(_) | Change::Demote(_)) if is_locked => {
+            Some(Change::Unlock)
+        }
+        None if may_lock && !is_locked => Some(Change::Lock),
+        change => change,
+    }
+}
+
+fn change_of_members(
+    replicas: &BTreeMap<AnchorId, MemberState>,
+    has_witness: bool,
+) -> Option<Change> {
     let those = |are: fn(&MemberState) -> bool| replicas.iter().filter(move |(_, it)| are(it));
     let voters = those(|it| it.voter).count();
     let staying = those(|it| it.voter && !it.leaving).count();
     let spares = || those(|it| !it.voter && !it.leaving && it.health >= Health::Following);
     let spare = spares().min_by_key(|(_, it)| !it.consulted);
-    let wanted = voters_among(staying + spares().count());
+    let wanted = voters_among(staying + spares().count(), has_witness);
 
     // A voter that is gone makes a quorum harder to reach, and blocks every other voter's restart.
     // So it is demoted first, whether or not there is a replacement. One that is only away keeps
     // its vote if just two voters would be left, since once it is back it can stand in for either.
-    let can_be_spared = voters > 3 || spare.is_some();
-    let is_gone = |health| health == Health::Lost || (health == Health::Away && can_be_spared);
+    // Locked voters block no restart, so one of those loses its vote only to a replacement.
+    let is_gone = |health| match health {
+        Health::Lost | Health::Away if has_witness && can_be_locked(voters) => spare.is_some(),
+        Health::Away => voters > 3 || spare.is_some(),
+        health => health == Health::Lost,
+    };
     let absent = those(|it| it.voter && it.health < Health::Following)
         .find(|(_, it)| it.leaving || is_gone(it.health));
     let replacement = spare.filter(|_| staying < wanted);
-    // Two voters survive no failure, so a living voter that is leaving waits for a replacement that
-    // is still catching up.
-    let is_replacement_coming = staying < 3
+    // Fewer voters survive fewer failures, so a living voter that is leaving waits for a replacement
+    // that is still catching up.
+    let is_replacement_coming = staying < fewest_voters(has_witness)
         && those(|it| !it.voter && !it.leaving && it.health == Health::Behind).next().is_some();
     let surplus = those(|it| it.voter)
         .filter(|(_, it)| (it.leaving && !is_replacement_coming) || staying > wanted)
@@ -143,7 +206,7 @@ mod tests {
 
     /// The changes that are made to a cluster which is written with one word for each replica: `L`
     /// for the leader, `V` for a voter or `-` for a learner, followed by `x` if it is leaving, `?`
-    /// if it is behind, `~` if it is away or `!` if it is lost.
+    /// if it is behind, `~` if it is away or `!` if it is lost. A witness has a `w`, and a locked voter a `#`.
     fn changes(cluster: &str) -> Vec<Change> {
         let state = |word: &str| {
             let voter = !word.starts_with('-');
@@ -155,7 +218,8 @@ mod tests {
             ];
             let health = healths.into_iter().find(|(sign, _)| word.contains(*sign));
             let health = health.map_or(Health::Following, |(_, health)| health);
-            MemberState { voter, consulted: voter, leaving: word.contains('x'), health }
+            let [leaving, witness, locked] = ['x', 'w', '#'].map(|sign| word.contains(sign));
+            MemberState { voter, consulted: voter, leaving, witness, locked, health }
         };
         let mut replicas: BTreeMap<_, _> =
             (0..).map(AnchorId).zip(cluster.split(' ').map(state)).collect();
@@ -169,6 +233,9 @@ mod tests {
                 }
                 Promote(id) | Demote(id) => replicas.get_mut(&id).unwrap().voter ^= true,
                 Remove(id) => drop(replicas.remove(&id)),
+                Lock | Unlock => {
+                    replicas.values_mut().for_each(|it| it.locked = it.voter && change == Lock)
+                }
                 TransferLeadership => break,
             }
             assert!(replicas.values().all(|it| it.consulted || !it.voter));
@@ -220,6 +287,27 @@ mod tests {
         assert_eq!(changes("L V~ V"), []);
         assert_eq!(changes("L V~ V -"), [Demote(b), StopConsulting(b), Consult(d), Promote(d)]);
         assert_eq!(changes("L V~ V V V")[..2], [Demote(b), StopConsulting(b)]);
+    }
+
+    #[test]
+    fn a_witness_makes_the_voters_four_or_six_which_are_then_locked() {
+        let [.., d, e] = IDS;
+        assert_eq!(changes("L V Vw"), []);
+        assert_eq!(changes("L V V -w"), [Consult(d), Promote(d), Lock]);
+        assert_eq!(changes("L# V# V# Vw# -"), []);
+        let f = AnchorId(5);
+        let growth = [Unlock, Consult(e), Promote(e), Consult(f), Promote(f), Lock];
+        assert_eq!(changes("L# V# V# Vw# - -"), growth);
+    }
+
+    #[test]
+    fn a_locked_voter_loses_its_vote_only_to_a_spare_or_by_an_order() {
+        let [_, b, _, d, e] = IDS;
+        assert_eq!(changes("L# V!# V# Vw#"), []);
+        assert_eq!(changes("L# V# V# Vw~# -?"), []);
+        let replacement = [Unlock, Demote(b), StopConsulting(b), Consult(e), Promote(e), Lock];
+        assert_eq!(changes("L# V!# V# Vw# -"), replacement);
+        assert_eq!(changes("L# V# V# Vwx#"), [Unlock, Demote(d), StopConsulting(d), Remove(d)]);
     }
 
     #[test]

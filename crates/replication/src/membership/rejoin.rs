@@ -15,6 +15,11 @@
 //! its floor from a leader that has a quorum and confirms that the replica is a learner. A new
 //! replica is registered by asking the leader the same question.
 //!
+//! Where the voters are locked, any two quorums share two of them, and one of those still has its
+//! promises. So after a short wait for all, a voter makes do with hearing a quorum. It may then have
+//! forgotten a vote for a candidate that it did not hear. That candidate cannot win once a later entry
+//! is committed, so the voter does not serve, and its disk counts as old, until it has seen such a commit.
+//!
 //! With [`Settings::trust_disk`], the operator promises that no disk is an old copy. A disk that
 //! has ever reached its floor then holds all its promises, so its voter does not wait for the
 //! others, as in plain Raft.
@@ -34,8 +39,9 @@ use crate::founding::orders::{self, Orders};
 use crate::founding::plan;
 use crate::membership::survey::{Admission, Survey};
 use crate::node::Node;
+use crate::rpc::dispatch::through_leader;
 use crate::rpc::messages::{Founding, Order, Registered, Registration, Reply, Request};
-use crate::{Error, Settings, lock};
+use crate::{Error, Settings, Unavailable, lock};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 const BETWEEN_SURVEYS: Duration = Duration::from_millis(200);
@@ -67,7 +73,7 @@ enum Step {
 /// Returns once Raft may be started on this replica's log.
 pub(crate) async fn prepare(node: &Node, ordered: &mut Orders) -> Result<(), Error> {
     let mut survey = Survey::new(node);
-    let Admission { ballot, floor, has_lost_log } = loop {
+    let Admission { ballot, floor, has_lost_log, .. } = loop {
         let step = tokio::select! {
             biased;
             Some((order, obeyed)) = ordered.recv() => Err((order, obeyed)),
@@ -119,6 +125,17 @@ pub(crate) async fn reach_floor(node: &Node) -> Result<(), Error> {
         node.log.flush().await;
         node.is_cut_back.send_replace(false);
     }
+    Ok(())
+}
+
+/// Returns once this replica has applied all that was committed before the call, and any later commit
+/// that it needs before it may serve.
+pub(crate) async fn catch_up(node: &Node) -> Result<(), Unavailable> {
+    if !node.needs_commit.load(Ordering::Relaxed) {
+        return through_leader(node, Request::ReadIndex).await.map(drop);
+    }
+    through_leader(node, Request::ProposeBlank).await?;
+    node.needs_commit.store(false, Ordering::Relaxed);
     Ok(())
 }
 
@@ -215,6 +232,9 @@ async fn next_step(node: &Node, survey: &mut Survey<'_>) -> Result<Step, Error> 
         if let Some((step, since)) = step.zip(ready_since)
             && since.elapsed() >= delay(node, survey)
         {
+            if let Step::TakePart(Admission { is_partial: true, .. }) = step {
+                node.needs_commit.store(true, Ordering::Relaxed);
+            }
             return Ok(step);
         }
         let awaited = survey.awaited();
@@ -260,7 +280,12 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
     }
     let id = node.settings.id;
     let address = new.then(|| node.settings.address().clone());
-    let asker = Registration { id, address, since: node.log.joining_since() };
+    let asker = Registration {
+        id,
+        address,
+        since: node.log.joining_since(),
+        witness: node.settings.is_witness(),
+    };
     let calls = survey.voters().into_iter().map(|(voter, member)| {
         let connection = node.connections.get(voter, &member);
         timeout(REGISTRATION_TIMEOUT, connection.control.call(Request::Register(asker.clone())))
@@ -270,7 +295,7 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
         return match registered {
             Registered::Learner { ballot, floor } => {
                 let (ballot, floor) = (Some(ballot), Some(floor));
-                Ok(Some(Admission { ballot, floor, has_lost_log: false }))
+                Ok(Some(Admission { ballot, floor, ..Admission::default() }))
             }
             Registered::Unlisted { as_of } => {
                 record_joining(node, Some(as_of)).await;

@@ -50,7 +50,7 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
         (None, Some(address)) => {
             tracing::info!(address, "{} joins the cluster", asker.id);
             let version = versions::in_force(members.membership());
-            let member = Member { address, version, ..Member::default() };
+            let member = Member { address, version, witness: asker.witness, ..Member::default() };
             set_member(raft, &members, asker.id, member).await;
             None
         }
@@ -78,7 +78,9 @@ pub(crate) async fn remove(
     // Nor can such a newcomer take the place of one that did. The voter's log would look as if it had
     // never grown, and so would give way to the older log of the replica that was removed.
     let stays = |it: &Member| !it.leaving && (it.ever_consulted || has_other_voters);
-    if is_needed && members.nodes().filter(|(_, member)| stays(member)).count() <= 2 {
+    // A witness cannot take the place of an anchor either.
+    let counts = |it: &Member| stays(it) && (member.witness || !it.witness);
+    if is_needed && members.nodes().filter(|(_, other)| counts(other)).count() <= 2 {
         return Some(Removal::TooFew);
     }
     let leaving = Member { leaving: true, ..member.clone() };
@@ -96,6 +98,18 @@ pub(crate) async fn keep(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool>
     // The entry is written even if it changes nothing, to outdate any request to remove the replica.
     let staying = Member { leaving: false, ..member.clone() };
     set_member(raft, &members, id, staying).await.then_some(true)
+}
+
+/// Records whether a replica is a witness.
+pub(crate) async fn set_witness(
+    node: &Node,
+    raft: &Raft,
+    id: AnchorId,
+    witness: bool,
+) -> Option<()> {
+    let (members, _) = committed_members(node, raft).await?;
+    let member = Member { witness, ..members.get_node(&id)?.clone() };
+    set_member(raft, &members, id, member).await.then_some(())
 }
 
 fn removed_at(members: &Members, id: AnchorId) -> Option<u64> {

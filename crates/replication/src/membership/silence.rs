@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Raft;
 use crate::membership::hearing::Heard;
-use crate::membership::policy::{Health, Member};
+use crate::membership::policy::{Health, Member, is_locked};
 use crate::node::Node;
 use crate::raft::{HEARTBEAT, LEASE, is_following};
 use crate::rpc::messages::{Reply, Request, Silence};
@@ -43,14 +43,30 @@ fn other_voters(node: &Node) -> BTreeMap<AnchorId, Member> {
     others.filter_map(|id| Some((id, members.get_node(&id)?.clone()))).collect()
 }
 
-/// Keeps [`Node::hearing`] up to date while this replica votes.
+fn other_witnesses(node: &Node) -> BTreeMap<AnchorId, Member> {
+    let members = node.members.borrow();
+    let others = members.nodes().filter(|(id, member)| member.witness && **id != node.settings.id);
+    others.map(|(id, member)| (*id, member.clone())).collect()
+}
+
+/// See [`Replica::hears`](crate::Replica::hears). One round of calls can take an attempt and a half.
+pub(crate) fn hears(node: &Node, id: AnchorId) -> bool {
+    id == node.settings.id || was_heard_within(node, id, 3 * attempt_time(&node.settings))
+}
+
+fn was_heard_within(node: &Node, id: AnchorId, time: Duration) -> bool {
+    matches!(lock(&node.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < time)
+}
+
+/// Keeps [`Node::hearing`] up to date for every witness, and for every voter while this replica votes.
 pub(crate) async fn listen(node: &Node, raft: &Raft) -> Infallible {
     loop {
         sleep(attempt_time(&node.settings) / 2).await;
         let votes = node.members.borrow().voter_ids().any(|id| id == node.settings.id);
-        let voters = if votes { other_voters(node) } else { BTreeMap::new() };
-        lock(&node.hearing.0).retain(|id, _| voters.contains_key(id));
-        let calls = voters.iter().map(async |(&id, member)| {
+        let mut others = if votes { other_voters(node) } else { BTreeMap::new() };
+        others.extend(other_witnesses(node));
+        lock(&node.hearing.0).retain(|id, _| others.contains_key(id));
+        let calls = others.iter().map(async |(&id, member)| {
             lock(&node.hearing.0).entry(id).or_insert(Heard::NotSince(Instant::now()));
             // Between a leader and its followers, Raft's heartbeats say as much as a call would.
             let leads = node.status.borrow().leader == Some(id);
@@ -76,15 +92,19 @@ async fn answers(node: &Node, id: AnchorId, member: &Member) -> bool {
 
 /// Whether the voter's silence would be too short even after one more attempt to reach it.
 fn was_heard_lately(node: &Node, id: AnchorId) -> bool {
-    let lately = node.settings.replace_after - attempt_time(&node.settings);
-    matches!(lock(&node.hearing.0).get(&id), Some(Heard::At(at)) if at.elapsed() < lately)
+    was_heard_within(node, id, node.settings.replace_after - attempt_time(&node.settings))
+}
+
+/// Whether this replica would wait for every other voter after a restart.
+fn would_await_all(node: &Node) -> bool {
+    !node.settings.trust_disk && !is_locked(&node.members.borrow())
 }
 
 /// Whether a voter's process may have ended, so that a restart of this replica would stop the service.
-/// With a trusted disk it would not, nor with five voters, of whom three would go on.
+/// It would not with five voters, of whom three would go on.
 fn may_have_ended(node: &Node, id: AnchorId) -> bool {
     let voters = node.members.borrow().voter_ids().count();
-    !node.settings.trust_disk && (3..5).contains(&voters) && node.connections.has_hung_up(id)
+    would_await_all(node) && (3..5).contains(&voters) && node.connections.has_hung_up(id)
 }
 
 /// What this replica can say of a voter's silence. `None` if it hears that voter.
@@ -117,7 +137,7 @@ pub(crate) async fn prepare_to_stop(node: &Node) {
     let mut silent = lock(&node.hearing.0).clone();
     silent.retain(|_, heard| heard.silence() >= node.settings.replace_after);
     let is_awaited = |id| node.members.borrow().get_node(id).is_some_and(|it| it.consulted);
-    let can_change = || !node.settings.trust_disk && node.status.borrow().leader.is_some();
+    let can_change = || would_await_all(node) && node.status.borrow().leader.is_some();
     let deadline = Instant::now() + 4 * attempt_time(&node.settings);
     while silent.keys().any(is_awaited) && can_change() && Instant::now() < deadline {
         sleep(HEARTBEAT).await;

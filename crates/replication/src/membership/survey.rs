@@ -2,22 +2,27 @@
 //! from them. `rejoin` explains why.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::{join_all, join3};
 use protocol::AnchorId;
 use protocol::cluster::Awaited;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::ancestry::{Ancestry, LogSummary};
 use crate::founding::meeting::{successor, unsettled_sources};
 use crate::founding::plan::founders;
-use crate::membership::policy::Member;
-use crate::membership::witnesses::Witnesses;
+use crate::membership::lost_disks::LostDisks;
+use crate::membership::policy::{Member, is_locked};
 use crate::node::Node;
 use crate::raft::{Ballot, LEASE, LogId};
 use crate::rpc::channel::introduce;
 use crate::rpc::messages::{Reply, Report, Request};
 use crate::{Error, lock, versions};
+
+/// How long a survey of locked voters waits for all of them. Hearing all is safe even if two disks are
+/// old, so it is worth a short wait.
+const AWAIT_ALL_FOR: Duration = Duration::from_millis(1_500);
 
 /// The ballot and the floor with which a replica may take part.
 #[derive(Default)]
@@ -26,11 +31,14 @@ pub(super) struct Admission {
     pub(super) floor: Option<LogId>,
     /// The voter's log is empty, and the disk that it had before may have acknowledged commands.
     pub(super) has_lost_log: bool,
+    /// Some voter has not been heard.
+    pub(super) is_partial: bool,
 }
 
 /// A survey in progress, which asks the other replicas for reports in rounds.
 pub(super) struct Survey<'a> {
     node: &'a Node,
+    started: Instant,
     /// The newest log that any round has come across, of the ledger that this replica should follow.
     best: LogSummary,
     /// The replicas whose last answer had a log that is a rival of `best`, and whether an operator
@@ -56,6 +64,7 @@ impl<'a> Survey<'a> {
         let stuck = best.last.is_none() && !node.settings.join.is_empty();
         Self {
             node,
+            started: Instant::now(),
             best,
             rivals: BTreeMap::new(),
             is_served: false,
@@ -105,7 +114,7 @@ impl<'a> Survey<'a> {
     /// Returns the ledger that this replica must move to, if it is not on it.
     pub(super) async fn round(&mut self) -> Result<Option<Ancestry>, Error> {
         let (node, mut asked) = (self.node, self.voters());
-        if asked.keys().eq([&node.settings.id]) || self.witnesses().is_quorum_empty() {
+        if asked.keys().eq([&node.settings.id]) || self.lost_disks().is_quorum_empty() {
             // A learner may show that the log is old.
             asked.extend(self.best.members.nodes().map(|(id, member)| (*id, member.clone())));
         }
@@ -159,7 +168,7 @@ impl<'a> Survey<'a> {
     }
 
     /// The reports of learners that hold another ledger, of which no voter may know.
-    /// If one of two voters is empty, those of empty learners count too: see [`Witnesses`].
+    /// If one of two voters is empty, those of empty learners count too: see [`LostDisks`].
     /// Only a voter that is starting asks, and not for long, since a learner may well be dead.
     async fn other_learners(&self, asked: &BTreeMap<AnchorId, Member>) -> Vec<Report> {
         let node = self.node;
@@ -173,10 +182,10 @@ impl<'a> Survey<'a> {
             let call = node.connections.get(*id, member).control.call(Request::Report);
             let Ok(Ok(Reply::Report(report))) = timeout(LEASE, call).await else { return None };
             let is_apart = report.summary.ledger().is_some_and(|its| its != own);
-            let is_witness = report.summary.last.is_none()
+            let has_lost_disk = report.summary.last.is_none()
                 && member.ever_consulted
-                && self.witnesses().is_one_of_two_empty();
-            (is_apart || is_witness).then_some(*report)
+                && self.lost_disks().is_one_of_two_empty();
+            (is_apart || has_lost_disk).then_some(*report)
         });
         join_all(calls).await.into_iter().flatten().collect()
     }
@@ -260,7 +269,7 @@ impl<'a> Survey<'a> {
         else {
             return false;
         };
-        let reports = self.witnesses().reports;
+        let reports = self.lost_disks().reports;
         reports.iter().filter(|report| !self.rivals.contains_key(&report.id)).any(|report| {
             let Some(last) = &report.last_membership else { return false };
             if last.ledger == ancestry.id {
@@ -273,14 +282,29 @@ impl<'a> Survey<'a> {
         })
     }
 
-    fn witnesses(&self) -> Witnesses<'_> {
+    fn lost_disks(&self) -> LostDisks<'_> {
         let others = self.reports.values().chain(self.learners.values()).cloned();
-        Witnesses { log: &self.best, reports: others.chain([self.node.report()]).collect() }
+        LostDisks { log: &self.best, reports: others.chain([self.node.report()]).collect() }
     }
 
     fn missing(&self) -> Vec<AnchorId> {
         let heard = |id: &AnchorId| *id == self.node.settings.id || self.reports.contains_key(id);
         self.voters().into_keys().filter(|id| !heard(id)).collect()
+    }
+
+    /// Whether the voters that have answered are enough, although they are not all.
+    fn has_heard_enough(&self) -> bool {
+        let lost_disks = self.lost_disks();
+        // The voter that is missing may be the only one that still has the ledger of a recovery.
+        let mut memberships =
+            lost_disks.reports.iter().filter_map(|it| it.last_membership.as_ref());
+        let is_replaced =
+            memberships.any(|it| self.best.ledger().is_some_and(|own| it.replaces(own)));
+        is_locked(self.best.members.membership())
+            && self.started.elapsed() >= AWAIT_ALL_FOR
+            && 2 * self.missing().len() < self.voters().len()
+            && lost_disks.empty_voters() <= 1
+            && (self.is_served || !is_replaced)
     }
 
     /// The reason why this replica is refused, if a majority agrees on one. Requiring a majority
@@ -299,13 +323,17 @@ impl<'a> Survey<'a> {
 
     /// The voters that have another model than this replica.
     pub(super) fn other_models(&self) -> Vec<AnchorId> {
-        let others = self.reports.iter().filter(|(_, it)| it.model != self.node.settings.model);
-        others.map(|(id, _)| *id).collect()
+        let differs = |it: &&Report| {
+            it.model.zip(self.node.settings.model).is_some_and(|(its, own)| its != own)
+        };
+        self.reports().filter(differs).map(|report| report.id).collect()
     }
 
-    /// Whether they are a majority.
+    /// Whether they are a majority. A witness would vote for either side, so it is counted with them.
     pub(super) fn is_outnumbered(&self) -> bool {
-        self.other_models().len() > self.voters().len() / 2
+        let (others, witnesses) =
+            (self.other_models().len(), self.reports().filter(|it| it.is_witness()).count());
+        others > 0 && others + witnesses > self.voters().len() / 2
     }
 
     /// The terms on which this voter may take part. `None` if it needs another round.
@@ -325,8 +353,8 @@ impl<'a> Survey<'a> {
         let ballot = related.filter_map(|summary| summary.ballot).max();
         let ours = summaries().filter(|summary| summary.ledger() == Some(ledger));
         let floor = ours.filter_map(|summary| summary.last).max();
-        let has_lost_log = self.witnesses().is_empty(&self.node.report());
-        Some(Admission { ballot, floor, has_lost_log })
+        let has_lost_log = self.lost_disks().is_empty(&self.node.report());
+        Some(Admission { ballot, floor, has_lost_log, is_partial: !self.missing().is_empty() })
     }
 
     /// What the survey is waiting for, to tell the operator. `None` if another round may be enough.
@@ -348,7 +376,11 @@ impl<'a> Survey<'a> {
             () if self.best.is_inherited && !(self.is_voter() && missing.is_empty()) => {
                 Some(Awaited::Upgrade(missing))
             }
-            () if was_founded && self.is_voter() && !missing.is_empty() => {
+            () if was_founded
+                && self.is_voter()
+                && !missing.is_empty()
+                && !self.has_heard_enough() =>
+            {
                 Some(Awaited::Voters(missing))
             }
             () if self.best.last.is_none() => (!self.is_alone()).then_some(Awaited::Founding),
@@ -359,7 +391,7 @@ impl<'a> Survey<'a> {
             () if !self.unsettled.is_empty() => {
                 Some(Awaited::Voters(self.unsettled.iter().copied().collect()))
             }
-            () => self.witnesses().awaited(),
+            () => self.lost_disks().awaited(),
         }
     }
 }

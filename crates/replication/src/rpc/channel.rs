@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use link::{Link, Links, Purpose, Receiver, Sender};
-use model::Fingerprint;
 use protocol::{Address, AnchorId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -27,7 +26,7 @@ pub(crate) async fn call_once(
     request: Request,
 ) -> Result<Option<Reply>, link::Error> {
     let (mut calls, mut answers) = links.dial(address, Purpose::Replication).await?.split();
-    let (to, model) = (AnchorId::default(), Fingerprint([0; 16]));
+    let (to, model) = (AnchorId::default(), None);
     calls.send(&Call { number: 0, to, model, ledger: None, from: None, request }).await?;
     answers.recv().await.map(|answer: Answer| answer.reply)
 }

@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::{requests, silence};
+use crate::membership::{requests, silence, witness};
 use crate::node::Node;
 use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
@@ -93,6 +93,10 @@ pub(crate) async fn ask_raft(
             Reply::Removing(requests::remove(node, raft, id, as_of).boxed().await?)
         }
         Request::Keep(id) => Reply::Kept(requests::keep(node, raft, id).boxed().await?),
+        Request::SetWitness(id, witness) => requests::set_witness(node, raft, id, witness)
+            .boxed()
+            .await
+            .map(|()| Reply::Received)?,
         Request::Probe => node.log.ballot_durable().await.map(|()| Reply::Received).ok()?,
         Request::Silence(id) => Reply::Silence(silence::testify(node, id).boxed().await),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
@@ -116,6 +120,11 @@ pub(crate) async fn ask_raft(
             let install = async move { raft.install_full_snapshot(vote, snapshot).await };
             Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
         }
+        Request::ProposeBlank => {
+            let written = raft.write_blank().boxed().await.ok()?;
+            Reply::Committed { index: written.log_id.index, outcome: Bytes::new() }
+        }
+        Request::Propose(_) if witness::must_hand_over(node) => return None,
         Request::Propose(command) => {
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }

@@ -30,7 +30,8 @@ pub(crate) struct Call {
     /// The replica that the call is meant for. The receiver checks it, so that two host names for
     /// one address cannot make one replica count twice.
     pub(crate) to: AnchorId,
-    pub(crate) model: Fingerprint,
+    /// `None` for a witness.
+    pub(crate) model: Option<Fingerprint>,
     pub(crate) ledger: Option<LedgerId>,
     /// Who calls, and where it listens. A replica says so in its first call on a link.
     pub(crate) from: Option<(AnchorId, Address)>,
@@ -81,6 +82,10 @@ pub(crate) enum Request {
     Digest(u64),
     /// Asks for the newest version of the machine that the receiver can run.
     NewestVersion,
+    /// Asks for it to be recorded whether this replica is a witness.
+    SetWitness(AnchorId, bool),
+    /// Asks the leader to commit an entry that changes nothing.
+    ProposeBlank,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,7 +130,8 @@ pub(crate) struct Report {
     pub(crate) chosen: Option<LedgerId>,
     /// A random number that differs at every start, by which others can tell that it has restarted.
     pub(crate) boot_id: u64,
-    pub(crate) model: Fingerprint,
+    /// `None` for a witness.
+    pub(crate) model: Option<Fingerprint>,
     /// It serves, and the ledger records its model as the cluster's.
     pub(crate) serves_model: bool,
     pub(crate) summary: LogSummary,
@@ -137,6 +143,10 @@ pub(crate) struct Report {
 impl Report {
     pub(crate) fn address(&self) -> &Address {
         &self.anchors[&self.id]
+    }
+
+    pub(crate) fn is_witness(&self) -> bool {
+        self.model.is_none()
     }
 
     /// The log that it would have after a restart.
@@ -205,6 +215,7 @@ pub(crate) struct Registration {
     pub(crate) address: Option<Address>,
     /// The index of the membership that was in force when its disk first took part, if it has.
     pub(crate) since: Option<u64>,
+    pub(crate) witness: bool,
 }
 
 /// The leader's answer to a [`Registration`].

@@ -79,7 +79,8 @@ fn reply<'a>(
     call: Call,
     snapshot: &mut SnapshotChunks,
 ) -> BoxFuture<'a, Option<Reply>> {
-    let ours = call.model == node.settings.model && call.ledger == node.log.ledger();
+    let is_same_model = call.model.zip(node.settings.model).is_none_or(|(its, own)| its == own);
+    let ours = is_same_model && call.ledger == node.log.ledger();
     let at_once = match call.request {
         Request::Introduction => Some(Reply::Report(Box::new(node.report()))),
         Request::Order(boot_id, order) => return orders::receive(node, boot_id, *order).boxed(),

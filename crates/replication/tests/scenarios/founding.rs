@@ -90,7 +90,7 @@ fn an_anchor_with_another_model_is_refused_and_the_others_go_on() {
     let mut cluster = Cluster::serving(3, 3);
     let [leader, stranger, other] = cluster.roles();
     let before = cluster.status(leader);
-    cluster.configure(stranger, |settings| settings.model = Fingerprint([1; 16]));
+    cluster.configure(stranger, |settings| settings.model = Some(Fingerprint([1; 16])));
     cluster.restart_after(stranger, |_| {});
     cluster.always(ms(3_000), |cluster| !cluster.status(stranger).serving);
     assert_eq!(cluster.failure(stranger), Some(Error::OtherModel));
@@ -104,7 +104,7 @@ fn an_anchor_with_a_trusted_disk_and_another_model_is_refused_although_it_starte
     cluster.anchors().for_each(|anchor| cluster.configure(anchor, |it| it.trust_disk = true));
     cluster.recovers();
     cluster.anchors().for_each(|anchor| cluster.kill(anchor));
-    cluster.configure(0, |settings| settings.model = Fingerprint([1; 16]));
+    cluster.configure(0, |settings| settings.model = Some(Fingerprint([1; 16])));
     cluster.start(0);
     cluster.run(ms(3_000));
     cluster.start(1);
@@ -120,14 +120,14 @@ fn an_anchor_says_so_and_waits_while_most_have_other_models_that_they_do_not_ser
     (1..3).for_each(|anchor| cluster.kill(anchor));
     cluster.until(|cluster| !cluster.status(0).serving);
     for anchor in [1, 2] {
-        cluster.configure(anchor, |it| it.model = Fingerprint([anchor as u8; 16]));
+        cluster.configure(anchor, |it| it.model = Some(Fingerprint([anchor as u8; 16])));
         cluster.start(anchor);
     }
     cluster.always(ms(10_000), |cluster| cluster.failure(0).is_none());
     assert_eq!(cluster.awaited(0), Some(Awaited::Model(vec![AnchorId(1), AnchorId(2)])));
     assert_eq!(cluster.awaited(1), Some(Awaited::Model(vec![AnchorId(0), AnchorId(2)])));
     for anchor in [1, 2] {
-        cluster.configure(anchor, |it| it.model = Fingerprint([0; 16]));
+        cluster.configure(anchor, |it| it.model = Some(Fingerprint([0; 16])));
         cluster.restart_after(anchor, |_| {});
     }
     cluster.recovers();
@@ -136,7 +136,7 @@ fn an_anchor_says_so_and_waits_while_most_have_other_models_that_they_do_not_ser
 #[test]
 fn a_founder_with_another_model_is_refused_and_the_others_found_the_cluster() {
     let mut cluster = Cluster::new(3, 4);
-    cluster.configure(0, |settings| settings.model = Fingerprint([1; 16]));
+    cluster.configure(0, |settings| settings.model = Some(Fingerprint([1; 16])));
     cluster.commits_through(&[1, 2]);
     cluster.until(|cluster| cluster.failure(0) == Some(Error::OtherModel));
 }

@@ -27,3 +27,4 @@ mod returning_voters;
 mod snapshots;
 mod sockets;
 mod splits;
+mod witness;

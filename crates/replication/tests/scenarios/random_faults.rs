@@ -12,10 +12,13 @@ use rand::{RngExt, SeedableRng};
 use crate::cluster::{Acknowledged, Action, Cluster, ms};
 use crate::sockets::Firewall::{InboundPort, Open, OutboundPort, ReceivedOver, SentOver};
 
-/// Each round may harm one disk, and piles other faults on top before all is mended.
 fn scenario(seed: u64) -> Vec<Acknowledged> {
+    pile_up_faults(Cluster::new(if seed % 4 == 3 { 5 } else { 3 }, seed), seed)
+}
+
+/// Each round may harm one disk, and piles other faults on top before all is mended.
+pub(crate) fn pile_up_faults(mut cluster: Cluster, seed: u64) -> Vec<Acknowledged> {
     let mut random = SmallRng::seed_from_u64(seed);
-    let mut cluster = Cluster::new(if seed % 4 == 3 { 5 } else { 3 }, seed);
     let compact_every = ms(random.random_range(100..4_000));
     for anchor in cluster.anchors() {
         cluster.configure(anchor, |settings| settings.compact_every = compact_every);

@@ -34,6 +34,7 @@ pub(super) async fn check(
 ) {
     let (address, found) = (session.address.clone(), session.found.clone());
     match found.serving {
+        true if found.is_witness => findings.ok("anchor", format!("{address} is a witness, and is up to date")),
         true => findings.ok("anchor", format!("{address} is serving")),
         false => findings.fail(
             "anchor",
@@ -43,7 +44,7 @@ pub(super) async fn check(
     }
     let gateway = (format!("{}:{gateway_port}", session.host()), "patrons", "draftmesh-gateway");
     let peers = found.peer_address.map(|port| (port, "terminals", "draftmesh-anchor"));
-    for (port, users, service) in peers.into_iter().chain([gateway]) {
+    for (port, users, service) in peers.into_iter().chain((!found.is_witness).then_some(gateway)) {
         match timeout(CONNECT_TIMEOUT, Tcp.connect(&port)).await {
             Ok(Ok(_)) => findings.ok("ports", format!("{port} is open, for {users}")),
             _ => findings.fail(

@@ -36,6 +36,10 @@ pub(super) struct FirstServer {
     /// Run a pilot on one server, although its tokens have no standby. `draftmesh invite` adds more later
     #[arg(long)]
     pub no_standby: bool,
+    /// One more machine, which may be small, that only keeps the ledger and votes. With three servers,
+    /// any three of the four then serve after a power cut
+    #[arg(long, value_name = "NAME", conflicts_with = "no_standby")]
+    witness: Option<String>,
     /// The model that answers. docs/real-models.md says which ones work
     #[arg(long, required_unless_present = "stand_in", value_name = "MODEL")]
     pub model: Option<PathBuf>,
@@ -67,15 +71,20 @@ impl FirstServer {
         cli::models::resolve("--draft-model", &mut self.draft_model)
     }
 
+    /// The servers, and then any witness.
+    pub(super) fn machines(&self) -> Vec<String> {
+        self.servers.iter().chain(&self.witness).cloned().collect()
+    }
+
     /// Checks the models before anything is written, since a bad model would otherwise show only in
     /// the services' logs.
     pub(super) fn check(&self) -> Result<()> {
-        let mut names = self.servers.clone();
+        let mut names = self.machines();
         names.sort();
         names.dedup();
-        ensure!(names.len() == self.servers.len(), "a server is named twice");
+        ensure!(names.len() == self.machines().len(), "a server is named twice");
         ensure!(
-            names.len() > 1 || self.no_standby,
+            self.servers.len() > 1 || self.no_standby,
             "{NO_STANDBY}. Name three servers, or accept that for a pilot with --no-standby"
         );
         ensure!(names.len() == 1 || !self.no_standby, "--no-standby is only for one server");
@@ -83,7 +92,7 @@ impl FirstServer {
             names.iter().all(|name| !name.contains([':', ','])),
             "name the servers without ports, and with spaces between them"
         );
-        self.servers.iter().try_for_each(|name| check_host(name))?;
+        names.iter().try_for_each(|name| check_host(name))?;
         check_resolves(&self.servers[0])?;
         let load = |file: &PathBuf| anyhow::Ok(cli::models::drafter(file, None)?.1);
         let vocabulary = self.model.as_ref().map(load).transpose()?;
@@ -124,8 +133,14 @@ impl FirstServer {
         // Last, since a container that is waiting for its settings starts as soon as they are there.
         here.write_settings(settings)?;
         here.start()?;
-        let others = (1..).zip(&servers[1..]).map(|(id, server)| {
-            let settings = installation::settings_for(&passed_on, server, AnchorId(id), &anchors);
+        // A witness is not among the founders. It joins them once they serve.
+        let machines = self.machines();
+        let others = (1..).zip(&machines[1..]).map(|(id, server)| {
+            let mut settings =
+                installation::settings_for(&passed_on, server, AnchorId(id), &anchors);
+            if !servers.contains(server) {
+                settings = installation::as_witness(settings);
+            }
             Invitation::new(here, server.clone(), settings)
         });
         if !self.no_standby {
@@ -144,14 +159,19 @@ impl FirstServer {
         }
         let cluster =
             imports::found(&links, &anchors, &[], &secrets, models::START_TIMEOUT).await?;
-        let records = join_all(anchors.iter().map(|it| record_cluster(&links, it, cluster))).await;
+        let members = addresses(&machines, LINK_PORT);
+        let records = join_all(members.iter().map(|it| record_cluster(&links, it, cluster))).await;
         // The cluster exists, so this command cannot be run again to show the keys.
         announce()?;
-        let failed = anchors.iter().zip(records).filter_map(|(at, it)| Some((at, it.err()?)));
+        let failed = members.iter().zip(records).filter_map(|(at, it)| Some((at, it.err()?)));
         let failures = Vec::from_iter(failed.map(|(at, error)| {
             format!("{error:#}\nWrite {cluster} in /etc/draftmesh/secrets/cluster-id for {at}.")
         }));
         ensure!(failures.is_empty(), "{}", failures.join("\n"));
+        for witness in &members[servers.len()..] {
+            await_anchor(&links, witness, |found| found.serving).await?;
+            println!("The witness at {witness} is up to date.");
+        }
         Ok(())
     }
 }

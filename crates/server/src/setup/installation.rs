@@ -20,6 +20,7 @@ pub(super) const SETTINGS: &str = "draftmesh.toml";
 pub(super) const CONFIG: &str = "/etc/draftmesh";
 const MODELS: &str = "/var/lib/draftmesh-models";
 const DATA: &str = "/var/lib/draftmesh";
+/// A witness runs only the first.
 const SERVICES: [&str; 2] = ["draftmesh-anchor", "draftmesh-gateway"];
 
 #[derive(clap::Args)]
@@ -138,7 +139,8 @@ impl Installation {
             // The services must be able to read these files, whatever root's umask was.
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
         }
-        run(Command::new("systemctl").args(["enable", "--quiet"]).args(SERVICES))?;
+        let services = if is_witness(&self.read_settings()?) { &SERVICES[..1] } else { &SERVICES };
+        run(Command::new("systemctl").args(["enable", "--quiet"]).args(services))?;
         if self.root.is_none() {
             // None of those programs syncs what it changes.
             run(Command::new("sync").args([
@@ -149,7 +151,7 @@ impl Installation {
                 "/etc/systemd",
             ]))?;
         }
-        run(Command::new("systemctl").arg("restart").args(SERVICES))
+        run(Command::new("systemctl").arg("restart").args(services))
     }
 }
 
@@ -216,7 +218,8 @@ pub(super) fn first_settings(servers: &[String], hosts: &[String], patrons: bool
 /// The settings of the first of `servers`, with all that `saved` says about anything but its own server's
 /// place in the cluster.
 pub(super) fn restored_settings(saved: &Table, servers: &[String]) -> Table {
-    let of_place = ["id", "anchors", "join", "address", "peer-address", "no-standby", "model"];
+    let of_place =
+        ["id", "anchors", "join", "address", "peer-address", "no-standby", "model", "witness"];
     let mut settings = first_settings(servers, &[], false);
     for (command, flags) in saved {
         let table = settings.entry(command).or_insert(Table::new().into());
@@ -253,6 +256,18 @@ pub(super) fn settings_for(
         anchor.insert("address".into(), address.into());
     }
     settings
+}
+
+/// The same `settings` for a witness. They keep what only other servers use, so that its backup has that.
+pub(super) fn as_witness(mut settings: Table) -> Table {
+    if let Some(Value::Table(anchor)) = settings.get_mut("anchor") {
+        anchor.insert("witness".into(), true.into());
+    }
+    settings
+}
+
+pub(super) fn is_witness(settings: &Table) -> bool {
+    settings.get("anchor").and_then(|anchor| anchor.get("witness")?.as_bool()) == Some(true)
 }
 
 /// The name of the server whose `settings` these are.

@@ -31,7 +31,7 @@ use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::timeout;
 use toml::Table;
 
-use super::installation::{Installation, LINK_PORT, OPERATOR_KEY, own_name};
+use super::installation::{Installation, LINK_PORT, OPERATOR_KEY, is_witness, own_name};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 1 << 20;
@@ -133,7 +133,11 @@ async fn read_digest(tls: Acceptor, io: Box<dyn Io>) -> Result<(Box<dyn Io>, [u8
 
 async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>) -> Result<()> {
     let (mut models, mut files) = (Vec::new(), Vec::new());
-    for path in ModelFolder::files(&here.models().current())? {
+    let paths = match is_witness(&invitation.settings) {
+        true => Vec::new(),
+        false => ModelFolder::files(&here.models().current())?,
+    };
+    for path in paths {
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let file = File::open(path).await?;
         models.push((name, file.metadata().await?.len()));

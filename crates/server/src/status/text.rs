@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use gateway::overview::{Anchor, Ledger, Overview, Peer, Role, Speed, State, Time, Traffic};
+use protocol::report::Witness;
 
 /// The most peers of each state that are printed. `--json` lists more, and `--peer` finds any.
 const LISTED_OF_EACH_STATE: usize = 8;
@@ -11,7 +12,7 @@ type Row = Vec<String>;
 
 /// `named` is what the listed peers' names were to contain.
 pub(super) fn page(overview: &Overview, named: &str) -> String {
-    let Overview { summary, speed, ledger, anchors, .. } = overview;
+    let Overview { summary, speed, ledger, anchors, witnesses, .. } = overview;
     let mut parts = vec![summary.clone()];
     if let Some(ledger) = ledger {
         let anchor_columns =
@@ -20,7 +21,10 @@ pub(super) fn page(overview: &Overview, named: &str) -> String {
             "time spent|>decode|>prefill|>accepted drafts|>rejected drafts|>self-drafting|>idle";
         parts.extend([
             headlines(*speed, ledger, &overview.peer_counts) + &traffic(overview),
-            table(anchor_columns, anchors.iter().map(anchor_row)),
+            table(
+                anchor_columns,
+                anchors.iter().map(anchor_row).chain(witnesses.iter().map(witness_row)),
+            ),
             table(time_columns, anchors.iter().filter_map(time_row)),
             peers(overview, named),
         ]);
@@ -91,6 +95,15 @@ fn anchor_row(Anchor { id, address, role, voter, activity }: &Anchor) -> Row {
         ]
     });
     [id.to_string(), address.clone(), role.into()].into_iter().chain(figures).collect()
+}
+
+fn witness_row(Witness { id, address, voter, answering }: &Witness) -> Row {
+    let role = match (answering, voter) {
+        (false, _) => "witness, SILENT",
+        (true, false) => "witness, no vote",
+        (true, true) => "witness",
+    };
+    vec![id.to_string(), address.clone(), role.into()]
 }
 
 fn time_row(anchor: &Anchor) -> Option<Row> {

@@ -9,25 +9,28 @@ use protocol::AnchorId;
 use protocol::cluster::Awaited;
 
 use crate::ancestry::LogSummary;
+use crate::membership::policy::is_locked;
 use crate::rpc::messages::Report;
 
 /// What the members that a log lists have said in one round of a survey.
-pub(crate) struct Witnesses<'a> {
+pub(crate) struct LostDisks<'a> {
     pub(crate) log: &'a LogSummary,
     pub(crate) reports: Vec<Report>,
 }
 
-impl Witnesses<'_> {
+impl LostDisks<'_> {
     /// Whether the empty members could have committed an entry by themselves. That entry may be the
     /// next membership, whose own quorum commits it: one with a member that is about to vote, or
     /// one without a voter, of which half of an even number is a majority. One of two voters is no
-    /// quorum, but it makes one with a learner that may since have had its vote back.
+    /// quorum, but it makes one with a learner that may since have had its vote back. Locked voters change
+    /// only after a quorum of their own has unlocked them.
     pub(super) fn is_quorum_empty(&self) -> bool {
         let empty = self.reports.iter().filter(|report| self.is_empty(report));
         let empty = BTreeSet::from_iter(empty.map(|report| report.id));
+        let may_shrink = !is_locked(self.log.members.membership());
         let has_empty_quorum = |ids: BTreeSet<AnchorId>| {
             let count = ids.intersection(&empty).count();
-            2 * count > ids.len() || (2 * count == ids.len() && count > 1)
+            2 * count > ids.len() || (2 * count == ids.len() && count > 1 && may_shrink)
         };
         let consulted = self.log.members.nodes().filter(|(_, member)| member.consulted);
         let voters = BTreeSet::from_iter(self.log.members.voter_ids());
@@ -40,9 +43,12 @@ impl Witnesses<'_> {
 
     /// Whether an empty learner would make that so.
     pub(super) fn is_one_of_two_empty(&self) -> bool {
+        self.log.members.voter_ids().count() == 2 && self.empty_voters() > 0
+    }
+
+    pub(super) fn empty_voters(&self) -> usize {
         let voters = BTreeSet::from_iter(self.log.members.voter_ids());
-        voters.len() == 2
-            && self.reports.iter().any(|it| voters.contains(&it.id) && self.is_empty(it))
+        self.reports.iter().filter(|it| voters.contains(&it.id) && self.is_empty(it)).count()
     }
 
     /// What keeps the voters from taking up the log, although none knows of a later membership. A

@@ -1,0 +1,70 @@
+//! What an anchor and a witness both do, as members of a cluster.
+
+use std::sync::Arc;
+
+use ledger::Ledger;
+use link::{Link, Listener, Network, Purpose};
+use protocol::Address;
+use secrets::Folder;
+
+use crate::error::Error;
+use crate::maintenance::Maintenance;
+use crate::{addresses, keys, operators, pins};
+
+/// The most connections that may wait to be accepted. It has room for a dead anchor's peers, who dial
+/// the survivors at once. It must not be much longer: a peer gives up after 4 s, so if a busy anchor
+/// took longer than that to work through a full queue, it would reach only peers that had gone.
+const BACKLOG: u32 = 1024;
+
+/// Listens at the address that `flag` gave.
+pub(crate) async fn listen(
+    network: &dyn Network,
+    flag: &'static str,
+    address: Address,
+) -> Result<Box<dyn Listener>, Error> {
+    let listener = network.listen_with_backlog(&address, BACKLOG).await;
+    listener.map_err(|reason| Error::Listen { flag, address, reason })
+}
+
+/// The key with which this process answers the challenges of `secrets rotate`.
+pub(crate) fn challenge_key(settings: &ledger::Settings) -> [u8; 32] {
+    blake3::derive_key("draftmesh challenges", &settings.secret)
+}
+
+/// Serves a link from another replica or from an operator's command. Hangs up on any other.
+pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link: Link) {
+    let ledger = maintenance.ledger.clone();
+    match purpose {
+        Purpose::Replication => ledger.accept(link),
+        Purpose::Operator => operators::serve(ledger, link).await,
+        Purpose::Maintenance => maintenance.serve(link).await,
+        Purpose::Keys => keys::serve(maintenance.secrets.clone(), ledger, link).await,
+        Purpose::KvTransfer | Purpose::Gateway => {}
+    }
+}
+
+/// Keeps a secrets folder up to date. `configured` are the anchors in the settings. Never returns.
+pub(crate) async fn keep_folder(
+    folder: Folder,
+    configured: Vec<Address>,
+    ledger: Ledger,
+    network: Arc<dyn Network>,
+) {
+    tokio::select! {
+        biased;
+        () = keys::export(folder.clone(), ledger.clone()) => {}
+        () = pins::watch(folder.clone(), ledger.clone(), network) => {}
+        () = addresses::record(folder, configured, ledger) => {}
+    }
+}
+
+/// Resolves when the replica stops. A member that is removed while it runs exits normally. It is an
+/// error only to start one that has already been removed.
+pub(crate) async fn until_removed(ledger: &Ledger) -> Result<(), replication::Error> {
+    let error = ledger.failed().await;
+    if error != replication::Error::Removed || !ledger.has_been_member() {
+        return Err(error);
+    }
+    tracing::info!("removed from the cluster");
+    Ok(())
+}
