@@ -7,19 +7,36 @@ use lab::{chaos, cluster};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_promise_breaks_while_nodes_links_and_disks_fail() -> anyhow::Result<()> {
-    let program = env!("CARGO_BIN_EXE_draftmesh");
-    let mut data = tempfile::tempdir()?;
-    let settings = chaos::Settings {
-        cluster: cluster::Settings { seed: 1, ..cluster::Settings::new(program, data.path()) },
-        other_program: None,
-        load: Load::Quiet,
-        faults: vec![
+    assert_no_promise_breaks(
+        false,
+        vec![
             Kind::Pause,
             Kind::CorruptDisk,
             Kind::DestroyOwner,
             Kind::StaleMajority,
             Kind::Blackout,
         ],
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_break_with_a_witness() -> anyhow::Result<()> {
+    assert_no_promise_breaks(true, vec![Kind::DestroyOwner, Kind::LoseQuorum]).await
+}
+
+async fn assert_no_promise_breaks(witness: bool, faults: Vec<Kind>) -> anyhow::Result<()> {
+    let program = env!("CARGO_BIN_EXE_draftmesh");
+    let mut data = tempfile::tempdir()?;
+    let settings = chaos::Settings {
+        cluster: cluster::Settings {
+            seed: 1,
+            witness,
+            ..cluster::Settings::new(program, data.path())
+        },
+        other_program: None,
+        load: Load::Quiet,
+        faults,
         erasure_wait: None,
     };
     let history = [chaos::run(settings).await?];

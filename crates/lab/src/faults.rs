@@ -5,6 +5,7 @@ mod firewall;
 mod kind;
 mod membership;
 mod step;
+mod witness;
 
 use std::ops::Range;
 
@@ -16,6 +17,7 @@ pub(crate) use self::firewall::{Firewall, Packets};
 pub use self::kind::Kind;
 use self::step::Host::{Anchor, Gateway, Peers};
 pub(crate) use self::step::{DiskLoss, Host, Step};
+pub(crate) use self::witness::WITNESS;
 use crate::history::{Fault, Harm, Millis, Record, Recorder};
 
 /// The number of gateways in every fault test.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::process::Command;
 
 use draftmesh_lab::simulation::{
-    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, LATE_READER_SEEDS, Outcome, run_all,
+    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, LATE_READER_SEEDS, Outcome, WITNESS_SEEDS, run_all,
 };
 
 fn outcomes(seeds: Range<u64>, at_once: NonZero<usize>) -> Vec<Outcome> {
@@ -79,6 +79,15 @@ fn a_key_works_from_its_addition_to_its_revocation_whatever_fails_meanwhile() {
         for evidence in ["new keys served", "revoked keys refused"] {
             assert!(outcome.evidence.contains_key(evidence), "{outcome}: no {evidence}");
         }
+    }
+}
+
+#[test]
+fn with_a_witness_any_three_machines_keep_every_promise() {
+    let first = WITNESS_SEEDS.start;
+    for outcome in outcomes(first..first + 24, std::thread::available_parallelism().unwrap()) {
+        assert!(outcome.violation.is_none(), "{outcome}");
+        assert!(outcome.evidence["faults: ThreeOfFour"] > 0);
     }
 }
 

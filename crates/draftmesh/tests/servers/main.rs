@@ -17,6 +17,7 @@ mod split_keys;
 mod stalls;
 mod stolen;
 mod upgrades;
+mod witness;
 
 use std::fs;
 use std::sync::Arc;

@@ -133,12 +133,14 @@ impl Server {
             .replace("[anchor]\n", &anchor);
         fs::write(self.root.path().join("here.toml"), settings).unwrap();
         self.anchor = self.command("anchor").spawn().ok();
-        self.gateway = self.command("gateway").spawn().ok();
+        if !self.read("draftmesh.toml").contains("witness = true") {
+            self.gateway = self.command("gateway").spawn().ok();
+        }
     }
 
     pub(crate) async fn stop(&mut self) {
-        for node in [&mut self.anchor, &mut self.gateway] {
-            node.take().unwrap().kill().await.unwrap();
+        for mut node in [self.anchor.take().unwrap()].into_iter().chain(self.gateway.take()) {
+            node.kill().await.unwrap();
         }
     }
 

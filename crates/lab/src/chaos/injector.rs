@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::disks;
 use crate::check::{Rule, Violation};
 use crate::cluster::{Cluster, Node, Role, Signal};
-use crate::faults::{DiskLoss, Firewall, Host, InForce, Kind, Plan, Step, line_up};
+use crate::faults::{DiskLoss, Firewall, Host, InForce, Kind, Plan, Step, WITNESS, line_up};
 use crate::history::{Load, Observation, Record, Recorder, Setup, now};
 
 /// How long the cluster may take to do anything that it should do by itself, such as recover.
@@ -61,6 +61,11 @@ impl<'a> Injector<'a> {
     /// follows a long calm. So each such kind is inflicted once more, after such a calm.
     pub(super) async fn inflict_all(&mut self, mut kinds: Vec<Kind>, setup: Setup) -> Result<()> {
         let rng = &mut StdRng::seed_from_u64(setup.seed);
+        if self.has_witness() {
+            // Two of four voters are no majority.
+            kinds.retain(|kind| *kind != Kind::StaleMajority);
+            self.lose_each_machine(rng).await?;
+        }
         let lasting: BTreeSet<Kind> = kinds.extract_if(.., |kind| kind.is_lasting()).collect();
         kinds.shuffle(rng);
         let is_repeated = |kind: &Kind| kind.is_noticed() && setup.load == Load::Peak;
@@ -77,6 +82,22 @@ impl<'a> Injector<'a> {
             if !self.inflict(&plan).await? {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    fn has_witness(&self) -> bool {
+        self.cluster.manifest().nodes.iter().any(|node| node.role == Role::Witness)
+    }
+
+    /// Takes away each of the four machines in turn, while others restart.
+    async fn lose_each_machine(&mut self, rng: &mut StdRng) -> Result<()> {
+        let mut machines = self.anchors();
+        machines.shuffle(rng);
+        for _ in 0..machines.len() {
+            machines.rotate_left(1);
+            self.inflict(&Plan::three_of_four(&machines, rng)).await?;
+            sleep(Duration::from_millis(rng.random_range(2_000..4_000))).await;
         }
         Ok(())
     }
@@ -103,7 +124,9 @@ impl<'a> Injector<'a> {
         let awaited = format!("every node to serve after {}", plan.what);
         let came_back = self.expect(&awaited, self.cluster.until_serving()).await;
         eprintln!("{} for {} ms; served {} ms later", plan.what, plan.hold, now() - until);
-        faults.record(until, now(), &self.anchors(), self.recorder);
+        let mut anchors = self.anchors();
+        anchors.retain(|&id| id != WITNESS || !self.has_witness());
+        faults.record(until, now(), &anchors, self.recorder);
         self.observe_nodes().await?;
         Ok(came_back)
     }

@@ -19,7 +19,7 @@ pub(super) struct Relays {
 impl Relays {
     /// Gives each node a relay of its own in place of every other anchor's address.
     pub(super) fn interpose(&mut self, nodes: &mut [Node]) -> Result<()> {
-        let anchors = nodes.iter().filter(|node| node.role == Role::Anchor);
+        let anchors = nodes.iter().filter(|node| matches!(node.role, Role::Anchor | Role::Witness));
         let addresses = anchors.filter_map(|node| node.flag("--listen").map(String::from));
         let anchors: Vec<(Host, String)> = (0..).map(Host::Anchor).zip(addresses).collect();
         let hosts = anchors.iter().map(|(host, _)| *host).chain((0..GATEWAYS).map(Host::Gateway));

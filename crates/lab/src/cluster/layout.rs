@@ -15,8 +15,8 @@ use crate::fleet::Fleet;
 /// Enough processes that simulated peers do not queue behind one another.
 const PEERS_PER_PROCESS: usize = 300;
 
-/// The name of the witness, and of its folder.
-const WITNESS: &str = "witness-0";
+/// The name of the witness's folder.
+const WITNESS: &str = "witness";
 
 /// A cluster that is ready to start.
 pub(super) struct Layout {
@@ -151,7 +151,7 @@ impl Plan<'_> {
             ("--secrets", format!("{}/secrets", self.data)),
         ]);
         flags.push("--witness".into());
-        self.add(Role::Witness, 0, flags)?.data = Some(data.into());
+        self.add(Role::Witness, self.settings.anchors, flags)?.data = Some(data.into());
         Ok(())
     }
 
@@ -228,8 +228,7 @@ impl Plan<'_> {
             Role::Fleet => "fleet",
             Role::Peer => "peer",
         };
-        let name =
-            if role == Role::Witness { WITNESS.into() } else { format!("{subcommand}-{number}") };
+        let name = format!("{subcommand}-{number}");
         let metrics = self.ports.take()?;
         let mut command = vec![self.program.clone(), subcommand.into()];
         command.extend(flags);

@@ -28,7 +28,7 @@ pub struct Manifest {
 /// One process of a cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
-    /// Its role and number, such as `anchor-0`.
+    /// Its command and number, such as `anchor-0`.
     pub name: String,
     /// What it does.
     pub role: Role,

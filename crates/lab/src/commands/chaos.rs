@@ -54,6 +54,11 @@ struct Local {
     /// The kinds of fault, separated by commas [default: all].
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     faults: Vec<Kind>,
+    // It is off because most sites have three machines. Turn it on to test those that have a fourth. See
+    // journal/witness.md.
+    /// Add a witness, and begin by taking away each of the four machines while others restart.
+    #[arg(long)]
+    witness: bool,
     /// Another build of draftmesh: each restart of an anchor or gateway changes the one it runs.
     #[arg(long, value_name = "FILE")]
     other_program: Option<PathBuf>,
@@ -144,6 +149,7 @@ impl Local {
             seed,
             fleet: Some(fleet.context("--fleet")?),
             pacing: self.pacing,
+            witness: self.witness,
             ..cluster::Settings::new(cli::sibling("draftmesh")?, data)
         };
         let mut faults = kinds.repeat(self.rounds);

@@ -114,7 +114,7 @@ impl Cluster {
             running: BTreeMap::new(),
             kernels: Rc::default(),
             firewall: Firewall::default(),
-            members: (0..setup.anchors).collect(),
+            members: (0..setup.anchors).chain(nodes::witness_of(setup)).collect(),
             leaving: BTreeMap::new(),
             drained: Vec::new(),
             was_recovered: false,
@@ -234,6 +234,12 @@ impl Cluster {
                 .expect("a string takes any text");
         }
         Metrics::parse(&page)
+    }
+
+    /// Whether an anchor serves, or a witness is up to date.
+    pub(super) fn is_ready(&self, node: Host) -> bool {
+        let metrics = self.metrics(node);
+        metrics.sum("draftmesh_serving") + metrics.sum("draftmesh_witness_ready") > 0.0
     }
 
     pub(super) fn leader(&self) -> Option<u32> {

@@ -130,10 +130,9 @@ impl Cluster {
     }
 
     fn serves(&self) -> bool {
-        let serves = |host| self.metrics(host).sum("draftmesh_serving") > 0.0;
         self.leaving.is_empty()
             && self.nodes().all(|host| self.is_staying(host))
-            && self.anchors().all(serves)
+            && self.anchors().all(|host| self.is_ready(host))
     }
 
     fn request(&mut self, request: AdminRequest) -> Done {

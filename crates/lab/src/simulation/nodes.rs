@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anchor::{Anchor, KvCacheSettings, ModelThread, Models};
+use anchor::{Anchor, KvCacheSettings, ModelThread, Models, Witness, WitnessSettings};
 use cost::{Charged, ChargedDraft, Cost, Pacing, TransferCost};
 use link::{Identity, Network, Simulated};
 use model::SimulatedClock;
@@ -23,12 +23,14 @@ use tokio_util::sync::CancellationToken;
 use super::audit;
 use super::bad_copies::BadCopies;
 use super::monitor::Monitor;
-use crate::faults::{GATEWAYS, Host};
+use crate::faults::{GATEWAYS, Host, WITNESS};
 use crate::fleet::{self, Behaviour, Class, Cover, Fleet, Shard};
 use crate::history::Setup;
 
 /// The seeds whose clusters also have an operator, who changes keys while faults are inflicted.
 pub const CHANGING_KEY_SEEDS: Range<u64> = 2_000_000..3_000_000;
+/// The seeds whose clusters have three anchors and a witness.
+pub const WITNESS_SEEDS: Range<u64> = 9_000_000..10_000_000;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 pub(super) const OPERATOR_KEY: &str = "yew";
 const JOIN_TOKEN: &str = "join";
@@ -77,6 +79,11 @@ impl Host {
     fn peer_address(self) -> Address {
         format!("{self}:7001")
     }
+}
+
+/// The id of the cluster's witness, if it has one. It joins the anchors that found the cluster.
+pub(super) fn witness_of(setup: Setup) -> Option<u32> {
+    WITNESS_SEEDS.contains(&setup.seed).then_some(WITNESS)
 }
 
 fn anchor_settings(
@@ -161,6 +168,13 @@ pub(super) async fn anchor(
 ) -> anyhow::Result<()> {
     let (clock, mut registry) = (SimulatedClock::default(), Registry::default());
     let settings = anchor_settings(setup, id, &launch, clock.clone());
+    if Some(id) == witness_of(setup) {
+        let anchor::Settings { ledger, listen, identity, secrets, .. } = settings;
+        let settings = WitnessSettings { ledger, listen, identity, secrets };
+        let witness = Witness::start(settings, network, Arc::new(disk), &mut registry).await?;
+        launch.metrics.replace(registry);
+        return Ok(witness.run(launch.stop.cancelled()).await?);
+    }
     let mut models =
         Models::new(Box::new(Target::new(Weights::built_in())), launch.seed).wrapped(|target| {
             Charged::new(target, Cost::reference(), Pacing::Simulated(clock.clone()))

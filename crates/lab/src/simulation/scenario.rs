@@ -6,6 +6,7 @@
 mod absent_gateways;
 mod changing_keys;
 mod late_readers;
+mod witness;
 
 use std::mem::ManuallyDrop;
 use std::ops::Range;
@@ -20,7 +21,7 @@ pub use self::absent_gateways::ABSENT_GATEWAY_SEEDS;
 pub use self::late_readers::LATE_READER_SEEDS;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
-use super::nodes::CHANGING_KEY_SEEDS;
+use super::nodes::{CHANGING_KEY_SEEDS, WITNESS_SEEDS, witness_of};
 use super::panics;
 use crate::check::SAMPLE;
 use crate::faults::{InForce, Kind, Plan, Step, line_up};
@@ -47,7 +48,7 @@ struct Scenario {
 
 pub(super) fn run(seed: u64, monitor: Monitor) {
     let mut rng = StdRng::seed_from_u64(seed);
-    let anchors = if rng.random_ratio(1, 8) { 5 } else { 3 };
+    let anchors = if rng.random_ratio(1, 8) && !WITNESS_SEEDS.contains(&seed) { 5 } else { 3 };
     // The retention time is short, since it also decides how often the ledger takes a snapshot.
     let retention = 1_000 * rng.random_range(6..20);
     let setup = Setup {
@@ -66,6 +67,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
         _ if ABSENT_GATEWAY_SEEDS.contains(&seed) => scenario.play_absent_gateways(),
         _ if CHANGING_KEY_SEEDS.contains(&seed) => scenario.play_changing_keys(),
         _ if LATE_READER_SEEDS.contains(&seed) => scenario.play_late_readers(),
+        _ if WITNESS_SEEDS.contains(&seed) => scenario.play_with_witness(),
         _ => scenario.play(),
     };
     scenario.record_faults(now());
@@ -173,10 +175,14 @@ impl Scenario {
     /// Draws a plan and carries out its steps. Returns how long the fault should then stay in
     /// force.
     fn inflict(&mut self, kind: Kind, anchors: &[u32], brief: bool) -> Result<Millis, Stopped> {
-        let (plan, first) =
-            (Plan::draw(kind, anchors, brief, &LARGE_BYTES, &mut self.rng), self.faults.0.len());
-        tracing::info!(ms = now(), steps = ?plan.steps, "{}", plan.what);
+        let plan = Plan::draw(kind, anchors, brief, &LARGE_BYTES, &mut self.rng);
         self.cluster.monitor.count(format!("faults: {kind:?}"), 1);
+        self.carry_out(plan)
+    }
+
+    fn carry_out(&mut self, plan: Plan) -> Result<Millis, Stopped> {
+        let first = self.faults.0.len();
+        tracing::info!(ms = now(), steps = ?plan.steps, "{}", plan.what);
         self.cluster.disks.audit();
         for &step in &plan.steps {
             self.faults.note(&plan, step, now());
@@ -208,7 +214,9 @@ impl Scenario {
     }
 
     fn record_faults(&mut self, until: Millis) {
-        self.faults.record(until, now(), &self.cluster.members, &self.cluster.monitor);
+        let mut anchors = self.cluster.members.clone();
+        anchors.retain(|&id| Some(id) != witness_of(self.cluster.setup));
+        self.faults.record(until, now(), &anchors, &self.cluster.monitor);
     }
 
     fn await_idleness(&mut self) -> Result<(), Stopped> {
@@ -216,10 +224,10 @@ impl Scenario {
             it.clients.iter().all(|done| done.get())
         })?;
         self.cluster.revive_until("every stream to end", |cluster| {
-            cluster.anchors().map(|host| cluster.metrics(host)).all(|metrics| {
+            cluster.anchors().all(|host| {
+                let metrics = cluster.metrics(host);
                 let left = ["draftmesh_ledger_reserved_tokens", "vllm:num_requests_running"];
-                metrics.sum("draftmesh_serving") > 0.0
-                    && left.iter().all(|name| metrics.sum(name) == 0.0)
+                cluster.is_ready(host) && left.iter().all(|name| metrics.sum(name) == 0.0)
             })
         })
     }
