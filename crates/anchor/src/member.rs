@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledger::Ledger;
 use link::{Link, Listener, Network, Purpose};
 use protocol::Address;
+use protocol::serving::{FromGateway, ToGateway};
 use secrets::Folder;
 
 use crate::error::Error;
@@ -31,7 +32,8 @@ pub(crate) fn challenge_key(settings: &ledger::Settings) -> [u8; 32] {
     blake3::derive_key("draftmesh challenges", &settings.secret)
 }
 
-/// Serves a link from another replica or from an operator's command. Hangs up on any other.
+/// Serves a link from another replica or from an operator's command. Any other is left open and
+/// unanswered, since a gateway that has a witness's address would dial again at once.
 pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link: Link) {
     let ledger = maintenance.ledger.clone();
     match purpose {
@@ -39,7 +41,10 @@ pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link:
         Purpose::Operator => operators::serve(ledger, link).await,
         Purpose::Maintenance => maintenance.serve(link).await,
         Purpose::Keys => keys::serve(maintenance.secrets.clone(), ledger, link).await,
-        Purpose::KvTransfer | Purpose::Gateway => {}
+        Purpose::KvTransfer | Purpose::Gateway => {
+            let (_answers, mut requests) = link.split::<ToGateway, FromGateway>();
+            while requests.recv().await.is_ok() {}
+        }
     }
 }
 

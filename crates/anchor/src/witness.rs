@@ -1,6 +1,6 @@
 //! A member of the cluster that keeps the ledger and votes, and has no model.
 //!
-//! It has no listener for peers, and hangs up on gateways. Operators' commands reach it as they reach
+//! It has no listener for peers, and answers no gateway. Operators' commands reach it as they reach
 //! an anchor, so its secrets folder follows every change of keys and certificates.
 
 use std::sync::Arc;

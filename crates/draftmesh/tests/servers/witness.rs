@@ -62,8 +62,8 @@ async fn a_witness_follows_changes_of_model_keys_and_certificates_and_has_all_th
     let models =
         |it: &Server| it.path("/var/lib/draftmesh-models/current").read_dir().unwrap().count();
     assert!(models(witness) == 0 && models(&servers[0]) > 0);
-    let backup = witness.run(&format!("backup {}", witness.path("/backup").display())).await;
-    assert!(backup.contains("3 in force"), "{backup}");
+    let backup = witness.try_run(&format!("backup {}", witness.path("/backup").display())).await;
+    assert!(String::from_utf8_lossy(&backup.stderr).contains("3 in force"), "{backup:?}");
 
     for server in servers.iter_mut() {
         server.stop().await;

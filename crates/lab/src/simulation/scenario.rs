@@ -67,7 +67,6 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
         _ if ABSENT_GATEWAY_SEEDS.contains(&seed) => scenario.play_absent_gateways(),
         _ if CHANGING_KEY_SEEDS.contains(&seed) => scenario.play_changing_keys(),
         _ if LATE_READER_SEEDS.contains(&seed) => scenario.play_late_readers(),
-        _ if WITNESS_SEEDS.contains(&seed) => scenario.play_with_witness(),
         _ => scenario.play(),
     };
     scenario.record_faults(now());
@@ -85,6 +84,9 @@ impl Scenario {
         (0..self.cluster.setup.anchors)
             .try_for_each(|id| self.cluster.apply(Step::CopyDisk(id)))?;
         self.wait(100..300)?;
+        if witness_of(self.cluster.setup).is_some() {
+            self.leave_three_of_four()?;
+        }
 
         let (kind, anchors) = (self.draw(Kind::is_of_one_anchor), self.line_up());
         self.inflict(kind, &anchors, true)?;

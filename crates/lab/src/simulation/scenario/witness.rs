@@ -1,17 +1,13 @@
-//! The usual scenario with a witness, after one or two losses of a machine that it must ride out.
+//! What a cluster with a witness goes through first: one or two losses of a machine while others restart.
 
 use rand::RngExt;
-use tokio_util::sync::CancellationToken;
 
 use super::{CALM, Scenario};
 use crate::faults::Plan;
 use crate::simulation::cluster::Stopped;
 
 impl Scenario {
-    pub(super) fn play_with_witness(&mut self) -> Result<(), Stopped> {
-        self.recover()?;
-        let stop = CancellationToken::new();
-        self.cluster.spawn(self.cluster.users.clone().run(stop.clone()));
+    pub(super) fn leave_three_of_four(&mut self) -> Result<(), Stopped> {
         for _ in 0..self.rng.random_range(1..3) {
             self.cluster.run(CALM)?;
             let plan = Plan::three_of_four(&self.line_up(), &mut self.rng);
@@ -20,9 +16,6 @@ impl Scenario {
             self.cluster.run(hold)?;
             self.recover()?;
         }
-        stop.cancel();
-        self.await_idleness()?;
-        self.cluster.run(CALM)?;
-        self.play()
+        self.cluster.run(CALM)
     }
 }
