@@ -156,6 +156,9 @@ impl Follower {
         let (mut updates, mut in_doubt) = (Updates::default(), false);
         let mut by_account = BTreeMap::<_, Vec<_>>::new();
         let state = self.local.state();
+        if state.streams().check_whole().is_err() {
+            return updates;
+        }
         for (&stream, cursor) in &mut self.cursors {
             let found = state.streams().get(stream).filter(|it| !it.is_closed_to(cursor.key));
             if let Some(Stream::Running(running)) = found

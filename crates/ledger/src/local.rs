@@ -206,6 +206,10 @@ impl replication::Machine for Applier {
         self.0.state().clone()
     }
 
+    fn make_room(&mut self) {
+        drop(self.0.change(State::shed));
+    }
+
     fn restore(&mut self, snapshot: State) {
         let block_tokens = self.0.state().streams().totals().block_tokens;
         let snapshot = snapshot.counted_in_blocks(block_tokens);

@@ -80,6 +80,12 @@ impl State {
         self
     }
 
+    /// Takes out most of a state that is about to be replaced, for the caller to free. No command may be
+    /// applied to what is left.
+    pub(crate) fn shed(&mut self) -> impl Sized + use<> {
+        self.0.edit().streams.shed()
+    }
+
     /// Stops this node if one of the small fields has gone bad.
     pub(crate) fn verify_checksum(&self) {
         self.0.verified();

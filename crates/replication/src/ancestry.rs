@@ -158,6 +158,18 @@ impl LogSummary {
         Some(last) <= *kept || order.as_ref().is_some_and(is_given_up)
     }
 
+    /// Whether the ledger `next` is sure to begin with all of this log. One leader's entries follow one
+    /// another, so it does if it kept a later entry of the leader that wrote the last one here.
+    pub(crate) fn is_start_of(&self, next: &Ancestry) -> bool {
+        let kept = self.ledger().and_then(|ledger| next.ancestor(ledger)?.kept);
+        let is_kept =
+            |(last, kept): (LogId, LogId)| last.leader_id == kept.leader_id && last <= kept;
+        self.is_whole()
+            && !self.is_inherited
+            && !self.is_cut_back
+            && self.last.zip(kept).is_some_and(is_kept)
+    }
+
     /// Whether `other` is a whole log of a ledger that this one gives way to.
     pub(crate) fn follows(&self, other: &Self) -> bool {
         other.is_whole() && other.ancestry.as_ref().is_some_and(|its| self.gives_way_to(its))

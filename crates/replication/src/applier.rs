@@ -1,5 +1,7 @@
 //! Adapts a [`Machine`](crate::Machine) to openraft's interface for state machines.
 
+mod early_replay;
+
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
@@ -14,7 +16,7 @@ use crate::checkpoints::{Checkpoint, Checkpoints, Digested};
 use crate::error::FatalError;
 use crate::machine::{Digest, ErasedMachine};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
-use crate::storage::{Log, Snapshots, StoredSnapshot};
+use crate::storage::{Log, Snapshots, StoredSnapshot, Written};
 use crate::{Error, IoMode, lock, versions};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
@@ -62,6 +64,11 @@ impl Applied {
         }
         self.meta.last_log_id = Some(entry.log_id);
         Ok(outcome)
+    }
+
+    fn go_to(&mut self, checkpoint: Checkpoint) {
+        self.machine.thaw(&checkpoint.state);
+        (self.meta, self.logged_bytes) = (checkpoint.meta, checkpoint.logged_bytes);
     }
 
     fn checkpoint(&self) -> Checkpoint {
@@ -119,25 +126,35 @@ impl Applier {
         lock(&self.applied).machine.has_own_model()
     }
 
-    /// Goes on from a snapshot, which some replica has confirmed.
-    pub(crate) async fn restore(&self, snapshot: StoredSnapshot) -> Result<(), Error> {
-        let StoredSnapshot { meta, data, digest } = snapshot;
-        let (applier, count) = (self.clone(), meta.last_log_id.next_index());
-        let restore = move || {
-            let mut applied = lock(&applier.applied);
-            versions::check(&applied.versions, meta.last_membership.membership())?;
-            // The earlier states are freed first, to make room for the one that is decoded.
-            applier.checkpoints.clear();
-            applied.machine.restore(&data, versions::of_snapshot(&meta))?;
-            applied.meta = meta;
-            Ok::<_, Error>(applied.checkpoint())
-        };
-        let checkpoint = self.io_mode.run(restore).await?;
-        self.checkpoints.note_storing(&checkpoint);
-        self.checkpoints.confirm((checkpoint, digest));
+    /// Goes on from a snapshot, which some replica has confirmed, or from a state `ahead` of it.
+    async fn restore(&self, snapshot: Option<Digested>, ahead: Checkpoint) {
+        let (applier, count) = (self.clone(), ahead.meta.last_log_id.next_index());
+        let restore = move || lock(&applier.applied).go_to(ahead);
+        self.io_mode.run(restore).await;
+        if let Some(snapshot) = snapshot {
+            self.checkpoints.note_storing(&snapshot.0);
+            self.checkpoints.confirm(snapshot);
+        }
         self.count.send_replace(count);
         self.unchecked_bytes.send_replace(0);
-        Ok(())
+    }
+
+    /// The bytes are freed as soon as they have been decoded.
+    async fn decode(&self, snapshot: StoredSnapshot) -> Result<Digested, Error> {
+        let StoredSnapshot { meta, data, digest } = snapshot;
+        let (decode, logged_bytes) = {
+            let applied = lock(&self.applied);
+            versions::check(&applied.versions, meta.last_membership.membership())?;
+            (applied.machine.decoder(), applied.logged_bytes)
+        };
+        let version = versions::of_snapshot(&meta);
+        let state = self.io_mode.run(move || decode(&data, version)).await?;
+        Ok((Checkpoint { meta, state, logged_bytes }, digest))
+    }
+
+    fn twin(&self) -> Applied {
+        let applied = lock(&self.applied);
+        Applied::new(applied.machine.twin(), applied.versions.clone())
     }
 
     /// Computes a checkpoint's state a second time, from the confirmed one and the log, and fails
@@ -147,18 +164,14 @@ impl Applier {
             (self.checkpoints.confirmed(), end.index(), end.state.clone());
         let first = start.as_ref().map_or(0, |(start, _)| start.index() + 1);
         let entries = self.log.clone().try_get_log_entries(first..=index).await?;
-        let mut twin = {
-            let applied = lock(&self.applied);
-            Applied::new(applied.machine.twin(), applied.versions.clone())
-        };
+        let mut twin = self.twin();
         let is_repeated = move || {
             if let Some((start, digest)) = start {
                 // It shares memory with the live state, so both may have gone bad together.
                 if start.state.digest()? != digest {
                     return Ok(false);
                 }
-                twin.machine.thaw(&start.state);
-                twin.meta = start.meta;
+                twin.go_to(start);
             }
             entries.iter().try_for_each(|entry| twin.apply(entry).map(drop))?;
             Ok::<_, Error>(twin.checkpoint().state.encoded_like(&original).digest()? == digest)
@@ -184,18 +197,34 @@ impl Applier {
             }
             EntryPayload::Membership(_) => {}
         }
+        self.log.note_committed(entry.log_id);
         self.count.send_replace(entry.log_id.index + 1);
         Ok(outcome)
     }
 
-    async fn install(&self, meta: SnapshotMeta, data: Bytes, digest: Digest) -> Result<(), Error> {
-        // The machine's readers act on a state as soon as it is restored, long before it is stored.
-        let received = data.clone();
-        if self.io_mode.run(move || blake3::hash(&received) != digest).await {
-            return Err(Error::Damaged { index: meta.last_log_id.index().unwrap_or_default() });
+    async fn install(
+        &self,
+        meta: SnapshotMeta,
+        file: Written,
+        digest: Digest,
+    ) -> Result<(), Error> {
+        let damaged = Error::Damaged { index: meta.last_log_id.index().unwrap_or_default() };
+        if file.digest != digest {
+            return Err(damaged);
         }
-        self.restore(StoredSnapshot { meta: meta.clone(), data: data.clone(), digest }).await?;
-        self.snapshots.store(meta, digest, move |sink| sink.write_all(&data)).await
+        let applier = self.clone();
+        let make_room = move || {
+            applier.checkpoints.clear();
+            lock(&applier.applied).machine.make_room();
+        };
+        self.io_mode.run(make_room).await;
+        // The machine's readers act on a state as soon as it is restored, so what is read is checked too.
+        let data = self.snapshots.read(file.clone()).await?;
+        let intact = self.io_mode.run(move || (blake3::hash(&data) == digest).then_some(data));
+        let data = intact.await.ok_or(damaged)?.into();
+        let snapshot = self.decode(StoredSnapshot { meta: meta.clone(), data, digest }).await?;
+        self.restore(Some(snapshot.clone()), snapshot.0).await;
+        self.snapshots.adopt(meta, digest, file).await
     }
 }
 
@@ -241,10 +270,10 @@ impl RaftStateMachine<Types> for Applier {
         meta: &SnapshotMeta,
         snapshot: SnapshotData,
     ) -> io::Result<()> {
-        let SnapshotData::Received(data, digest) = snapshot else {
+        let SnapshotData::Received(file, digest) = snapshot else {
             unreachable!("a replica's own snapshot is never ahead of its machine");
         };
-        self.install(meta.clone(), data, digest).await.map_err(|error| self.fatal.raise(error))
+        self.install(meta.clone(), file, digest).await.map_err(|error| self.fatal.raise(error))
     }
 
     /// Offers the confirmed state as the snapshot to send to a follower. It is at least as new as the

@@ -5,8 +5,8 @@
 //!
 //! 1. The source asks each *survivor* for a durable *pledge* to vote in no other ledger.
 //! 2. With all the pledges, it writes the new id and the first members after its log, in one commit.
-//! 3. The others set their logs aside and copy the new ledger. They delete the old files once the new
-//!    ledger has committed.
+//! 3. The others set their logs aside and copy the new ledger, or only its end if it begins with their
+//!    own logs. They delete the old files once the new ledger has committed.
 //!
 //! A founding that stops before the second step has changed no log, and its pledges lapse when the
 //! source says so. `plan` works out a founding, `orders` carries it out, and `meeting` says which ledger

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -31,13 +31,19 @@ use crate::rpc::connections::Connections;
 use crate::storage::disk::on_disk;
 use crate::storage::pledges::Pledges;
 use crate::storage::{self, Recovered, StoredSnapshot, Writer, quarantine};
-use crate::{
-    Disk, Error, Settings, Status, divergence, elections, health, lock, operator, versions,
-};
+use crate::{Disk, Error, Settings, Status, divergence, elections, health, operator, versions};
 
 const LOG_WAITS_EVERY: Duration = Duration::from_secs(3);
 /// An order that finds the queue full is dropped, and its sender repeats it.
 const QUEUED_ORDERS: usize = 4;
+
+/// What only the replica's own task is given.
+struct Startup {
+    snapshot: Option<StoredSnapshot>,
+    /// See [`Node::stored`].
+    stored: watch::Sender<Option<Stored>>,
+    ordered: Orders,
+}
 
 pub(crate) async fn start(
     settings: Settings,
@@ -61,7 +67,7 @@ pub(crate) async fn start(
     for members in first.into_iter().chain([log.summary().members]) {
         versions::check(&machine_versions, members.membership())?;
     }
-    let stored = Some(Stored::new(&log, data.as_ref()));
+    let stored = watch::Sender::new(None);
     let applier = Applier::new(machine, log.clone(), snapshots, io_mode, fatal.clone());
     let members = watch::Sender::default();
     let connections = Connections {
@@ -79,9 +85,10 @@ pub(crate) async fn start(
         settings,
         disk,
         log,
-        stored: Mutex::new(stored),
+        stored: stored.subscribe(),
         connections,
         machine_versions,
+        transfers: Default::default(),
         callers: Default::default(),
         hearing: Default::default(),
         orders,
@@ -111,18 +118,19 @@ pub(crate) async fn start(
         stop,
         applier,
     });
-    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, data, ordered)));
+    let startup = Startup { snapshot: data, stored, ordered };
+    tokio::spawn(Runtime::scope(node.settings.seed, run(node.clone(), writer, startup)));
     Ok(node)
 }
 
 /// After a fatal error the replica falls silent, so that the others go on without it.
-async fn run(node: Arc<Node>, writer: Writer, data: Option<StoredSnapshot>, ordered: Orders) {
+async fn run(node: Arc<Node>, writer: Writer, startup: Startup) {
     let error = tokio::select! {
         biased;
         () = node.stop.cancelled() => None,
         error = writer.run(node.settings.trust_disk, node.metrics.sync_seconds.clone()) => Some(error),
         error = node.fatal.raised() => Some(error),
-        Err(error) = take_part(&node, data, ordered) => Some(error),
+        Err(error) = take_part(&node, startup) => Some(error),
         Err(error) = end_quarantine(&node) => Some(error),
         never = log_waits(&node) => match never {},
         never = found_if_asked(&node) => match never {},
@@ -142,19 +150,9 @@ async fn run(node: Arc<Node>, writer: Writer, data: Option<StoredSnapshot>, orde
     }
 }
 
-async fn take_part(
-    node: &Node,
-    data: Option<StoredSnapshot>,
-    mut ordered: Orders,
-) -> Result<Infallible, Error> {
-    rejoin::prepare(node, &mut ordered).await?;
-    *lock(&node.stored) = None;
-    node.was_member.store(true, Ordering::Relaxed);
-    // Restore the snapshot only after rejoining, so that the machine never holds the state of a
-    // disk from another cluster, nor that of a log which has been set aside.
-    if let Some(stored) = data.filter(|_| node.log.last().is_some()) {
-        node.applier.restore(stored).await?;
-    }
+async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
+    let Startup { snapshot, stored, mut ordered } = startup;
+    rejoin_and_restore(node, snapshot, stored, &mut ordered).await?;
     let (connections, log, applier) =
         (node.connections.clone(), node.log.clone(), node.applier.clone());
     let raft = Raft::new(node.settings.id, raft::config(), connections, log, applier).await;
@@ -187,6 +185,26 @@ async fn take_part(
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),
     }
+}
+
+/// Returns once Raft may be started, and the machine has the state from which it goes on.
+async fn rejoin_and_restore(
+    node: &Node,
+    snapshot: Option<StoredSnapshot>,
+    stored: watch::Sender<Option<Stored>>,
+    ordered: &mut Orders,
+) -> Result<(), Error> {
+    let rejoined = CancellationToken::new();
+    let rebuilding = node.applier.rebuild(snapshot, rejoined.clone(), &stored).map(Ok);
+    let rejoining = rejoin::prepare(node, ordered).inspect(|_| rejoined.cancel());
+    let (rebuilt, ()) = try_join(rebuilding, rejoining).await?;
+    stored.send_replace(None);
+    node.was_member.store(true, Ordering::Relaxed);
+    // Until Raft runs, a log either keeps all its entries or is set aside as a whole.
+    if node.log.last().is_some() {
+        node.applier.go_on_from(rebuilt?).await;
+    }
+    Ok(())
 }
 
 /// Deletes the files in quarantine once this replica has caught up from the others.

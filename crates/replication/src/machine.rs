@@ -59,6 +59,10 @@ pub trait Machine: Send + 'static {
     /// memory with the machine.
     fn snapshot(&self) -> Self::Snapshot;
 
+    /// Frees as much of the state as it can, so that two are never in memory together. No command comes
+    /// between this and the next [`restore`](Self::restore), which may be seconds later.
+    fn make_room(&mut self) {}
+
     /// Replaces the whole state with a later one.
     fn restore(&mut self, snapshot: Self::Snapshot);
 
@@ -91,6 +95,15 @@ pub(crate) struct FrozenState {
 }
 
 impl FrozenState {
+    fn new<M: Machine>(snapshot: M::Snapshot, version: u32) -> Self {
+        let write = |state: &Self, sink: &mut dyn Write| {
+            let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
+            M::write_snapshot(state.snapshot::<M>(), state.version, &mut buffered)?;
+            buffered.flush()
+        };
+        Self { snapshot: Arc::new(snapshot), version, write }
+    }
+
     pub(crate) fn write(&self, sink: &mut dyn Write) -> io::Result<()> {
         (self.write)(self, sink)
     }
@@ -105,10 +118,13 @@ impl FrozenState {
         Self { write: original.write, ..self }
     }
 
-    fn snapshot<M: Machine>(&self) -> &M::Snapshot {
+    pub(crate) fn snapshot<M: Machine>(&self) -> &M::Snapshot {
         self.snapshot.downcast_ref().expect("a twin has the same type of state")
     }
 }
+
+/// Decodes a snapshot that was written under a version. It needs no machine, so it holds up none.
+pub(crate) type Decoder = fn(&[u8], u32) -> Result<FrozenState, Malformed>;
 
 /// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
 /// not be generic.
@@ -120,7 +136,8 @@ pub(crate) trait ErasedMachine: Send {
     fn has_own_model(&self) -> bool;
     fn freeze(&self, version: u32) -> FrozenState;
     fn thaw(&mut self, state: &FrozenState);
-    fn restore(&mut self, snapshot: &[u8], version: u32) -> Result<(), Malformed>;
+    fn make_room(&mut self);
+    fn decoder(&self) -> Decoder;
     fn twin(&self) -> Box<dyn ErasedMachine>;
 }
 
@@ -146,12 +163,7 @@ impl<M: Machine> ErasedMachine for M {
     }
 
     fn freeze(&self, version: u32) -> FrozenState {
-        let write = |state: &FrozenState, sink: &mut dyn Write| {
-            let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
-            M::write_snapshot(state.snapshot::<M>(), state.version, &mut buffered)?;
-            buffered.flush()
-        };
-        FrozenState { snapshot: Arc::new(self.snapshot()), version, write }
+        FrozenState::new::<M>(self.snapshot(), version)
     }
 
     fn thaw(&mut self, state: &FrozenState) {
@@ -159,10 +171,12 @@ impl<M: Machine> ErasedMachine for M {
         Machine::set_version(self, state.version);
     }
 
-    fn restore(&mut self, snapshot: &[u8], version: u32) -> Result<(), Malformed> {
-        Machine::restore(self, M::read_snapshot(snapshot, version)?);
-        Machine::set_version(self, version);
-        Ok(())
+    fn make_room(&mut self) {
+        Machine::make_room(self);
+    }
+
+    fn decoder(&self) -> Decoder {
+        |bytes, version| Ok(FrozenState::new::<M>(M::read_snapshot(bytes, version)?, version))
     }
 
     fn twin(&self) -> Box<dyn ErasedMachine> {

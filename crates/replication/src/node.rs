@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -36,9 +36,11 @@ pub(crate) struct Node {
     pub(crate) machine_versions: RangeInclusive<u32>,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
-    /// What the disk held at the start, until it has been previewed or the replica has rejoined.
-    pub(crate) stored: Mutex<Option<Stored>>,
+    /// What the disk holds, from when that has been worked out. It is closed when the replica rejoins.
+    pub(crate) stored: watch::Receiver<Option<Stored>>,
     pub(crate) connections: Connections,
+    /// How many snapshots have begun to arrive.
+    pub(crate) transfers: AtomicU64,
     pub(crate) callers: Callers,
     pub(crate) hearing: Hearing,
     /// The way to `founding::orders`.

@@ -12,6 +12,7 @@ use protocol::AnchorId;
 pub(crate) use crate::command::Command;
 use crate::machine::{Digest, FrozenState};
 use crate::membership::policy::Member;
+use crate::storage::Written;
 
 /// How long a follower waits for a silent leader, and how long a leader goes on without hearing
 /// from a quorum. A stall that is shorter than this causes no election.
@@ -44,7 +45,7 @@ pub(crate) enum SnapshotData {
     /// This replica's, which is encoded once a follower is ready to receive it.
     Own(FrozenState, Digest),
     /// Sent by the leader.
-    Received(Bytes, Digest),
+    Received(Written, Digest),
 }
 
 /// Whether a replica answers this leader's heartbeats, and has nearly all its entries.

@@ -22,9 +22,7 @@ use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Removal, Reply, Request};
 use crate::rpc::server;
-use crate::{
-    Disk, Error, Listing, Machine, Preview, Settings, Status, Unavailable, lifecycle, lock,
-};
+use crate::{Disk, Error, Listing, Machine, Preview, Settings, Status, Unavailable, lifecycle};
 
 /// The longest command. A longer one might be logged and then not fit in any message, which would
 /// stop all replication.
@@ -84,12 +82,12 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Gives what the disk held at the start to `read`, on a thread that may block. Does nothing once the
-    /// replica has rejoined, or if it has been called before.
+    /// replica has rejoined.
     pub async fn preview<T: Send + 'static>(
         &self,
         read: impl FnOnce(Preview<M>) -> T + Send + 'static,
     ) -> Option<T> {
-        let stored = lock(&self.node.stored).take()?;
+        let stored = self.node.stored.clone().wait_for(Option::is_some).await.ok()?.clone()?;
         self.node.disk.io_mode().without_delay().run(move || stored.decode().map(read)).await
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A `channel` carries them, `connections` keeps two channels to each replica, and `client` puts
 //! Raft's messages on those. `server` answers the calls of others. `dispatch` takes a request to
-//! Raft, here or on the leader.
+//! Raft, here or on the leader. `transfer` receives snapshots.
 
 pub(crate) mod callers;
 pub(crate) mod channel;
@@ -11,3 +11,4 @@ pub(crate) mod connections;
 pub(crate) mod dispatch;
 pub(crate) mod messages;
 pub(crate) mod server;
+mod transfer;

@@ -6,6 +6,7 @@
 
 pub(crate) mod disk;
 mod former;
+mod incoming;
 pub(crate) mod inheritance;
 #[cfg(feature = "simulation")]
 pub(crate) mod inspect_simulated;
@@ -26,11 +27,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::disk::{Disk, on_disk};
+pub(crate) use self::incoming::Incoming;
 use self::inheritance::OldFormats;
 pub(crate) use self::log::Log;
 pub(crate) use self::log::writer::Writer;
 pub(crate) use self::log_file::FORMAT;
 use self::log_file::{Contents, Header, LogFile};
+pub(crate) use self::snapshot_file::Written;
 pub(crate) use self::snapshots::Snapshots;
 use self::snapshots::remove_all_but;
 use self::unread::Unread;
@@ -61,6 +64,7 @@ pub(crate) async fn recover(
 ) -> Result<Recovered, Error> {
     let (file, contents, data, inherited) = on_disk(&disk, move |disk| {
         take_back_if_unfinished(disk)?;
+        incoming::remove_all(disk)?;
         if let Some(inheritance) = old_formats.map_or(Ok(None), |it| it.read(disk))? {
             let (header, inherited) = inheritance.into_parts()?;
             let (contents, data) =

@@ -190,7 +190,7 @@ impl Ledger {
         }
         let (model, block_tokens) = (self.local.model.fingerprint, self.settings.block_tokens);
         let read = move |Preview { snapshot, commands }: Preview<Applier>| {
-            let mut state = snapshot.unwrap_or_default().counted_in_blocks(block_tokens);
+            let mut state = snapshot.counted_in_blocks(block_tokens);
             commands.into_iter().for_each(|command| _ = state.apply(command, &mut Vec::new()));
             let is_same_model = state.settings().target().model == Some(model);
             let has_run =

@@ -61,6 +61,9 @@ pub(crate) struct Streams {
     /// What each account would be charged if its running and ended streams all left tombstones.
     tombstones_to_come: Charges,
     vocabularies: Vocabularies,
+    /// See [`Self::shed`].
+    #[serde(skip)]
+    has_shed: bool,
 }
 
 impl Streams {
@@ -73,6 +76,17 @@ impl Streams {
             .or_else(|| self.refusals.get(id).map(Stream::Refused))
     }
 
+    /// Takes out the ended streams and the tombstones, which are most of a ledger's memory. It can then
+    /// no longer be told what has become of a stream, so such questions are refused.
+    pub(super) fn shed(&mut self) -> impl Sized + use<> {
+        self.has_shed = true;
+        (std::mem::take(&mut self.ended), std::mem::take(&mut self.tombstones))
+    }
+
+    pub(crate) fn check_whole(&self) -> Result<(), Refusal> {
+        if self.has_shed { Err(Refusal::Unavailable) } else { Ok(()) }
+    }
+
     /// See [`Stream::reply`].
     pub(crate) fn reply(&self, id: StreamId) -> Option<&[Token]> {
         self.get(id)?.reply()
@@ -80,11 +94,13 @@ impl Streams {
 
     /// A stream's description. If the stream is sealed, it has no secrets unless `key` is the right one.
     pub(crate) fn describe(&self, id: StreamId, key: Option<SealKey>) -> Result<Opened, Refusal> {
+        self.check_whole()?;
         self.get(id).ok_or(Refusal::Erased)?.describe(key).map(|(_, opened)| opened)
     }
 
     /// Every choice of the completion that `request` repeats. `None` if it asks for a new one.
     pub(super) fn find(&self, request: Lookup) -> Result<Option<Vec<Opened>>, Refusal> {
+        self.check_whole()?;
         let (body, first) = match self.get(request.stream) {
             None | Some(Stream::Pending | Stream::Refused(_)) => {
                 return if request.resuming { Err(Refusal::Unknown) } else { Ok(None) };
@@ -284,6 +300,7 @@ impl Checksummed for Streams {
             ended: _,
             tombstones: _,
             tombstones_to_come: _,
+            has_shed: _,
         } = self;
         checksum(&(submissions, last_end, vocabularies.checksum()))
     }

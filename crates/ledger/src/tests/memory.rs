@@ -1,10 +1,14 @@
 //! The memory that a full ledger really takes. It is measured in a process that runs no other test.
 
+use std::io::{BufWriter, Read, Seek};
 use std::ops::RangeFrom;
 use std::{env, fs, process};
 
+use replication::Machine;
+
 use super::*;
 use crate::decision::Records;
+use crate::local::Replay;
 
 /// The ledger is given this fraction of the default room, and what it takes is multiplied again.
 const SCALE: u64 = 16;
@@ -61,8 +65,8 @@ impl Cluster {
     }
 }
 
-/// A follower holds its live state, the one at its last compaction, the bytes that it has received,
-/// and the state that they encode.
+/// A follower holds its live state and the last that was confirmed, while a snapshot comes to its disk.
+/// It then makes room, reads the snapshot's bytes, and decodes them.
 fn mib_to_install_a_snapshot(label_bytes: usize) -> u64 {
     let mut cluster = Cluster::with(|cluster| {
         cluster.settings.storage_bytes /= SCALE;
@@ -73,11 +77,16 @@ fn mib_to_install_a_snapshot(label_bytes: usize) -> u64 {
     let (before, numbers) = (resident_kib(), &mut (0..));
     cluster.fill_storage(numbers, label_bytes);
     cluster.fill_tombstones(numbers, 91);
-    let _last_checked = cluster.state.clone();
+    let confirmed = cluster.state.clone();
     cluster.fill_tombstones(numbers, 98);
-    let received = protocol::encode(&cluster.state);
+    let mut file = tempfile::tempfile().unwrap();
+    Replay::write_snapshot(&cluster.state, crate::VERSION, BufWriter::new(&file)).unwrap();
+    let while_receiving = resident_kib();
+    drop((confirmed, cluster.state.shed()));
+    let mut received = Vec::new();
+    file.rewind().and_then(|()| file.read_to_end(&mut received)).unwrap();
     let _installed: State = protocol::decode(&received).unwrap();
-    (resident_kib() - before) * SCALE / 1024
+    (resident_kib().max(while_receiving) - before) * SCALE / 1024
 }
 
 /// Runs `test` again in a process of its own, which does the measuring.
@@ -101,7 +110,19 @@ fn a_follower_with_a_full_ledger_installs_a_snapshot_within_the_anchors_memory()
 
 /// Bug 436. Large streams take nearly all that they are charged, in each state and in the snapshot.
 #[test]
-#[should_panic(expected = "which leaves too little for full grammars")]
 fn a_ledger_that_is_full_of_large_streams_is_installed_within_the_anchors_memory() {
     assert_a_snapshot_fits("a_ledger", 4096);
+}
+
+#[test]
+fn a_replica_that_has_made_room_for_a_snapshot_calls_no_stream_new_or_erased() {
+    let mut cluster = Cluster::with(|_| {});
+    let request = request(&opening(1));
+    assert_eq!(cluster.submit_all([request.clone()].into_iter()), 1);
+    _ = cluster.act(1, StreamAction::Cancel);
+    assert!(cluster.state.find(request.lookup()).is_ok_and(|found| found.is_some()));
+    drop(cluster.state.shed());
+    cluster.state.verify_checksum();
+    assert_eq!(cluster.state.find(request.lookup()), Err(Refusal::Unavailable));
+    assert_eq!(cluster.state.streams().describe(request.stream, None), Err(Refusal::Unavailable));
 }

@@ -145,7 +145,9 @@ impl<'a> Survey<'a> {
         let answers = Vec::from_iter(answers.filter(|report| !self.is_foreign(report)));
         self.choose_best(&answers);
         let is_gone = !answers.is_empty()
-            && answers.iter().all(|it| it.summary.ledger() != node.log.ledger());
+            && answers
+                .iter()
+                .all(|it| it.summary.ledger() != node.log.ledger() || !it.summary.is_whole());
         let voters = self.voters();
         let (reports, learners) = reports.into_iter().partition(|(id, _)| voters.contains_key(id));
         let boots = |reports: &BTreeMap<_, Report>| {
@@ -155,7 +157,7 @@ impl<'a> Survey<'a> {
         (self.reports, self.learners) = (reports, learners);
         versions::check(&node.machine_versions, self.best.members.membership())?;
         self.stuck = self.awaited().is_some();
-        let is_copying = node.log.summary().last.is_none() && lock(&node.former).is_some();
+        let is_copying = !node.log.summary().is_whole() && lock(&node.former).is_some();
         if is_copying && is_gone && self.next().is_none() && self.missing().is_empty() {
             // No voter has the ledger any more, so the next start takes back the log that was set aside.
             return Err(Error::Recovering);
@@ -365,7 +367,7 @@ impl<'a> Survey<'a> {
         let (missing, own) = (self.missing(), self.node.log.summary());
         let was_founded = self.best.last.is_some() || self.node.settings.cluster.is_some();
         let summaries = self.reports.values().map(|report| &report.summary).chain([&own]);
-        let has_ledger = |it: &LogSummary| it.last.is_some() && it.ledger() == self.best.ledger();
+        let has_ledger = |it: &LogSummary| it.is_whole() && it.ledger() == self.best.ledger();
         let some_voter_has_it = summaries.into_iter().any(has_ledger);
         // The log lists only this replica, but its settings name others. So its disk is an old copy,
         // from before they joined.

@@ -12,7 +12,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::membership::{requests, silence, witness};
 use crate::node::Node;
-use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
 use crate::{Status, Unavailable};
 
@@ -54,7 +53,7 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
 /// Takes a request to any member, which may be this replica.
 pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> Option<Reply> {
     if id == node.settings.id {
-        return ask_raft(node, request, None).await;
+        return ask_raft(node, request).await;
     }
     let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
     let connection = node.connections.get(id, members.get_node(&id)?);
@@ -64,14 +63,14 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
 
 /// Answers a request that needs Raft, from another replica or from this one. The rare requests are
 /// boxed, since every proposal holds this future.
-pub(crate) async fn ask_raft(
-    node: &Node,
-    request: Request,
-    data: Option<Vec<u8>>,
-) -> Option<Reply> {
+pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
-        Request::Report | Request::Introduction | Request::Order(..) | Request::Chunk(_) => {
+        Request::Report
+        | Request::Introduction
+        | Request::Order(..)
+        | Request::Chunk(_)
+        | Request::Install(..) => {
             return None;
         }
         Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
@@ -113,13 +112,6 @@ pub(crate) async fn ask_raft(
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }
-        Request::Install(vote, meta, digest) => {
-            let snapshot =
-                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), digest) };
-            let raft = raft.clone();
-            let install = async move { raft.install_full_snapshot(vote, snapshot).await };
-            Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
-        }
         Request::ProposeBlank => {
             let written = raft.write_blank().boxed().await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: Bytes::new() }
@@ -134,7 +126,7 @@ pub(crate) async fn ask_raft(
             Reply::Committed { index: read.read_log_id().index(), outcome: Bytes::new() }
         }
     };
-    if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_))) | Reply::Installed(_)) {
+    if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_)))) {
         node.log.ballot_durable().await.ok()?;
     }
     Some(reply)

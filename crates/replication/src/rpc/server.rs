@@ -12,8 +12,7 @@ use crate::founding::orders;
 use crate::node::Node;
 use crate::rpc::dispatch::ask_raft;
 use crate::rpc::messages::{Answer, Call, MAX_CALLS, Reply, Request};
-
-const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
+use crate::rpc::transfer::Transfer;
 
 /// Answers until the link fails.
 pub(crate) async fn serve(node: &Node, link: Link) {
@@ -27,19 +26,22 @@ pub(crate) async fn serve(node: &Node, link: Link) {
             && answers.send(&answer).await.is_ok()
         {}
     };
+    let mut transfer = Transfer::new(node);
     tokio::select! {
         biased;
-        _ = take_calls(node, &mut calls, begun) => {}
+        _ = take_calls(node, &mut calls, begun, &mut transfer) => {}
         () = answering => {}
     }
+    drop((ready, answers, calls));
+    transfer.abandon().await;
 }
 
 async fn take_calls<'a>(
     node: &'a Node,
     calls: &mut Receiver<Call>,
     begun: mpsc::Sender<BoxFuture<'a, Answer>>,
+    transfer: &mut Transfer<'a>,
 ) -> Result<Infallible, link::Error> {
-    let mut snapshot = SnapshotChunks::default();
     let mut caller = None;
     loop {
         let mut call = calls.recv().await?;
@@ -49,7 +51,7 @@ async fn take_calls<'a>(
         caller.inspect(|id| node.callers.record(*id, address, is_apart));
         let number = call.number;
         let mut answer =
-            reply(node, call, &mut snapshot).map(move |reply| Answer { number, reply }).boxed();
+            reply(node, call, transfer).map(move |reply| Answer { number, reply }).boxed();
         // Poll the request once before reading the next. That hands it to Raft, which must get
         // requests in the order in which they came.
         if let Some(at_once) = unconstrained(&mut answer).now_or_never() {
@@ -59,25 +61,10 @@ async fn take_calls<'a>(
     }
 }
 
-/// The snapshot that is arriving on one link.
-#[derive(Default)]
-struct SnapshotChunks(Option<Vec<u8>>);
-
-impl SnapshotChunks {
-    /// Adds a piece to the snapshot. A snapshot must begin with an empty piece, so that the tail of
-    /// one that began on a lost link is never mistaken for a whole one.
-    fn add(&mut self, piece: &[u8]) -> Option<Reply> {
-        let mut snapshot = if piece.is_empty() { Vec::new() } else { self.0.take()? };
-        snapshot.extend_from_slice(piece);
-        self.0 = Some(snapshot).filter(|snapshot| snapshot.len() <= MAX_SNAPSHOT_BYTES);
-        Some(Reply::Received)
-    }
-}
-
 fn reply<'a>(
     node: &'a Node,
     call: Call,
-    snapshot: &mut SnapshotChunks,
+    transfer: &mut Transfer<'a>,
 ) -> BoxFuture<'a, Option<Reply>> {
     let is_same_model = call.model.zip(node.settings.model).is_none_or(|(its, own)| its == own);
     let ours = is_same_model && call.ledger == node.log.ledger();
@@ -87,8 +74,11 @@ fn reply<'a>(
         _ if call.to != node.settings.id => None,
         Request::Report => Some(Reply::Report(Box::new(node.report()))),
         _ if !ours => None,
-        Request::Chunk(piece) => snapshot.add(&piece),
-        request => return ask_raft(node, request, snapshot.0.take()).boxed(),
+        Request::Chunk(piece) => return transfer.add(piece).boxed(),
+        Request::Install(vote, meta, digest) => {
+            return transfer.install(vote, meta, digest).boxed();
+        }
+        request => return ask_raft(node, request).boxed(),
     };
     ready(at_once).boxed()
 }

@@ -31,6 +31,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Gives a file another name, atomically, replacing any file of that name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Gives a second name to a file that will not be changed again. It may be copied instead.
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        copy(&*self.open(from)?, &*self.open(to)?)
+    }
+
     /// Deletes a file.
     fn remove(&self, name: &str) -> io::Result<()>;
 
@@ -157,10 +162,29 @@ impl Disk for Folder {
         self.sync_names()
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        match fs::hard_link(self.path.join(from), self.path.join(to)) {
+            Ok(()) => self.sync_names(),
+            // Some file systems have no links.
+            Err(_) => copy(&*self.open(from)?, &*self.open(to)?),
+        }
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))?;
         self.sync_names()
     }
+}
+
+fn copy(from: &dyn StorageBackend, to: &dyn StorageBackend) -> io::Result<()> {
+    let (length, mut buffer) = (from.len()?, vec![0; CHUNK_BYTES]);
+    to.set_len(length)?;
+    for start in (0..length).step_by(CHUNK_BYTES) {
+        let piece = &mut buffer[..CHUNK_BYTES.min((length - start) as usize)];
+        from.read(start, piece)?;
+        to.write(start, piece)?;
+    }
+    Ok(to.sync_data()?)
 }
 
 /// Opens a file so that reading it passes the cache by, if the system can do that.

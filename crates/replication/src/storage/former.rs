@@ -33,6 +33,11 @@ pub(super) fn set_aside(disk: &dyn Disk, names: &[String]) -> io::Result<()> {
     disk.open(MARK).map(drop)
 }
 
+/// Gives the new ledger a file that has been set aside, and that neither ledger will change.
+pub(super) fn share(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.link(&format!("{PREFIX}{name}"), name)
+}
+
 /// Deletes the new ledger's files, if it has any, and undoes [`set_aside`].
 pub(super) fn take_back(disk: &dyn Disk) -> io::Result<()> {
     if exists(disk)? {

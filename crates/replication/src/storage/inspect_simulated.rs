@@ -36,7 +36,7 @@ impl DiskCopy {
         // cleanly.
         disk.fail_after(0);
         if let Some((data, file)) = data.zip(contents.header.snapshot.as_ref()) {
-            ErasedMachine::restore(machine, &data, versions::of_snapshot(&file.meta))?;
+            machine.thaw(&machine.decoder()(&data, versions::of_snapshot(&file.meta))?);
         }
         let mut memberships = Vec::new();
         memberships

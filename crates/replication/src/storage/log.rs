@@ -3,6 +3,7 @@
 //! Raft changes the memory and goes on. The writer commits whatever has changed since its last
 //! commit, so a slow disk makes larger batches and no queue.
 
+mod committed;
 mod compaction_wait;
 #[cfg(feature = "simulation")]
 mod damage;
@@ -15,7 +16,6 @@ use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::{Arc, Mutex};
 
-use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use protocol::cluster::LedgerId;
@@ -168,17 +168,6 @@ impl Log {
 
     pub(crate) fn snapshot_end(&self) -> Option<LogId> {
         lock(&self.0.memory).header.snapshot_end()
-    }
-
-    /// The commands that follow the snapshot.
-    pub(crate) fn commands(&self) -> Vec<Bytes> {
-        let memory = lock(&self.0.memory);
-        let entries = memory.between(memory.header.snapshot_end().next_index(), u64::MAX);
-        let commands = entries.filter_map(|entry| match &entry.payload {
-            EntryPayload::Normal(command) => Some(command.bytes.clone()),
-            _ => None,
-        });
-        commands.collect()
     }
 
     /// Records that this log lacks entries which its replica may have acknowledged, until it reaches

@@ -51,6 +51,8 @@ pub(super) struct Header {
     pub(super) joining_since: Option<u64>,
     pub(super) ballot: Option<Ballot>,
     pub(super) snapshot: Option<SnapshotFile>,
+    /// An entry that is known to have been committed, which may be well before the last that was.
+    pub(super) committed: Option<LogId>,
     /// The checkpoint at which a voter contradicted this replica, until one as late is confirmed.
     pub(super) disputed_at: Option<u64>,
     /// How long the latest runs have served while they waited for their first compaction.

@@ -35,11 +35,16 @@ impl SnapshotFile {
         meta: SnapshotMeta,
         encode: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let file = disk.open(&name(&meta))?;
-        let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, error: None };
+        let mut sink = Sink::create(disk, name(&meta))?;
         encode(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
-        sink.file.sync_data()?;
-        Ok(Self { meta, length: sink.hasher.count(), digest: sink.hasher.finalize().into() })
+        let Written { length, digest, .. } = sink.finish()?;
+        Ok(Self { meta, length, digest })
+    }
+
+    /// Gives a snapshot's name to a file that was written under another.
+    pub(super) fn rename(disk: &dyn Disk, meta: SnapshotMeta, file: Written) -> io::Result<Self> {
+        disk.rename(&file.name, &name(&meta))?;
+        Ok(Self { meta, length: file.length, digest: file.digest })
     }
 
     /// What [`Self::write`] would return for `data`.
@@ -48,10 +53,8 @@ impl SnapshotFile {
     }
 
     pub(super) fn read(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {
-        let file = disk.open(&self.name())?;
         secure(disk, &self.name())?;
-        let mut data = vec![0; self.length as usize];
-        file.read(0, &mut data).map_err(io::Error::from)?;
+        let data = read(disk, &self.name(), self.length)?;
         if blake3::hash(&data) != self.digest {
             return Err(Unread::Corrupt(format!("{} has the wrong digest", self.name())));
         }
@@ -63,7 +66,28 @@ fn name(meta: &SnapshotMeta) -> String {
     format!("{PREFIX}{}", meta.last_log_id.next_index())
 }
 
-struct Sink {
+fn read(disk: &dyn Disk, name: &str, length: u64) -> io::Result<Vec<u8>> {
+    let mut data = vec![0; length as usize];
+    disk.open(name)?.read(0, &mut data)?;
+    Ok(data)
+}
+
+/// A file that has been written and synced.
+#[derive(Clone)]
+pub(crate) struct Written {
+    name: String,
+    length: u64,
+    pub(crate) digest: Digest,
+}
+
+impl Written {
+    pub(super) fn read(&self, disk: &dyn Disk) -> io::Result<Vec<u8>> {
+        read(disk, &self.name, self.length)
+    }
+}
+
+pub(super) struct Sink {
+    name: String,
     file: Box<dyn StorageBackend>,
     hasher: blake3::Hasher,
     synced: u64,
@@ -73,7 +97,18 @@ struct Sink {
 }
 
 impl Sink {
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+    pub(super) fn create(disk: &dyn Disk, name: String) -> io::Result<Self> {
+        let (file, hasher) = (disk.open(&name)?, blake3::Hasher::new());
+        Ok(Self { name, file, hasher, synced: 0, error: None })
+    }
+
+    pub(super) fn finish(&mut self) -> io::Result<Written> {
+        self.file.sync_data()?;
+        let (length, digest) = (self.hasher.count(), self.hasher.finalize().into());
+        Ok(Written { name: self.name.clone(), length, digest })
+    }
+
+    pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let start = self.hasher.count();
         let end = start + bytes.len() as u64;
         self.file.set_len(end)?;

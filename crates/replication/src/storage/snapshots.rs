@@ -8,7 +8,7 @@ use tokio::sync::Mutex;
 use super::disk::{Disk, on_disk};
 use super::log::Log;
 use super::log_file::{self, LogFile};
-use super::snapshot_file::{self, SnapshotFile};
+use super::snapshot_file::{self, SnapshotFile, Written};
 use crate::Error;
 use crate::machine::Digest;
 use crate::raft::SnapshotMeta;
@@ -39,13 +39,36 @@ impl Snapshots {
         confirmed: Digest,
         encode: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static,
     ) -> Result<(), Error> {
+        self.replace(meta, confirmed, |disk, meta| SnapshotFile::write(disk, meta, encode)).await
+    }
+
+    /// The same for a snapshot that has been received into a `file`.
+    pub(crate) async fn adopt(
+        &self,
+        meta: SnapshotMeta,
+        confirmed: Digest,
+        file: Written,
+    ) -> Result<(), Error> {
+        self.replace(meta, confirmed, |disk, meta| SnapshotFile::rename(disk, meta, file)).await
+    }
+
+    pub(crate) async fn read(&self, file: Written) -> io::Result<Vec<u8>> {
+        on_disk(&self.disk, move |disk| file.read(disk)).await
+    }
+
+    async fn replace(
+        &self,
+        meta: SnapshotMeta,
+        confirmed: Digest,
+        put: impl FnOnce(&dyn Disk, SnapshotMeta) -> io::Result<SnapshotFile> + Send + 'static,
+    ) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         if self.covers(&meta) {
             return Ok(());
         }
         let index = meta.last_log_id.map_or(0, |last| last.index);
         let (snapshot, fresh) = on_disk(&self.disk, move |disk| {
-            let snapshot = SnapshotFile::write(disk, meta, encode)?;
+            let snapshot = put(disk, meta)?;
             if snapshot.digest != confirmed {
                 return Err(Error::Damaged { index });
             }

@@ -4,7 +4,7 @@ use draftmesh_replication::operator::recover;
 use draftmesh_replication::{Disk, Error, MemoryDisk};
 use protocol::encode;
 
-use crate::branches::{force_recovery, keep, order_recovery};
+use crate::branches::{force_recovery, keep};
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
 use crate::notes::Command;
 use crate::recovery::plan;
@@ -12,17 +12,42 @@ use crate::sockets::Firewall;
 
 pub(crate) const TEXT: &str = "on every disk";
 
+/// How much of the new ledger the survivors other than its source must be sent.
+#[derive(Clone, Copy, PartialEq)]
+enum Needs {
+    /// Their logs are the start of it.
+    TheEnd,
+    /// They have missed an election, so nothing shows that they are.
+    All,
+}
+
 /// Every anchor has lost power, with a snapshot and a long log. All but anchor 0 are back, and wait for it.
-fn after_a_power_cut(size: usize, seed: u64) -> Cluster {
+fn after_a_power_cut(size: usize, seed: u64, needs: Needs) -> Cluster {
     let mut cluster = Cluster::serving(size, seed);
     keep(&mut cluster, 0, TEXT);
     cluster.run(COMPACT_EVERY);
     cluster.tell(0, Action::Propose(Command::Ignore(vec![0; 300_000])));
     cluster.run(ms(100));
+    if needs == Needs::All {
+        hold_an_election_among_two(&mut cluster);
+    }
     cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
+    cluster.heal();
+    cluster.set_idle(false);
     (1..size).for_each(|anchor| cluster.start(anchor));
     cluster.run(ms(500));
     cluster
+}
+
+fn hold_an_election_among_two(cluster: &mut Cluster) {
+    cluster.set_idle(true);
+    cluster.run(ms(100));
+    let ([leader], term) = (cluster.roles(), cluster.status(0).term);
+    cluster.anchors().skip(2).for_each(|anchor| cluster.isolate(anchor));
+    cluster.run(ms(200));
+    cluster.tell(leader, Action::TransferLeadership);
+    cluster.until(|cluster| cluster.status(1).term > term && cluster.status(1).serving);
+    cluster.run(ms(100));
 }
 
 /// Returns the source as soon as it has founded a ledger without anchor 0. The survivors are first
@@ -32,12 +57,23 @@ pub(crate) fn just_founded(
     seed: u64,
     prepare: impl FnOnce(&Cluster, &[usize]),
 ) -> (Cluster, usize) {
-    let mut cluster = after_a_power_cut(size, seed);
-    let survivors = plan(&mut cluster).unwrap().survivors;
-    let survivors = Vec::from_iter(survivors.iter().map(|id| id.0 as usize));
+    about_to_copy(Needs::TheEnd, size, seed, prepare)
+}
+
+/// The same, with either kind of copy. Each kind has a long command to send.
+fn about_to_copy(
+    needs: Needs,
+    size: usize,
+    seed: u64,
+    prepare: impl FnOnce(&Cluster, &[usize]),
+) -> (Cluster, usize) {
+    let mut cluster = after_a_power_cut(size, seed, needs);
+    let mut plan = plan(&mut cluster).unwrap();
+    plan.command = (needs == Needs::TheEnd).then(|| encode(&Command::Ignore(vec![0; 300_000])));
+    let survivors = Vec::from_iter(plan.survivors.iter().map(|id| id.0 as usize));
     let (source, old) = (survivors[0], cluster.ledger(survivors[0]));
     prepare(&cluster, &survivors);
-    order_recovery(&mut cluster);
+    cluster.begin_to_operate(async move |links, all| recover(links, all, &plan, ms(0)).await);
     cluster.until(|cluster| cluster.ledger(source) != old);
     (cluster, source)
 }
@@ -54,11 +90,13 @@ fn all_have_the_text_and_no_old_files(cluster: &mut Cluster) {
 
 #[test]
 fn survivors_keep_their_old_files_until_the_new_ledger_has_committed() {
-    for source_dies in [true, false] {
+    for (needs, source_dies) in
+        [Needs::TheEnd, Needs::All].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
         let slow_down = |cluster: &Cluster, survivors: &[usize]| {
             cluster.set_firewall(survivors[0], Firewall::SentOver(200_000));
         };
-        let (mut cluster, source) = just_founded(4, 1, slow_down);
+        let (mut cluster, source) = about_to_copy(needs, 4, 1, slow_down);
         let others = Vec::from_iter((1..4).filter(|anchor| *anchor != source));
         cluster.until(|cluster| others.iter().all(|&anchor| has_former(cluster, anchor)));
         cluster.always(ms(1_500), |it| others.iter().all(|&anchor| has_former(it, anchor)));
@@ -82,7 +120,8 @@ fn survivors_keep_their_old_files_until_the_new_ledger_has_committed() {
 #[test]
 fn a_recovery_completes_although_the_survivors_that_copy_have_slow_disks() {
     for (size, delays) in [(3, [300; 3]), (5, [300; 3]), (4, [2_500, 900, 0]), (4, [2, 6_000, 0])] {
-        let (mut cluster, _) = just_founded(size, 2, |cluster, survivors| {
+        let needs = if size < 5 { Needs::All } else { Needs::TheEnd };
+        let (mut cluster, _) = about_to_copy(needs, size, 2, |cluster, survivors| {
             for (anchor, delay) in survivors[1..].iter().zip(delays) {
                 cluster.disk(*anchor).set_delay(ms(delay));
             }
@@ -97,7 +136,7 @@ fn a_recovery_completes_although_the_survivors_that_copy_have_slow_disks() {
 
 #[test]
 fn a_survivor_rejoins_although_the_snapshot_takes_long_to_install() {
-    let (mut cluster, _) = just_founded(4, 2, |cluster, survivors| {
+    let (mut cluster, _) = about_to_copy(Needs::All, 4, 2, |cluster, survivors| {
         cluster.disk(survivors[2]).set_delay(ms(6_000));
     });
     cluster.run(ms(180_000));
@@ -118,11 +157,20 @@ fn a_recovery_completes_without_a_voter_that_is_cut_off_once_it_has_pledged_itse
 
 #[test]
 fn a_power_cut_at_any_moment_of_the_copying_needs_no_second_order() {
+    cut_the_power_at_each_moment(Needs::All);
+}
+
+#[test]
+fn nor_does_one_while_only_the_end_is_copied() {
+    cut_the_power_at_each_moment(Needs::TheEnd);
+}
+
+fn cut_the_power_at_each_moment(needs: Needs) {
     for moment in (0..1_500).step_by(60) {
         let slow_down = |cluster: &Cluster, survivors: &[usize]| {
             cluster.disk(survivors[1]).set_delay(ms(100));
         };
-        let (mut cluster, source) = just_founded(3, 4, slow_down);
+        let (mut cluster, source) = about_to_copy(needs, 3, 4, slow_down);
         cluster.run(ms(20 + moment));
         let restarted = if moment % 120 == 0 { vec![1, 2] } else { vec![3 - source] };
         for anchor in restarted {
@@ -136,8 +184,17 @@ fn a_power_cut_at_any_moment_of_the_copying_needs_no_second_order() {
 
 #[test]
 fn a_disk_that_fails_at_any_step_of_the_copying_keeps_a_whole_ledger() {
+    fail_the_disk_at_each_step(Needs::All);
+}
+
+#[test]
+fn so_does_one_that_fails_while_only_the_end_is_copied() {
+    fail_the_disk_at_each_step(Needs::TheEnd);
+}
+
+fn fail_the_disk_at_each_step(needs: Needs) {
     for changes in 0.. {
-        let (mut cluster, source) = just_founded(3, 5, |_, _| {});
+        let (mut cluster, source) = about_to_copy(needs, 3, 5, |_, _| {});
         let other = 3 - source;
         cluster.disk(other).fail_after(changes);
         let has_ended = |it: &Cluster| it.status(other).serving && !has_former(it, other);
@@ -175,7 +232,7 @@ fn a_survivor_that_has_pledged_itself_does_not_resume_the_old_ledger_on_a_truste
 
 #[test]
 fn the_command_of_a_recovery_is_applied_once_and_before_anything_is_served() {
-    let mut cluster = after_a_power_cut(3, 7);
+    let mut cluster = after_a_power_cut(3, 7, Needs::TheEnd);
     let mut plan = plan(&mut cluster).unwrap();
     plan.command = Some(encode(&Command::Keep("imported".into())));
     cluster.operate(async move |links, all| recover(links, all, &plan, ms(0)).await).unwrap_err();
@@ -184,4 +241,22 @@ fn the_command_of_a_recovery_is_applied_once_and_before_anything_is_served() {
         it.anchors().all(|any| !it.status(any).serving || it.state(any).kept == [TEXT, "imported"])
     });
     cluster.recovers();
+}
+
+#[test]
+fn a_snapshot_that_is_cut_off_on_its_way_leaves_no_file_behind() {
+    let is_receiving =
+        |cluster: &Cluster| cluster.disk(2).list().unwrap().concat().contains("incoming");
+    for restarts in [false, true] {
+        let (mut cluster, _) =
+            about_to_copy(Needs::All, 3, 8, |it, _| it.disk(2).set_delay(ms(100)));
+        cluster.until(is_receiving);
+        cluster.isolate(2);
+        if restarts {
+            cluster.restart_after(2, |_| {});
+        }
+        cluster.until(|cluster| !is_receiving(cluster));
+        cluster.heal();
+        cluster.recovers_on(&[1, 2]);
+    }
 }

@@ -47,7 +47,6 @@ fn forced_recoveries_in_a_row_do_not_have_ever_more_commands_to_apply() {
 
 /// Bug 75. Of the 8.5 s for which replies may pause, the prefill leaves about one for the command.
 #[test]
-#[should_panic(expected = "applying the log takes too long")]
 fn a_forced_recovery_takes_at_most_a_second_although_the_last_snapshot_is_two_minutes_old() {
     let mut cluster = compacting_every(ms(300_000));
     cluster.set_idle(true);

@@ -71,19 +71,31 @@ impl Log {
         self.switch_file(fresh.await?, begin).await.map(drop)
     }
 
-    /// Sets this log's files aside, and goes on with an empty log of the ledger `next`.
+    /// Sets this log's files aside, and goes on with a log of the ledger `next`. That starts with all
+    /// that this one holds if `next` is sure to have it too, and is otherwise empty.
     pub(crate) async fn set_aside(&self, disk: &Arc<dyn Disk>, next: Ancestry) -> io::Result<()> {
+        let is_kept = self.summary().is_start_of(&next) && self.disputed_at().is_none();
         let inherited = lock(&self.0.memory).inherited.clone();
+        let snapshot = lock(&self.0.memory).header.snapshot.clone().filter(|_| is_kept);
         let fresh = on_disk(disk, move |disk| {
             let files = inherited.map_or_else(|| former::present_files(disk), |it| Ok(it.files))?;
             former::set_aside(disk, &files)?;
+            snapshot.iter().try_for_each(|it| former::share(disk, &it.name()))?;
             LogFile::create(disk)
         });
-        let empty = |memory: &mut Memory| {
-            let Header { ancestry, lead, chosen, ballot, joining_since, .. } =
-                std::mem::take(&mut memory.header);
+        let renew = |memory: &mut Memory| {
+            let Header {
+                ancestry,
+                lead,
+                chosen,
+                ballot,
+                joining_since,
+                snapshot,
+                compaction_awaited_for: waited,
+                ..
+            } = std::mem::take(&mut memory.header);
             // The copy may bring back text that this replica had compacted away, so that is overdue.
-            let compaction_awaited_for = Duration::MAX;
+            let compaction_awaited_for = if is_kept { waited } else { Duration::MAX };
             let mut header =
                 Header { lead, chosen, ballot, compaction_awaited_for, ..Header::default() };
             if chosen.is_some() {
@@ -93,11 +105,15 @@ impl Log {
                 // No operator has emptied this log, so any removal of its anchor still holds.
                 header.joining_since = joining_since.or(Some(0));
             }
-            (memory.header, memory.purged, memory.inherited) = (header, None, None);
-            memory.entries.clear();
+            if is_kept {
+                header.snapshot = snapshot;
+            } else {
+                (memory.purged, memory.entries) = Default::default();
+            }
+            (memory.header, memory.inherited) = (header, None);
             memory.set_ancestry(next);
         };
-        self.switch_file(fresh.await?, empty).await.map(drop)
+        self.switch_file(fresh.await?, renew).await.map(drop)
     }
 
     /// Deletes the files that were set aside, once all that this log holds is durable.

@@ -1,0 +1,65 @@
+//! Rebuilding the state from the disk while a replica waits to rejoin.
+//!
+//! Decoding a large snapshot and applying minutes of log take seconds. After an outage they would be
+//! added to every reply's pause, although the replica had nothing to do before. So a twin of the machine
+//! applies the entries that are known to be committed. The machine itself gets that state only once the
+//! replica has rejoined, since until then the disk may turn out to hold a ledger that is given up.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use super::Applier;
+use crate::Error;
+use crate::checkpoints::{Checkpoint, Digested};
+use crate::preview::Stored;
+use crate::storage::StoredSnapshot;
+
+/// A replica that restarts beside a quorum has rejoined by then, and applies its log while it votes.
+const USUAL_WAIT: Duration = Duration::from_millis(250);
+
+/// What a disk held, as far as it has been worked out.
+pub(crate) struct Rebuilt {
+    snapshot: Option<Digested>,
+    ahead: Checkpoint,
+}
+
+impl Applier {
+    /// Works until it has finished or the replica has `rejoined`. If it finishes, it tells `stored`.
+    pub(crate) async fn rebuild(
+        &self,
+        snapshot: Option<StoredSnapshot>,
+        rejoined: CancellationToken,
+        stored: &watch::Sender<Option<Stored>>,
+    ) -> Result<Rebuilt, Error> {
+        let ((committed, rest), start) =
+            (self.log.split_at_committed(), Instant::now() + USUAL_WAIT);
+        let snapshot = match snapshot {
+            Some(snapshot) => Some(self.decode(snapshot).await?),
+            None => None,
+        };
+        _ = timeout_at(start, rejoined.cancelled()).await;
+        let (mut twin, first, stop) = (self.twin(), snapshot.clone(), rejoined.clone());
+        let replay = move || {
+            first.into_iter().for_each(|(checkpoint, _)| twin.go_to(checkpoint));
+            for entry in committed.iter().take_while(|_| !stop.is_cancelled()) {
+                twin.apply(entry)?;
+            }
+            Ok::<_, Error>(twin.checkpoint())
+        };
+        let ahead = self.io_mode.run(replay).await?;
+        if !rejoined.is_cancelled() {
+            stored.send_replace(Some(Stored { state: ahead.state.clone(), entries: rest }));
+        }
+        Ok(Rebuilt { snapshot, ahead })
+    }
+
+    /// Gives the machine a rebuilt state. The log must still have all that it had then.
+    pub(crate) async fn go_on_from(&self, Rebuilt { snapshot, ahead }: Rebuilt) {
+        if ahead.meta.last_log_id.is_some() {
+            self.restore(snapshot, ahead).await;
+        }
+    }
+}
