@@ -189,6 +189,9 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
     // A thread may be stuck in a write to a disk that hangs.
     runtime.shutdown_timeout(Duration::from_secs(1));
     match (ended.as_ref().err().and_then(|error| error.downcast_ref()), folder) {
+        (Some(anchor::Error::Ledger(reason @ replication::Error::Recovering)), _) => {
+            tracing::info!("restarting: {reason}");
+        }
         (Some(anchor::Error::Ledger(reason)), _) if reason.needs_restart() => {
             tracing::error!("restarting: {reason}");
         }

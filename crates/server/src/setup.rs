@@ -222,7 +222,7 @@ pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Resu
     let anchors = Vec::from_iter(listed.values().cloned());
     let mut settings = installation::settings_for(&own, &server, id, &anchors);
     if witness {
-        settings = installation::as_witness(settings);
+        settings = installation::as_witness(settings, &name);
     }
     let mut rotation = rotate::Flags::default();
     (rotation.dir, rotation.host) = (here.secrets_path(), vec![server.clone()]);

@@ -24,7 +24,7 @@ async fn an_invited_witness_lets_two_servers_return_from_a_power_cut_and_can_be_
     for machine in [&servers[0], &witness] {
         assert!(machine.run("doctor").await.contains("with a witness, one machine may stay down"));
     }
-    until_status_says(&servers[1], "All 3 anchors are serving.\n").await;
+    until_status_says(&witness, "All 3 anchors are serving.\n").await;
     let key = witness.run("secrets add DIR api-key catalogue").await;
 
     for machine in servers.iter_mut().chain([&mut witness]) {

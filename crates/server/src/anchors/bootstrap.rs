@@ -31,12 +31,18 @@ there is any such thing, or how much. It could be:
   - revocations, so that a revoked key or join token works again;
   - new keys, and orders to drain or remove an anchor.";
 
-pub(super) const AFTER_RECOVERY: &str = "\
-Now undo what may have come back:
-  - Run `draftmesh secrets list`, and revoke again whatever should not be there.
+const UNDO_KEYS: &str = "
+  - Run `draftmesh secrets list`, and revoke again whatever should not be there.";
+const UNDO_THE_REST: &str = "
   - Have applications repeat their latest erasures. A stream that has come back is otherwise kept
     for the retention time.
   - Run `draftmesh anchors list`, and repeat any drain or removal that it does not show.";
+
+/// Tells the operator what to do once some of a ledger may have been given up.
+pub(super) fn advise_undoing(may_keys_differ: bool) {
+    let keys = if may_keys_differ { UNDO_KEYS } else { "" };
+    println!("Now undo what may have come back:{keys}{UNDO_THE_REST}");
+}
 
 /// Founds the cluster, and records its id beside the certificates. If an id is recorded there already,
 /// it only checks that the cluster serves.
@@ -149,8 +155,21 @@ pub(super) async fn recover(
     let keys = imports::add_to(&mut plan, links, secrets).await?;
     println!("{}\n{keys}", describe(&plan));
     confirm("resume", yes)?;
-    operator::recover(links, anchors, &plan, wait).await?;
-    println!("The cluster is serving.\n{AFTER_RECOVERY}");
+    let outcome = operator::recover(links, anchors, &plan, wait).await;
+    // The source founds the new ledger as soon as every other survivor has answered it.
+    let is_unfounded = async || {
+        operator::plan_recovery(links, anchors).await.is_ok_and(|now| now.ledger == plan.ledger)
+    };
+    ensure!(
+        outcome != Err(Refusal::NotServing) || !is_unfounded().await,
+        "{} got no answer from another survivor, so no ledger was founded; check that {} can all \
+         reach each other, and run this again",
+        plan.source,
+        plan.addresses.join(", ")
+    );
+    outcome?;
+    println!("The cluster is serving.");
+    advise_undoing(true);
     Ok(())
 }
 
@@ -164,8 +183,9 @@ fn describe(plan: &Recovery) -> String {
     if !missing.is_empty() {
         lines.push(format!(
             "No answer from {}. Make sure that no client can still reach it. When it returns, it \
-             discards what the others lack, and rejoins by itself. But if the missing voters could \
-             form a quorum, they keep their disks until you run `draftmesh anchors choose`.",
+             discards what the others lack, and rejoins by itself. But if it has had a recovery of its \
+             own, or the missing voters could form a quorum, it keeps its disk until you run \
+             `draftmesh anchors choose`.",
             names(missing)
         ));
     }

@@ -10,7 +10,7 @@ use replication::operator::{self, Choice, Side};
 use secrets::Export;
 use secrets::remote::{NoAnswer, read_folders};
 
-use super::bootstrap::AFTER_RECOVERY;
+use super::bootstrap::advise_undoing;
 use crate::confirmation::confirm;
 use crate::secrets::keys;
 
@@ -30,12 +30,13 @@ pub(super) async fn choose(
     let choice = operator::plan_choice(links, anchors, keeper).await?;
     let is_split = !choice.given_up.is_empty();
     println!("Ledger {}, which {keeper} at {} holds, would be kept.", choice.kept, choice.address);
+    let mut may_keys_differ = false;
     for side in &choice.given_up {
         println!("{}", describe(side));
-        match changes_of_keys(links, &choice, side).await {
-            Ok(changes) => changes.iter().for_each(|change| println!("  {change}")),
-            Err(error) => println!("  Its keys cannot be compared: {error}"),
-        }
+        let compared = print_differences(links, &choice, side).await;
+        may_keys_differ |= compared
+            .inspect_err(|error| println!("  Its keys cannot be compared: {error}"))
+            .unwrap_or(true);
     }
     println!(
         "{}",
@@ -45,7 +46,7 @@ pub(super) async fn choose(
     operator::choose(links, anchors, &choice, wait).await?;
     println!("The cluster is serving.");
     if is_split {
-        println!("{AFTER_RECOVERY}");
+        advise_undoing(may_keys_differ);
     }
     Ok(())
 }
@@ -59,19 +60,18 @@ fn describe(Side { ledger, anchors, is_serving, shared, lost, .. }: &Side) -> St
     )
 }
 
-/// What only `side` has done to the keys and the page, as its anchors' secrets folders show.
-async fn changes_of_keys(
-    links: &Links,
-    choice: &Choice,
-    side: &Side,
-) -> Result<Vec<String>, NoAnswer> {
+/// Prints what only `side` has done to the keys, as its anchors' secrets folders show, and returns whether
+/// there is any such thing. The folders do not show which side has changed the page.
+async fn print_differences(links: &Links, choice: &Choice, side: &Side) -> Result<bool, NoAnswer> {
     let kept = Export::combine(read_folders(links, std::slice::from_ref(&choice.address)).await?);
     let lost = Export::combine(read_folders(links, &side.addresses).await?);
-    let only_there = lost.keys.iter().filter(|grant| !kept.keys.covers(grant));
-    let changes = only_there.map(|grant| {
+    let only_there = Vec::from_iter(lost.keys.iter().filter(|grant| !kept.keys.covers(grant)));
+    for grant in &only_there {
         let change = if grant.is_in_force() { "Added" } else { "Revoked" };
-        format!("{change} only there: {}", keys::describe(grant))
-    });
-    let is_page_changed = lost.page.revision > 0 && lost.page != kept.page;
-    Ok(changes.chain(is_page_changed.then(|| "Its chat page has other settings.".into())).collect())
+        println!("  {change} only there: {}", keys::describe(grant));
+    }
+    if lost.page.revision > 0 && lost.page != kept.page {
+        println!("  One of the two has changed the chat page's settings since they parted.");
+    }
+    Ok(!only_there.is_empty())
 }

@@ -37,14 +37,16 @@ pub(crate) async fn add_to(plan: &mut Recovery, links: &Links, own: &Folder) -> 
         exports.context("cannot read an anchor's secrets folder, so nothing was changed")?;
     exports.push(own.export_with_all_revocations().context("cannot use --secrets")?);
     let import = for_recovery(exports, &plan.replaced);
-    let mut lines = vec![
-        "Every revocation in the secrets folders of those anchors and of this command will hold. They \
-         have these keys, which will work unless that log revokes them:"
-            .to_owned(),
-    ];
-    lines.extend(import.keys.in_force().iter().map(|grant| format!("  {}", describe(grant))));
+    let keys = Vec::from_iter(import.keys.in_force().iter().map(describe)).join("\n  ");
     plan.command = Some(ledger::founding_command(import));
-    Ok(lines.join("\n"))
+    let revocations =
+        "Every revocation in the secrets folders of those anchors and of this command will hold.";
+    Ok(match keys.as_str() {
+        "" => revocations.into(),
+        _ => format!(
+            "{revocations} They have these keys, which will work unless that log revokes them:\n  {keys}"
+        ),
+    })
 }
 
 /// A folder adds nothing if no ledger has confirmed its keys, or if its ledger is of a generation that an

@@ -139,7 +139,7 @@ impl FirstServer {
             let mut settings =
                 installation::settings_for(&passed_on, server, AnchorId(id), &anchors);
             if !servers.contains(server) {
-                settings = installation::as_witness(settings);
+                settings = installation::as_witness(settings, &servers[0]);
             }
             Invitation::new(here, server.clone(), settings)
         });

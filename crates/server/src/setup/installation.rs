@@ -258,8 +258,12 @@ pub(super) fn settings_for(
     settings
 }
 
-/// The same `settings` for a witness. They keep what only other servers use, so that its backup has that.
-pub(super) fn as_witness(mut settings: Table) -> Table {
+/// The same `settings` for a witness, whose `status` asks the gateway of its `inviter`. They keep what only
+/// other servers use, so that its backup has that.
+pub(super) fn as_witness(mut settings: Table, inviter: &str) -> Table {
+    if let Some(Value::Table(status)) = settings.get_mut("status") {
+        status.insert("url".into(), format!("https://{inviter}:{GATEWAY_PORT}").into());
+    }
     if let Some(Value::Table(anchor)) = settings.get_mut("anchor") {
         anchor.insert("witness".into(), true.into());
     }
