@@ -15,8 +15,9 @@ export function drawAnchors({ anchors, witnesses, ledger }) {
   patch(byId("anchors"), [...anchors.map(drawAnchor), ...witnesses.map(drawWitness)]);
 }
 
-function drawCard({ id, address, voter }, role, contents) {
-  const where = voter ? address : `${address}, no vote`;
+function drawCard({ id, address, voter, slowness }, role, contents) {
+  const notes = [address, !voter && "no vote", slowness > 1.2 && `${times(slowness)} as slow`];
+  const where = notes.filter(Boolean).join(", ");
   const title = element(
     "div",
     "title",
