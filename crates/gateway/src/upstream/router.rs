@@ -275,11 +275,11 @@ impl AnchorRouter {
         Some(connection)
     }
 
-    /// Asks on every connection that is up. The channel closes when no more reports can come.
+    /// Asks each of its anchors that it is linked to. The channel closes when no more reports can come.
     pub(super) fn survey(&mut self, named: &str) -> mpsc::Receiver<Report> {
         let (reports, answers) = mpsc::channel(self.connections.len().max(1));
         for (index, connection) in self.connections.iter_mut().enumerate() {
-            if connection.outbox.is_some() {
+            if connection.outbox.is_some() && connection.is_ours() {
                 let request_id = self.next_request_id;
                 self.next_request_id += 1;
                 self.surveys.insert(request_id, (ConnectionId(index), reports.clone()));
