@@ -14,9 +14,9 @@ use tokio::sync::watch;
 
 use crate::checkpoints::{Checkpoint, Checkpoints, Digested};
 use crate::error::FatalError;
-use crate::machine::{Digest, ErasedMachine};
+use crate::machine::{Decoder, Digest, ErasedMachine};
 use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
-use crate::storage::{Log, Snapshots, StoredSnapshot, Written};
+use crate::storage::{Log, Snapshots, Written};
 use crate::{Error, IoMode, lock, versions};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
@@ -139,17 +139,11 @@ impl Applier {
         self.unchecked_bytes.send_replace(0);
     }
 
-    /// The bytes are freed as soon as they have been decoded.
-    async fn decode(&self, snapshot: StoredSnapshot) -> Result<Digested, Error> {
-        let StoredSnapshot { meta, data, digest } = snapshot;
-        let (decode, logged_bytes) = {
-            let applied = lock(&self.applied);
-            versions::check(&applied.versions, meta.last_membership.membership())?;
-            (applied.machine.decoder(), applied.logged_bytes)
-        };
-        let version = versions::of_snapshot(&meta);
-        let state = self.io_mode.run(move || decode(&data, version)).await?;
-        Ok((Checkpoint { meta, state, logged_bytes }, digest))
+    /// The means to decode a snapshot, and its version. Fails if this release cannot run that.
+    fn decoder_for(&self, meta: &SnapshotMeta) -> Result<(Decoder, u32), Error> {
+        let applied = lock(&self.applied);
+        versions::check(&applied.versions, meta.last_membership.membership())?;
+        Ok((applied.machine.decoder(), versions::of_snapshot(meta)))
     }
 
     fn twin(&self) -> Applied {
@@ -212,18 +206,17 @@ impl Applier {
         if file.digest != digest {
             return Err(damaged);
         }
-        let applier = self.clone();
+        let (applier, (decode, version)) = (self.clone(), self.decoder_for(&meta)?);
         let make_room = move || {
             applier.checkpoints.clear();
-            lock(&applier.applied).machine.make_room();
+            let mut applied = lock(&applier.applied);
+            applied.machine.make_room();
+            applied.logged_bytes
         };
-        self.io_mode.run(make_room).await;
-        // The machine's readers act on a state as soon as it is restored, so what is read is checked too.
-        let data = self.snapshots.read(file.clone()).await?;
-        let intact = self.io_mode.run(move || (blake3::hash(&data) == digest).then_some(data));
-        let data = intact.await.ok_or(damaged)?.into();
-        let snapshot = self.decode(StoredSnapshot { meta: meta.clone(), data, digest }).await?;
-        self.restore(Some(snapshot.clone()), snapshot.0).await;
+        let logged_bytes = self.io_mode.run(make_room).await;
+        let state = self.snapshots.decode(file.clone(), decode, version).await?.ok_or(damaged)?;
+        let checkpoint = Checkpoint { meta: meta.clone(), state, logged_bytes };
+        self.restore(Some((checkpoint.clone(), digest)), checkpoint).await;
         self.snapshots.adopt(meta, digest, file).await
     }
 }

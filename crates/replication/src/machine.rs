@@ -1,14 +1,15 @@
 //! The [`Machine`] trait, which the replicated state implements.
 
 use std::any::Any;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use postcard::de_flavors::io::io::IOReader;
 use protocol::{AnchorId, Malformed, decode, encode};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The digest of a machine's encoded state.
 pub(crate) type Digest = [u8; 32];
@@ -76,8 +77,11 @@ pub trait Machine: Send + 'static {
     }
 
     /// Decodes what [`write_snapshot`](Self::write_snapshot) wrote under `version`.
-    fn read_snapshot(bytes: &[u8], _version: u32) -> Result<Self::Snapshot, Malformed> {
-        decode(bytes)
+    fn read_snapshot<'de, D: Deserializer<'de>>(
+        source: D,
+        _version: u32,
+    ) -> Result<Self::Snapshot, D::Error> {
+        Deserialize::deserialize(source)
     }
 
     /// A machine in the first state, which shares nothing with this one and has no effect outside
@@ -123,8 +127,15 @@ impl FrozenState {
     }
 }
 
+/// The bytes of a snapshot.
+pub(crate) enum Encoded<'a> {
+    InMemory(&'a [u8]),
+    /// With their length. This is slower to decode, but they need not fit in memory beside the state.
+    Streamed(&'a mut dyn Read, usize),
+}
+
 /// Decodes a snapshot that was written under a version. It needs no machine, so it holds up none.
-pub(crate) type Decoder = fn(&[u8], u32) -> Result<FrozenState, Malformed>;
+pub(crate) type Decoder = fn(Encoded, u32) -> Result<FrozenState, Malformed>;
 
 /// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
 /// not be generic.
@@ -176,7 +187,21 @@ impl<M: Machine> ErasedMachine for M {
     }
 
     fn decoder(&self) -> Decoder {
-        |bytes, version| Ok(FrozenState::new::<M>(M::read_snapshot(bytes, version)?, version))
+        |encoded, version| {
+            let snapshot = match encoded {
+                Encoded::InMemory(bytes) => {
+                    M::read_snapshot(&mut postcard::Deserializer::from_bytes(bytes), version)
+                }
+                Encoded::Streamed(source, length) => {
+                    // This has room for the longest string that there could be. Only what is used takes memory.
+                    let mut scratch = vec![0; length];
+                    let source =
+                        IOReader::new(BufReader::with_capacity(CHUNK_BYTES, source), &mut scratch);
+                    M::read_snapshot(&mut postcard::Deserializer::from_flavor(source), version)
+                }
+            };
+            Ok(FrozenState::new::<M>(snapshot?, version))
+        }
     }
 
     fn twin(&self) -> Box<dyn ErasedMachine> {

@@ -12,8 +12,8 @@ use std::time::Duration;
 use draftmesh_replication::{Disk, Error, Machine, MemoryDisk, Replica, Settings};
 use link::{Identity, Links, Simulated};
 use model::Fingerprint;
-use protocol::{AnchorId, Malformed};
-use serde::{Deserialize, Serialize};
+use protocol::AnchorId;
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::sleep;
 use turmoil::Sim;
 
@@ -95,10 +95,10 @@ impl<const OLDEST: u32> Machine for Later<OLDEST> {
         sink.write_all(&bytes)
     }
 
-    fn read_snapshot(bytes: &[u8], version: u32) -> Result<Sums, Malformed> {
+    fn read_snapshot<'de, D: Deserializer<'de>>(source: D, version: u32) -> Result<Sums, D::Error> {
         match version {
-            1 => protocol::decode(bytes).map(|sum| Sums { sum, terms: 0 }),
-            _ => protocol::decode(bytes),
+            1 => u64::deserialize(source).map(|sum| Sums { sum, terms: 0 }),
+            _ => Sums::deserialize(source),
         }
     }
 

@@ -66,7 +66,7 @@ impl Cluster {
 }
 
 /// A follower holds its live state and the last that was confirmed, while a snapshot comes to its disk.
-/// It then makes room, reads the snapshot's bytes, and decodes them.
+/// It then makes room, and decodes the snapshot. The bytes are counted too, as they are held at a start.
 fn mib_to_install_a_snapshot(label_bytes: usize) -> u64 {
     let mut cluster = Cluster::with(|cluster| {
         cluster.settings.storage_bytes /= SCALE;

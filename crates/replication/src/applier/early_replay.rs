@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::Applier;
 use crate::Error;
 use crate::checkpoints::{Checkpoint, Digested};
+use crate::machine::Encoded;
 use crate::preview::Stored;
 use crate::storage::StoredSnapshot;
 
@@ -54,6 +55,14 @@ impl Applier {
             stored.send_replace(Some(Stored { state: ahead.state.clone(), entries: rest }));
         }
         Ok(Rebuilt { snapshot, ahead })
+    }
+
+    /// The bytes are freed as soon as they have been decoded.
+    async fn decode(&self, snapshot: StoredSnapshot) -> Result<Digested, Error> {
+        let StoredSnapshot { meta, data, digest } = snapshot;
+        let (decode, version) = self.decoder_for(&meta)?;
+        let state = self.io_mode.run(move || decode(Encoded::InMemory(&data), version)).await?;
+        Ok((Checkpoint { meta, state, logged_bytes: 0 }, digest))
     }
 
     /// Gives the machine a rebuilt state. The log must still have all that it had then.

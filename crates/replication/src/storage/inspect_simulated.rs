@@ -6,7 +6,7 @@ use protocol::AnchorId;
 use super::memory_disk::{DiskCopy, MemoryDisk};
 use super::unread::Unread;
 use super::{read, take_back_if_unfinished};
-use crate::machine::ErasedMachine;
+use crate::machine::{Encoded, ErasedMachine};
 use crate::{Error, Machine, versions};
 
 /// What a log says of its cluster.
@@ -36,7 +36,10 @@ impl DiskCopy {
         // cleanly.
         disk.fail_after(0);
         if let Some((data, file)) = data.zip(contents.header.snapshot.as_ref()) {
-            machine.thaw(&machine.decoder()(&data, versions::of_snapshot(&file.meta))?);
+            machine.thaw(&machine.decoder()(
+                Encoded::InMemory(&data),
+                versions::of_snapshot(&file.meta),
+            )?);
         }
         let mut memberships = Vec::new();
         memberships

@@ -1,6 +1,6 @@
 //! A snapshot's file on disk. The log's file holds its digest.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 
 use openraft::LogIdOptionExt;
 use redb::StorageBackend;
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::disk::Disk;
 use super::secure::secure;
 use super::unread::Unread;
-use crate::machine::Digest;
+use crate::Error;
+use crate::machine::{Decoder, Digest, Encoded, FrozenState};
 use crate::raft::SnapshotMeta;
 
 pub(super) const PREFIX: &str = "snapshot-";
@@ -53,8 +54,10 @@ impl SnapshotFile {
     }
 
     pub(super) fn read(&self, disk: &dyn Disk) -> Result<Vec<u8>, Unread> {
+        let file = disk.open(&self.name())?;
         secure(disk, &self.name())?;
-        let data = read(disk, &self.name(), self.length)?;
+        let mut data = vec![0; self.length as usize];
+        file.read(0, &mut data).map_err(io::Error::from)?;
         if blake3::hash(&data) != self.digest {
             return Err(Unread::Corrupt(format!("{} has the wrong digest", self.name())));
         }
@@ -66,12 +69,6 @@ fn name(meta: &SnapshotMeta) -> String {
     format!("{PREFIX}{}", meta.last_log_id.next_index())
 }
 
-fn read(disk: &dyn Disk, name: &str, length: u64) -> io::Result<Vec<u8>> {
-    let mut data = vec![0; length as usize];
-    disk.open(name)?.read(0, &mut data)?;
-    Ok(data)
-}
-
 /// A file that has been written and synced.
 #[derive(Clone)]
 pub(crate) struct Written {
@@ -81,8 +78,36 @@ pub(crate) struct Written {
 }
 
 impl Written {
-    pub(super) fn read(&self, disk: &dyn Disk) -> io::Result<Vec<u8>> {
-        read(disk, &self.name, self.length)
+    /// `None` if the file no longer has its digest.
+    pub(super) fn decode(
+        &self,
+        disk: &dyn Disk,
+        decode: Decoder,
+        version: u32,
+    ) -> Result<Option<FrozenState>, Error> {
+        let (file, hasher) = (disk.open(&self.name)?, blake3::Hasher::new());
+        let mut source = Source { file, length: self.length, hasher };
+        let state = decode(Encoded::Streamed(&mut source, self.length as usize), version);
+        // If decoding has stopped early, the rest shows whether the disk is to blame.
+        io::copy(&mut source, &mut io::sink())?;
+        Ok((source.hasher.finalize() == self.digest).then_some(state).transpose()?)
+    }
+}
+
+/// Reads a file from its start, and digests what it has read.
+struct Source {
+    file: Box<dyn StorageBackend>,
+    length: u64,
+    hasher: blake3::Hasher,
+}
+
+impl Read for Source {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let start = self.hasher.count();
+        let length = buffer.len().min((self.length - start) as usize);
+        self.file.read(start, &mut buffer[..length])?;
+        self.hasher.update(&buffer[..length]);
+        Ok(length)
     }
 }
 

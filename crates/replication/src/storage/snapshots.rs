@@ -10,7 +10,7 @@ use super::log::Log;
 use super::log_file::{self, LogFile};
 use super::snapshot_file::{self, SnapshotFile, Written};
 use crate::Error;
-use crate::machine::Digest;
+use crate::machine::{Decoder, Digest, FrozenState};
 use crate::raft::SnapshotMeta;
 
 /// Stores snapshots, one at a time, while the log goes on being written.
@@ -52,8 +52,14 @@ impl Snapshots {
         self.replace(meta, confirmed, |disk, meta| SnapshotFile::rename(disk, meta, file)).await
     }
 
-    pub(crate) async fn read(&self, file: Written) -> io::Result<Vec<u8>> {
-        on_disk(&self.disk, move |disk| file.read(disk)).await
+    /// The state in a file that has been received. `None` if the file has gone bad since.
+    pub(crate) async fn decode(
+        &self,
+        file: Written,
+        decode: Decoder,
+        version: u32,
+    ) -> Result<Option<FrozenState>, Error> {
+        on_disk(&self.disk, move |disk| file.decode(disk, decode, version)).await
     }
 
     async fn replace(

@@ -2,7 +2,7 @@
 
 use draftmesh_replication::operator::recover;
 use draftmesh_replication::{Disk, Error, MemoryDisk};
-use protocol::encode;
+use protocol::{AnchorId, encode};
 
 use crate::branches::{force_recovery, keep};
 use crate::cluster::{Action, COMPACT_EVERY, Cluster, ms};
@@ -17,7 +17,7 @@ pub(crate) const TEXT: &str = "on every disk";
 enum Needs {
     /// Their logs are the start of it.
     TheEnd,
-    /// They have missed an election, so nothing shows that they are.
+    /// They have no entry of the last leader, so nothing shows that they are.
     All,
 }
 
@@ -29,25 +29,25 @@ fn after_a_power_cut(size: usize, seed: u64, needs: Needs) -> Cluster {
     cluster.tell(0, Action::Propose(Command::Ignore(vec![0; 300_000])));
     cluster.run(ms(100));
     if needs == Needs::All {
-        hold_an_election_among_two(&mut cluster);
+        elect_the_last_voter(&mut cluster);
     }
     cluster.anchors().for_each(|anchor| cluster.cut_power(anchor));
-    cluster.heal();
+    cluster.anchors().for_each(|anchor| cluster.disk(anchor).set_delay(ms(2)));
     cluster.set_idle(false);
     (1..size).for_each(|anchor| cluster.start(anchor));
     cluster.run(ms(500));
     cluster
 }
 
-fn hold_an_election_among_two(cluster: &mut Cluster) {
+/// Returns when a new leader's first entry is on no disk but its own.
+fn elect_the_last_voter(cluster: &mut Cluster) {
     cluster.set_idle(true);
     cluster.run(ms(100));
-    let ([leader], term) = (cluster.roles(), cluster.status(0).term);
-    cluster.anchors().skip(2).for_each(|anchor| cluster.isolate(anchor));
-    cluster.run(ms(200));
+    let ([leader], successor) = (cluster.roles(), cluster.members(0)[0].len() - 1);
+    cluster.others(successor).for_each(|anchor| cluster.disk(anchor).set_delay(ms(100)));
     cluster.tell(leader, Action::TransferLeadership);
-    cluster.until(|cluster| cluster.status(1).term > term && cluster.status(1).serving);
-    cluster.run(ms(100));
+    cluster.until(|cluster| cluster.status(successor).leader == Some(AnchorId(successor as u32)));
+    cluster.run(ms(20));
 }
 
 /// Returns the source as soon as it has founded a ledger without anchor 0. The survivors are first
@@ -69,7 +69,7 @@ fn about_to_copy(
 ) -> (Cluster, usize) {
     let mut cluster = after_a_power_cut(size, seed, needs);
     let mut plan = plan(&mut cluster).unwrap();
-    plan.command = (needs == Needs::TheEnd).then(|| encode(&Command::Ignore(vec![0; 300_000])));
+    plan.command = Some(encode(&Command::Ignore(vec![0; 300_000])));
     let survivors = Vec::from_iter(plan.survivors.iter().map(|id| id.0 as usize));
     let (source, old) = (survivors[0], cluster.ledger(survivors[0]));
     prepare(&cluster, &survivors);
@@ -120,8 +120,7 @@ fn survivors_keep_their_old_files_until_the_new_ledger_has_committed() {
 #[test]
 fn a_recovery_completes_although_the_survivors_that_copy_have_slow_disks() {
     for (size, delays) in [(3, [300; 3]), (5, [300; 3]), (4, [2_500, 900, 0]), (4, [2, 6_000, 0])] {
-        let needs = if size < 5 { Needs::All } else { Needs::TheEnd };
-        let (mut cluster, _) = about_to_copy(needs, size, 2, |cluster, survivors| {
+        let (mut cluster, _) = about_to_copy(Needs::All, size, 2, |cluster, survivors| {
             for (anchor, delay) in survivors[1..].iter().zip(delays) {
                 cluster.disk(*anchor).set_delay(ms(delay));
             }
@@ -246,14 +245,14 @@ fn the_command_of_a_recovery_is_applied_once_and_before_anything_is_served() {
 #[test]
 fn a_snapshot_that_is_cut_off_on_its_way_leaves_no_file_behind() {
     let is_receiving =
-        |cluster: &Cluster| cluster.disk(2).list().unwrap().concat().contains("incoming");
+        |cluster: &Cluster| cluster.disk(1).list().unwrap().concat().contains("incoming");
     for restarts in [false, true] {
         let (mut cluster, _) =
-            about_to_copy(Needs::All, 3, 8, |it, _| it.disk(2).set_delay(ms(100)));
+            about_to_copy(Needs::All, 3, 8, |it, _| it.disk(1).set_delay(ms(100)));
         cluster.until(is_receiving);
-        cluster.isolate(2);
+        cluster.isolate(1);
         if restarts {
-            cluster.restart_after(2, |_| {});
+            cluster.restart_after(1, |_| {});
         }
         cluster.until(|cluster| !is_receiving(cluster));
         cluster.heal();
