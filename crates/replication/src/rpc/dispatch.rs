@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::membership::{requests, silence, witness};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
-use crate::{Status, Unavailable};
+use crate::{Status, Unavailable, elections};
 
 /// A request made during an election waits this long for its result.
 const WAIT_FOR_LEADER: Duration = Duration::from_millis(250);
@@ -100,10 +100,10 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
         Request::Silence(id) => Reply::Silence(silence::testify(node, id).boxed().await),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
         Request::PreVote(request) if node.floor.admits(request.last_log_id) => {
-            Reply::Voted(raft.pre_vote(request).await.ok()?)
+            Reply::Voted(elections::pre_vote(node, raft, request).boxed().await?)
         }
         Request::Vote(request) if node.floor.admits(request.last_log_id) => {
-            Reply::Voted(raft.vote(request).await.ok()?)
+            Reply::Voted(elections::vote(node, raft, request).boxed().await?)
         }
         Request::TransferLeader(request) if node.floor.admits(node.log.last()) => {
             Reply::LeaderTransferred(raft.handle_transfer_leader(request).await.ok()?)
