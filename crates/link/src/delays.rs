@@ -192,8 +192,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_node_that_runs_a_tenth_of_the_time_gives_up_ten_times_later() {
         let (delays, began) = (Delays::default(), Instant::now());
-        assert_eq!(delays.allowance(), Duration::ZERO);
-        while delays.is_within(TIMEOUT, began) {
+        while !delays.time_left(TIMEOUT, began).is_zero() {
             advance(10 * TICK).await;
         }
         assert!(began.elapsed().abs_diff(10 * (TIMEOUT + MAX_ALLOWANCE)) <= 10 * TICK);

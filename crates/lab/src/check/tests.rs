@@ -401,7 +401,10 @@ fn short_stalls_may_pause_a_reply_for_two_and_a_half_seconds_and_excuse_no_refus
 #[test]
 fn long_round_trips_may_delay_a_first_token_and_excuse_no_later_gap() {
     let far = [fault(Harm::RoundTrip(80), 0, 20_000)];
-    let judged = |times| broken(Behaviour::Stock, [paced(times)], &far);
+    let judged = |times| {
+        let chat = Chat { body: json!({"stream": true}), ..chat(Behaviour::Stock, [paced(times)]) };
+        broken_in(&history([chat], &far))
+    };
     assert_eq!(judged([1_400; 4]), []);
     assert_eq!(judged([1_401; 4]), [Rule::ShortGaps]);
     assert_eq!(judged([0, 0, 1_001, 1_001]), [Rule::ShortGaps]);
