@@ -6,6 +6,7 @@ mod kind;
 mod membership;
 mod stalls;
 mod step;
+mod witness;
 
 use std::ops::Range;
 
@@ -17,6 +18,7 @@ pub(crate) use self::firewall::{Firewall, Packets};
 pub use self::kind::Kind;
 use self::step::Host::{Anchor, Gateway, Peers};
 pub(crate) use self::step::{DiskLoss, Host, Step};
+pub(crate) use self::witness::WITNESS;
 use crate::history::{Fault, Harm, Millis, Record, Recorder};
 
 /// The number of gateways in every fault test.

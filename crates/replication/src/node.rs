@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -37,9 +37,11 @@ pub(crate) struct Node {
     pub(crate) machine_versions: RangeInclusive<u32>,
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) log: Log,
-    /// What the disk held at the start, until it has been previewed or the replica has rejoined.
-    pub(crate) stored: Mutex<Option<Stored>>,
+    /// What the disk holds, from when that has been worked out. It is closed when the replica rejoins.
+    pub(crate) stored: watch::Receiver<Option<Stored>>,
     pub(crate) connections: Connections,
+    /// How many snapshots have begun to arrive.
+    pub(crate) transfers: AtomicU64,
     pub(crate) callers: Callers,
     pub(crate) hearing: Hearing,
     /// The way to `founding::orders`.
@@ -54,6 +56,8 @@ pub(crate) struct Node {
     /// Empty until `rejoin` has heard from the other voters.
     pub(crate) raft: OnceLock<Raft>,
     pub(crate) floor: Floor,
+    /// Whether a survey has left out a voter, and this replica has seen no commit of its own since.
+    pub(crate) needs_commit: AtomicBool,
     /// Whether the log is marked as cut back, in memory or on the disk.
     pub(crate) is_cut_back: watch::Sender<bool>,
     pub(crate) status: watch::Sender<Status>,
@@ -128,9 +132,10 @@ impl Node {
             return;
         }
         self.members.send_replace(new.clone());
+        self.metrics.voters.set(new.voter_ids().count() as i64);
         let listings = members.nodes().map(|(id, member)| {
             let voter = members.voter_ids().any(|voter| voter == *id);
-            (*id, Listing { address: member.address.clone(), voter })
+            (*id, Listing { address: member.address.clone(), voter, witness: member.witness })
         });
         let listings: BTreeMap<_, _> = listings.collect();
         self.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);
@@ -160,9 +165,9 @@ impl Node {
         _ = timeout(TRANSFER_TIMEOUT, self.status.subscribe().wait_for(succeeded)).await;
     }
 
-    /// The best voter to hand the leadership to: of those that answer and are not leaving, the one
-    /// with the most entries.
-    fn successor(&self) -> Option<AnchorId> {
+    /// The best voter to hand the leadership to: of those that have a model, answer and are not leaving,
+    /// the one with the most entries.
+    pub(crate) fn successor(&self) -> Option<AnchorId> {
         let metrics = self.raft.get()?.metrics().borrow_watched().clone();
         let (matched, heard) = metrics.replication.zip(metrics.heartbeat)?;
         let answers = |id: &AnchorId| {
@@ -171,6 +176,8 @@ impl Node {
         };
         let others = metrics.membership_config.voter_ids().filter(|id| *id != self.settings.id);
         let stays = |id| metrics.membership_config.get_node(&id).is_some_and(|it| !it.leaving);
-        others.filter(answers).max_by_key(|id| (stays(*id), matched.get(id)))
+        let has_model =
+            |id: &AnchorId| metrics.membership_config.get_node(id).is_some_and(|it| !it.witness);
+        others.filter(has_model).filter(answers).max_by_key(|id| (stays(*id), matched.get(id)))
     }
 }
