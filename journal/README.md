@@ -68,6 +68,7 @@ since changed; [a table below](#old-words) translates them.
 - [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
+- [stalls.md](stalls.md): timeouts that follow stalls, overbooked hosts and long round trips.
 - [health.md](health.md): detecting anchors that have only partly failed, replacing a dead leader quickly, and detecting
   replicas whose states differ.
 - [failover.md](failover.md): after a failover, prefilling streams again compared with having a standby compute them in

@@ -24,6 +24,9 @@ A client that reads very slowly can keep a gateway for long, so the units kill i
 
 In the same scenario, with 600 peers, all 3,764 replies now came whole and no request was refused. The three gateways took 41.6, 40.2 and 41.4 s to stop, so the units' old limit of 40 s would have cut replies too.
 
+A second check ran the scenario with its kill after 40 s, which copied that limit. One run passed, with stops of 37.5 to 39.8 s. In another a gateway was killed, and one reply was cut.
+Replies themselves took over 40 s on that busy machine, so no gateway could promise to stop sooner. With the units' hour, the stops took 35.5 to 41.2 s and nothing was cut.
+
 ## A gateway that falls silent
 An unstreamed reply sends nothing until it is complete, so the transports could not tell a long reply from a gateway that had lost power. They waited for the caller's timeout, which is 10 minutes by default.
 
@@ -39,6 +42,7 @@ The transports now name a media type of ours in `Accept`. After 3 s such a reque
 That line has the body's length, since nginx may end a body cleanly for a dead gateway. Keep-alives stop httpx's own timeout from ever passing, so the Python transports apply the caller's at each keep-alive.
 
 With its gateway cut off 3 s into a reply, an unstreamed call through the transport was complete 13 s after it began. Stock clients still wait, unless their proxy gives up and retries.
+A second check did this beside 400 clients. Calls through the transport were complete after 18 s, as were those on sound gateways.
 
 ## A patron's address
 Behind a proxy all patrons were one account. `--trusted-proxies` lists the proxies whose `X-Forwarded-For` is believed. The header is read from its end, past the listed proxies, so what a client wrote there is never reached.
@@ -47,4 +51,5 @@ Behind a proxy all patrons were one account. `--trusted-proxies` lists the proxi
 If a listed proxy gives no readable address, the patron counts as that proxy and has the limits of one address. An account with no limits would have rewarded a malformed header.
 `Forwarded` and `X-Real-IP` are ignored, since a proxy that maintains one header passes the others on as the client wrote them.
 
-Through one HAProxy, 400 patrons at 400 addresses each began a reply, and all were admitted. Idle connections and requests that no quota covers are still counted under the proxy's address.
+Through one HAProxy, 400 patrons at 400 addresses each began a reply, and all were admitted.
+A connection now counts for the client of its latest request in every limit that goes by address. Only one that has sent no request yet counts for the proxy.

@@ -158,7 +158,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [182](bug-182-stranded-stream-wedges-the-cluster.md): a stream that fitted nowhere wedged a drain, and made an outage of a change of model.
 - [183](bug-183-numbers-that-doubles-round.md) (open): a reply's number could miss its schema by less than a double. What is left is that a few doubles are refused.
 - [184](bug-184-starved-worker-taken-for-hung.md): a worker that was waiting for a processor was taken to have hung.
-- [185](bug-185-new-costly-replies-delay-a-rebuild.md) (open): a key's new costly replies delay its replies that rebuild. One costly schema now leaves a thread for the key's other schemas.
+- [185](bug-185-new-costly-replies-delay-a-rebuild.md): a key's new costly replies delayed its replies that rebuild. Long calls now run in slices.
 - [186](bug-186-crashes-that-mimic-or-hide-a-deadly-stream.md) (outside the promises): crashes with another cause can mimic a deadly stream, or hide one.
 - [187](bug-187-advice-for-unfinished-replies-fails.md): the advice of anchors that refused another model did not always work.
 - [188](bug-188-abandoned-reply-outlives-its-model.md): an abandoned reply outlived the model whose replies had been cancelled.

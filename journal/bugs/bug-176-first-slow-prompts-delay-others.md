@@ -82,6 +82,20 @@ These tests are expected to fail.
 - `a_short_prompt_does_not_wait_for_the_slow_first_tries_of_many_accounts`
 - `a_quick_prompt_waits_for_two_renderings_at_most_once_the_slow_accounts_have_had_a_turn`
 
+## A thread for every account
+The rule that serves grammars was tried in d3bfb9fc, and taken out: no account waits for a thread, and renderings share one budget of memory.
+Three real anchors with SmolLM2 served three clients, while 58 keys each sent one word of 500 KB to `/tokenize`. This is one run each, on a busy machine.
+
+| | a few threads | a thread for each account |
+|---|---|---|
+| longest wait of another key's prompt of 160 KB, s | 1.91 | 0.37 |
+| longest wait of its greeting, s | 0.05 | 0.33 |
+| median TPOT of the running replies, ms | 13.5 | 54.2 |
+| largest anchor, MiB | 347 | 554 |
+
+Prose gave much the same. So the harm moves from very long prompts to every running reply, which is worse. Parsing tools and tokenizing run in the anchor's own process, at its priority and outside any budget.
+The rule can work only once the whole of `encode_prompt` runs in the sandbox, which has not been built.
+
 ## Independent check of the first fix
 A real anchor was given a template of the usual kind, with `tojson(indent=4)`, on a machine with five or six runnable threads for each core. Every prompt had the same tokens in every queue, under every load,
 and before the fix. Chats of 100 tools or of 301 turns were never refused beside slow prompts, nor when one key sent the first kind from 100 clients. This is another key's longest wait, in seconds.

@@ -1,6 +1,6 @@
 # Bug 185: a key's new costly replies delay its replies that rebuild
 
-This bug is open, for a key with two or more costly schemas, or whose cheap and costly replies share one. It is what is left of [bug 156](bug-156-extended-replies-delay-others.md).
+This bug is fixed by [running long calls in slices](#the-fix-slices), which replaced the earlier fixes below. It was what was left of [bug 156](bug-156-extended-replies-delay-others.md).
 
 ## How it showed
 One key began 30 replies whose masks take about 2 s. Another reply of that key, which only rebuilds, took 104 s in place of 1.7 s, on a very busy machine.
@@ -52,17 +52,25 @@ These were not built.
 - A shorter first turn would shorten the delay, but it would still grow with the number of schemas. And replies that only rebuild would be taken for costly ones more often.
 - Sharing the two threads by the time that each reply has used would need a call to be suspended, with its memory, while another runs. The sandbox cannot do that.
 
-## Test
-- `a_reply_that_only_rebuilds_does_not_wait_for_new_replies_of_one_other_costly_grammar`
-- `one_costly_grammar_gives_up_a_thread_after_one_call_and_for_as_long_as_another_needs_it`
-- `the_replies_of_one_costly_grammar_leave_a_thread_for_any_other_grammar`, which used to be expected to fail
-- `only_one_thread_is_borrowed_from_ordinary_replies_and_only_until_a_call_ends`
-- `grammars_take_turns_however_many_replies_each_has`
-- `replies_that_have_overrun_have_the_same_cost_only_if_they_have_the_same_grammar`
-- `the_thread_for_extended_calls_makes_no_others`
+## The fix: slices
+That last claim was wrong. A worker already sends a heartbeat after each 5 ms of CPU time, and to be suspended it only has to wait for an answer.
+Every call of a reply that has overrun now begins at once. Three of an account's calls compute at a time, and the reply that has had the fewest slices since its last mask gets the next.
+Turns by grammar, borrowed threads and the thread for extended calls are gone.
 
-`a_reply_that_only_rebuilds_does_not_wait_while_new_costly_replies_use_their_first_time` is still expected to fail. Its 30 costly replies now have a grammar each.
-So is `a_reply_that_only_rebuilds_does_not_wait_for_new_costly_replies_of_its_own_grammar`.
+With the real sandbox on a busy machine, a reply that rebuilds took about 1 s alone. This is one run each, beside 30 costly replies of its account with a grammar each.
+
+| | whole reply, s | longest pause, s |
+|---|---|---|
+| turns by grammar | 46.8 | 40.5 |
+| slices | 5.3 | 1.8 |
+
+The pause that is left is probably the wait for those replies' first calls, which count as ordinary until they have overrun after about 0.1 s each.
+The cost is a thread for each waiting call, and that suspended workers keep their memory, within the same budget. An account can compute on seven processors, and not five.
+
+## Test
+- `a_reply_that_rebuilds_does_not_wait_for_its_accounts_costlier_replies` uses the real sandbox, and fails without the fix.
+- `every_costly_call_begins_at_once_and_takes_no_ordinary_ones_turn`
+- `a_cheap_call_ends_before_thirty_costly_ones_and_only_a_few_compute_at_once`
 
 ## Independent check
 At first a grammar never got both threads, which slowed honest replies that share one schema ([bug 247](bug-247-one-schema-rebuilds-on-one-thread.md)). The table above is from before that was mended.

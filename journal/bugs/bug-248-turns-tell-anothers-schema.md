@@ -11,7 +11,7 @@ Turns went by a hash of the grammar alone, and an account can hold many cache sc
 The hash covers the cache scope too.
 
 ## Test
-`a_replys_turn_does_not_tell_whether_another_cache_scope_has_the_same_grammar`
+None is left, since turns [no longer go by grammar](bug-185-new-costly-replies-delay-a-rebuild.md#the-fix-slices).
 
 ## Cost
 One costly schema that two patrons or salts use can fill both of their account's threads, as two schemas can.

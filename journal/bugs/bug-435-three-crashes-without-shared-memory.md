@@ -23,5 +23,8 @@ It happens wherever the folder cannot be used, is too small, or does not outlast
 ## Fix
 None has been built. [The other options](../crashes-in-turn.md#the-options) were ruled out by arithmetic when shared memory was chosen. The copies would have to go to the disk, at about 2 GB a second for each anchor with an 8B model.
 
+A later attempt looked for waste in the simulated run, and found almost none. The three crashes take 0.46 s in all, which saves the copies of only 8,000 tokens. The anchors then prefill 71,643, 71,043 and 70,072 tokens, so the work is even.
+At 14,000 tokens a second the last reply cannot go on before about 5.5 s, and it does at 5.8 s. No schedule meets the limit. Only memory that outlives the process does, and a file in the data folder would break the promise that copies never reach a disk.
+
 ## Test
 `without_shared_memory_three_crashes_in_turn_pause_replies_for_under_5_s` is expected to fail. It runs in simulated time.
