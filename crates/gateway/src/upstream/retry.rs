@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Upstream;
 use super::answers::{Expected, News, Outcome};
+use super::timeouts::QUORUM_TIMEOUT;
 
 /// An anchor that takes this long may be paused, so another is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
@@ -48,6 +49,10 @@ async fn retry(
     loop {
         let mut retry_at = Some(Instant::now() + RETRY_AFTER);
         lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
+        // A request that is held back is not waiting for delayed anchors, so it is given no longer.
+        if lost.len() >= MAX_LOST && upstream.delays.uptime_since(began) >= QUORUM_TIMEOUT {
+            return Err(Refusal::Unavailable);
+        }
         if unanswered.len() < MAX_UNANSWERED
             && lost.len() < MAX_LOST
             && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &sender)
