@@ -10,26 +10,27 @@ use gguf_rs_lib::reader::GGUFFileReader;
 
 use crate::Error;
 use crate::kernels::GROUP;
-use crate::matrix::{Format, Rows, floats};
+use crate::matrix::rotated::rotated_row_bytes;
+use crate::matrix::{Encoding, Rows, floats};
 
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
 pub(crate) struct Gguf {
     pub(crate) paths: Vec<PathBuf>,
     /// The model's metadata, all of which is in the first file.
-    metadata: Metadata,
+    pub(crate) metadata: Metadata,
     /// A tensor is removed from here when it is read.
-    tensors: BTreeMap<String, Tensor>,
+    pub(crate) tensors: BTreeMap<String, Tensor>,
     buffer: Vec<u8>,
 }
 
-struct Tensor {
-    kind: GGUFTensorType,
+pub(crate) struct Tensor {
+    pub(crate) kind: GGUFTensorType,
     /// The tensor's dimensions, with the number of columns first.
-    shape: Vec<usize>,
+    pub(crate) shape: Vec<usize>,
     /// Which of the files has it, and where.
     part: usize,
     offset: u64,
-    bytes: usize,
+    pub(crate) bytes: usize,
 }
 
 impl Gguf {
@@ -118,8 +119,9 @@ impl Gguf {
         let lines = self.tensors.values().map(|tensor| match &tensor.shape[..] {
             [] | [_] => 0,
             [columns, rows @ ..] => {
-                let format = Format::of(tensor.kind).unwrap_or(Format::Q8_0);
-                rows.iter().product::<usize>().div_ceil(GROUP) * format.strip_lines(columns / GROUP)
+                let lines =
+                    Encoding::of(tensor.kind).map_or(0, |it| it.strip_lines(columns / GROUP));
+                rows.iter().product::<usize>().div_ceil(GROUP) * lines
             }
         });
         lines.sum()
@@ -133,13 +135,18 @@ impl Gguf {
 
     /// `shape` has the columns, the rows, and for a tensor of experts their number.
     pub(crate) fn matrix(&mut self, name: &str, shape: &[usize]) -> Result<Rows<'_>, Error> {
-        let kind = self.read(name, shape)?;
-        let format = Format::of(kind).or_else(|| floats(kind, &[]).map(|_| Format::Q8_0));
-        let format = format.ok_or_else(|| unsupported(name, kind))?;
-        if !shape[0].is_multiple_of(GROUP * format.superblock_groups()) {
+        let mut stored = shape.to_vec();
+        if self.tensors.get(name).is_some_and(|tensor| tensor.kind == GGUFTensorType::I8) {
+            stored[0] = rotated_row_bytes(shape[0]);
+        }
+        let kind = self.read(name, &stored)?;
+        let encoding = Encoding::of(kind).ok_or_else(|| unsupported(name, kind))?;
+        if let Encoding::Gguf(format) = encoding
+            && !shape[0].is_multiple_of(GROUP * format.superblock_groups())
+        {
             return Err(Error::Damaged(format!("{name} has rows that end inside a block")));
         }
-        Ok(Rows { kind, format, count: shape[1..].iter().product(), bytes: &self.buffer })
+        Ok(Rows { kind, encoding, count: shape[1..].iter().product(), bytes: &self.buffer })
     }
 
     /// Reads a tensor into the buffer.
@@ -149,11 +156,23 @@ impl Gguf {
         if tensor.shape != shape {
             return Err(damaged(&format!("has the shape {:?}, and not {shape:?}", tensor.shape)));
         }
-        self.buffer.resize(tensor.bytes, 0);
-        let mut file = File::open(&self.paths[tensor.part])?;
-        file.seek(SeekFrom::Start(tensor.offset))?;
-        file.read_exact(&mut self.buffer)?;
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(tensor.bytes, 0);
+        self.read_at(&tensor, 0, &mut buffer)?;
+        self.buffer = buffer;
         Ok(tensor.kind)
+    }
+
+    /// Fills `bytes` from a tensor, beginning with its byte `first`.
+    pub(crate) fn read_at(
+        &self,
+        tensor: &Tensor,
+        first: usize,
+        bytes: &mut [u8],
+    ) -> std::io::Result<()> {
+        let mut file = File::open(&self.paths[tensor.part])?;
+        file.seek(SeekFrom::Start(tensor.offset + first as u64))?;
+        file.read_exact(bytes)
     }
 }
 
@@ -170,6 +189,6 @@ pub(crate) fn count(value: &MetadataValue) -> Option<usize> {
     Some(u32::try_from(number).ok()? as usize)
 }
 
-fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
+pub(crate) fn unsupported(name: &str, kind: GGUFTensorType) -> Error {
     Error::Unsupported(format!("the type {kind:?}, of {name}"))
 }

@@ -18,7 +18,9 @@ mod gguf;
 mod kernels;
 mod kv_cache;
 mod matrix;
+mod model_file;
 mod rope;
+mod spare_lists;
 mod target;
 mod threads;
 mod tokenizer;
@@ -29,11 +31,13 @@ mod weights;
 use std::num::NonZero;
 use std::sync::Arc;
 
-pub use architecture::{ARCHITECTURES, LEAST_WIDTH};
+pub use architecture::{ARCHITECTURES, INT8_ARITHMETIC, LEAST_WIDTH};
 pub use draft::CpuDraft;
 pub use error::Error;
 pub use kernels::InstructionSet;
-pub use matrix::round_to_q8_0;
+pub use matrix::Quantizer;
+pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
+pub use model_file::{ModelFile, StoredTensor};
 pub use target::{CpuTarget, Settings};
 
 const _: () = assert!(cfg!(target_endian = "little"), "weights and KV blocks are little-endian");

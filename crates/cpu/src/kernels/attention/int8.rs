@@ -1,0 +1,279 @@
+//! Attention over keys and values of 8 bits, with queries and softmax weights of 16.
+//!
+//! The text is taken in spans of fixed positions, as in FlashAttention. Within a span, every sum
+//! over keys is a sum of integers, so its order cannot change a bit. The spans' results are then
+//! added as floats, in the order of the text.
+
+use std::array::from_fn;
+use std::f32::consts::LOG2_E;
+
+use bytemuck::cast_slice;
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x16, i16x32, i32x16};
+
+use super::Job;
+use super::int8_page::{
+    ROUNDER, Rounding, SCALE_LINES, SQUARE_LINES, Square, magnitude_bits, parts,
+};
+use super::sweep::{Kernel, Tile, highest, sweep};
+use crate::kernels::rotation::{hadamard, hadamard_points};
+use crate::kernels::{Floats, GROUP, Instructions, Line};
+
+/// A span is short enough that its sums fit in 32 bits. Its weights are rounded with a scale of their
+/// own, so a long text's many small weights are not lost beside one large one. Changing this changes
+/// the last bits of the logits.
+pub(super) const SPAN_TOKENS: usize = 256;
+/// The largest magnitude in a rounded query. A dot product fits in 32 bits for 2,048 dimensions.
+const QUERY_LIMIT: f32 = 8191.0;
+const WEIGHT_LIMIT: f32 = i16::MAX as f32;
+/// A weight of one, in the units in which a span's weights are added up.
+const UNIT_WEIGHT: f32 = (1 << 22) as f32;
+/// Two to any lower power counts as zero, since products would turn subnormal and slow.
+const LEAST_POWER: f32 = -40.0;
+
+/// Thirty-two numbers of 16 bits, as [`Rounding::pairs`] packs them.
+type Pairs = [i32; 16];
+
+/// One query's softmax over the spans so far. Scores are exponents of two.
+#[derive(Clone, Copy)]
+struct Softmax {
+    /// Turns the dot product of the rounded query and a key into a score.
+    query_scale: f32,
+    /// The score that has a weight of one. It is a whole number, and no score is higher.
+    ceiling: f32,
+    total: f32,
+    /// When the current span ends, these multiply the sums so far and the span's own sums.
+    factors: [f32; 2],
+}
+
+#[derive(Default)]
+pub(super) struct Buffers {
+    /// Each query's groups in turn.
+    queries: Vec<Pairs>,
+    softmaxes: Vec<Softmax>,
+    /// Those of each page of the current span.
+    value_scales: Vec<Floats>,
+    /// The span's weighted sums of the values. These hold the bits of integers.
+    span_sums: Vec<Floats>,
+}
+
+struct Int8<'a> {
+    buffers: &'a mut Buffers,
+    groups: usize,
+    /// The weighted sums of the values in the spans that have ended.
+    sums: &'a mut [Floats],
+}
+
+#[inline(always)]
+pub(super) fn attend<S: Instructions>(
+    simd: S,
+    heads: &mut [Floats],
+    job: Job,
+    scores: &mut Vec<Floats>,
+    buffers: &mut Buffers,
+) {
+    let groups = heads.len() / job.queries();
+    let points = hadamard_points(groups) as f32;
+    buffers.queries.clear();
+    buffers.softmaxes.clear();
+    buffers.span_sums.clear();
+    buffers.span_sums.resize(heads.len(), Floats::default());
+    for head in heads.chunks_exact_mut(groups) {
+        hadamard(simd, head);
+        let rounding = Rounding::of(simd, head, QUERY_LIMIT);
+        for group in head {
+            buffers.queries.push(rounding.pairs(std::mem::take(group).load(simd)).to_array());
+        }
+        // The scale must be above zero, so that a hidden key's score stays at minus infinity.
+        let query_scale = rounding.scale * (LOG2_E / points) + f32::MIN_POSITIVE;
+        let softmax = Softmax { query_scale, ceiling: f32::MIN, total: 0.0, factors: [0.0; 2] };
+        buffers.softmaxes.push(softmax);
+    }
+
+    sweep(simd, &mut Int8 { buffers, groups, sums: heads }, job, scores);
+
+    for (head, softmax) in heads.chunks_exact_mut(groups).zip(&buffers.softmaxes) {
+        hadamard(simd, head);
+        let factor = (softmax.total * points).recip();
+        for group in head {
+            let [low, high] = group.load(simd);
+            group.store([low * factor, high * factor]);
+        }
+    }
+}
+
+#[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]
+impl<S: Instructions> Kernel<S> for Int8<'_> {
+    const TILE_QUERIES: usize = if S::IS_WIDE { 8 } else { 4 };
+
+    /// The scores still lack the query's own scale.
+    #[inline(always)]
+    fn score<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
+        let Buffers { queries, value_scales, .. } = &mut *self.buffers;
+        let (scales, squares) = parts(tile.lines);
+        for line in 0..SCALE_LINES {
+            simd.prefetch_near(tile.upcoming.wrapping_add(line));
+        }
+        // The values' scales are copied, since they must be used before their checksum is taken.
+        if value_scales.len() <= tile.page {
+            value_scales.resize(tile.page + 1, Floats::default());
+        }
+        value_scales[tile.page] = scales[1];
+        for from in (0..2).step_by(halves::<S>()) {
+            let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
+            for (group, square) in squares.iter().enumerate() {
+                let queries = from_fn(|it| &queries[(tile.first_query + it) * self.groups + group]);
+                let upcoming = tile.upcoming.wrapping_add(SCALE_LINES + group * SQUARE_LINES);
+                add_dots(simd, (square, from), upcoming, queries, &mut dots);
+            }
+            for half in 0..halves::<S>() {
+                let lanes = 16 * (from + half)..16 * (from + half + 1);
+                let scales = f32x16::from_slice(simd, &scales[0].0[lanes.clone()]);
+                for query in 0..QUERIES {
+                    let scores = dots[query][half].to_float::<f32x16<S>>() * scales;
+                    scores.store_slice(&mut tile.scores[query * tile.stride].0[lanes.clone()]);
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn weigh(&mut self, simd: S, query: usize, first_page: usize, scores: &mut [Floats]) {
+        let Buffers { softmaxes, value_scales, .. } = &mut *self.buffers;
+        softmaxes[query].add_span(simd, scores, &value_scales[first_page..]);
+    }
+
+    #[inline(always)]
+    fn mix<const QUERIES: usize>(&mut self, simd: S, tile: Tile) {
+        let weights = from_fn(|query| as_pairs(&tile.scores[query * tile.stride]));
+        let (groups, sums) = (self.groups, &mut self.buffers.span_sums[..]);
+        for (group, square) in cast_slice(tile.lines).iter().enumerate() {
+            for from in (0..2).step_by(halves::<S>()) {
+                let mut dots = [[i32x16::splat(simd, 0); 2]; QUERIES];
+                let upcoming = tile.upcoming.wrapping_add(group * SQUARE_LINES);
+                add_dots(simd, (square, from), upcoming, weights, &mut dots);
+                for query in 0..QUERIES {
+                    let cell = &mut sums[(tile.first_query + query) * groups + group];
+                    let cell: &mut [[i32; 16]; 2] = bytemuck::cast_mut(cell);
+                    for half in 0..halves::<S>() {
+                        let sums = &mut cell[from + half];
+                        (i32x16::load_array_ref(simd, sums) + dots[query][half]).store_array(sums);
+                    }
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn end_span(&mut self, simd: S) {
+        let mut cells = self.sums.iter_mut().zip(&mut self.buffers.span_sums);
+        for &Softmax { factors: [old, new], .. } in &self.buffers.softmaxes {
+            for (cell, span_sums) in cells.by_ref().take(self.groups) {
+                let (mut sums, added) = (cell.load(simd), std::mem::take(span_sums).load(simd));
+                for half in 0..2 {
+                    let added: f32x16<S> = added[half].bitcast::<i32x16<S>>().to_float();
+                    sums[half] = sums[half] * old + added * new;
+                }
+                cell.store(sums);
+            }
+        }
+    }
+}
+
+impl Softmax {
+    /// Replaces the scores of a span by rounded weights, which include the values' scales.
+    ///
+    /// If the query sees nothing of the span, its factors are one and zero, and nothing else changes.
+    #[inline(always)]
+    fn add_span<S: Simd>(&mut self, simd: S, scores: &mut [Floats], value_scales: &[Floats]) {
+        let ceiling = (highest(simd, scores) * self.query_scale).ceil().max(f32::MIN);
+        let (mut total, mut largest) = (i32x16::splat(simd, 0), i32x16::splat(simd, 0));
+        for (page, value_scales) in scores.iter_mut().zip(value_scales) {
+            let mut halves = page.load(simd);
+            for (half, value_scales) in halves.iter_mut().zip(value_scales.load(simd)) {
+                let weights = exp2(*half * self.query_scale - ceiling);
+                total += weights.mul_add_precise(UNIT_WEIGHT, ROUNDER).bitcast::<i32x16<S>>();
+                *half = weights * value_scales;
+                largest = largest.max(magnitude_bits(*half));
+            }
+            page.store(halves);
+        }
+        let largest = f32::from_bits(largest.reduce_max().cast_unsigned());
+        let rounding = Rounding::new(largest, WEIGHT_LIMIT);
+        for page in &mut *scores {
+            let weights: f32x16<S> = rounding.pairs(page.load(simd)).bitcast();
+            weights.store_slice(&mut page.0[..16]);
+        }
+
+        let rounders = ROUNDER.to_bits().wrapping_mul((GROUP * scores.len()) as u32);
+        let total = total.reduce_sum().cast_unsigned().wrapping_sub(rounders) as f32 / UNIT_WEIGHT;
+        let highest = self.ceiling.max(ceiling);
+        let (old, new) = (power_of_two(self.ceiling - highest), power_of_two(ceiling - highest));
+        (self.ceiling, self.total) = (highest, self.total * old + total * new);
+        self.factors = [old, new * rounding.scale];
+    }
+}
+
+/// How many of a square's two halves the registers have room for.
+const fn halves<S: Instructions>() -> usize {
+    if S::IS_WIDE { 2 } else { 1 }
+}
+
+/// Adds the dot product of each query's `factors` with each row in that many halves of a square,
+/// beginning with half number `from`. Prefetches the same halves of the `upcoming` square.
+#[inline(always)]
+fn add_dots<S: Instructions, const QUERIES: usize>(
+    simd: S,
+    (square, from): (&Square, usize),
+    upcoming: *const Line,
+    factors: [&Pairs; QUERIES],
+    dots: &mut [[i32x16<S>; 2]; QUERIES],
+) {
+    let halves = &square[from..][..halves::<S>()];
+    // Taking all the even bytes before the odd ones needs fewer registers, of which AVX2 is short.
+    for parity in 0..2 {
+        for line in 0..8 {
+            if parity < halves.len() {
+                simd.prefetch_near(upcoming.wrapping_add(8 * (from + parity) + line));
+            }
+            let mut columns = [i16x32::splat(simd, 0); 2];
+            for (column, lines) in columns.iter_mut().zip(halves) {
+                let bytes: i16x32<S> = i32x16::load_array_ref(simd, &lines[line]).bitcast();
+                *column = if parity == 0 { (bytes << 8) >> 8 } else { bytes >> 8 };
+            }
+            for query in 0..QUERIES {
+                let pair: i16x32<S> =
+                    i32x16::splat(simd, factors[query][8 * parity + line]).bitcast();
+                for half in 0..halves.len() {
+                    dots[query][half] += columns[half].pairwise_dot_product(pair);
+                }
+            }
+        }
+    }
+}
+
+/// The weights that [`Softmax::add_span`] has left in the place of a page's scores.
+#[inline(always)]
+fn as_pairs(weights: &Floats) -> &Pairs {
+    &bytemuck::cast_ref::<Floats, [Pairs; 2]>(weights)[0]
+}
+
+/// `2^x` to five digits, for an `x` of at most zero. NaN stays NaN.
+#[inline(always)]
+fn exp2<S: Simd>(x: f32x16<S>) -> f32x16<S> {
+    const BIASED: f32 = ROUNDER + 127.0;
+    let whole = x + BIASED;
+    let rest = x - (whole - BIASED);
+    let mut series = f32x16::splat(x.simd, 0.009_666_37);
+    for coefficient in [0.055_921_98, 0.240_223_5, 0.693_121, 1.0] {
+        series = series.mul_add_precise(rest, coefficient);
+    }
+    let power: f32x16<S> = (whole.bitcast::<i32x16<S>>() << 23).bitcast();
+    x.simd_lt(LEAST_POWER).select(f32x16::splat(x.simd, 0.0), series * power)
+}
+
+/// Two to the power of a whole number that is at most zero.
+#[inline(always)]
+fn power_of_two(power: f32) -> f32 {
+    if power < LEAST_POWER { 0.0 } else { f32::from_bits(((power + 127.0) as u32) << 23) }
+}
