@@ -34,3 +34,6 @@ Two other tests asked for the same, and now force a recovery before they check t
 The three old tests asked for service in the first run above, which no rule can give without losing commits in the second. So they were wrong to demand it, and the one that is expected to fail keeps the demand on record.
 The two replacements have the same seeds, faults and limits, and still check every acknowledged command. They now also fail if anyone serves before the order, since a recovery is then refused.
 But the one with a learner ignored every restart, where the old one allowed none. It now allows only those that the recovery asks for.
+
+## With a witness
+Three anchors and [a witness](../witness.md) do not have this bug. It stays open for three machines.

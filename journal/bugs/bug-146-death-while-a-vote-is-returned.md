@@ -21,3 +21,6 @@ Undoing the fix would bring back an outage for every restart in the 8 s that it 
 
 ## Test
 `two_of_three_serve_if_one_dies_just_after_another_has_restarted` is expected to fail. It passes without the fix of bug 79.
+
+## With a witness
+Three anchors and [a witness](../witness.md) do not have this bug. It stays open for three machines.

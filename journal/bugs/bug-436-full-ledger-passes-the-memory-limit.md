@@ -86,3 +86,20 @@ in two runs with random ids, where it took 5.4 s. With ascending or descending i
 ## Since snapshots are confirmed
 A replica now holds [one confirmed state](../confirmed-snapshots.md) where it held a checked one and an agreed one, and frees it before it decodes a snapshot. That has not been measured.
 A snapshot is still received into memory. The live state is not dropped first, because its readers would act on an empty ledger.
+
+## A snapshot is received to disk
+A follower now writes a snapshot to a file as it arrives. It then frees its ended streams and tombstones, and decodes the file without holding its bytes. The rest of the old state stays, so the pass loop sees nothing strange,
+and a question about a stream is refused until the new state is in place. Holding the state's lock instead would have stalled every reader for seconds.
+
+Three real anchors were given 104,000 private chats, 550,000 erasures and 250 MiB of stored replies, which made a snapshot of 298 MiB. A follower was paused until it needed one. No grammars ran.
+
+| | that follower's peak RSS, MiB | the largest peak of the other two, MiB | s until it served |
+|---|---|---|---|
+| before | 1,179 | 787 | 4.8 |
+| received to disk, with the old state freed | 865 | 752 | 3.5 |
+| also decoded from the file | 643 | 804 | 3.6 |
+
+Another run of the last row gave 649 and 792 MiB. It took 29 s, on a machine so crowded that the cluster went through nine terms meanwhile.
+In a forced recovery, the survivors' peaks fell from 1,310 and 1,369 MiB to 798 and 765, since they [no longer hold a second state or copy the ledger](bug-75-long-pause-after-forced-recovery.md#the-state-is-rebuilt-during-the-outage).
+
+Every anchor now stays under 1 GiB, and both tests pass. One that installs nothing can still be a few MiB over the 796 that full grammars leave it. That was not profiled.

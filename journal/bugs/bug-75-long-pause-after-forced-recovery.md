@@ -113,3 +113,23 @@ Neither of these was built.
 `a_forced_recovery_takes_at_most_a_second_although_the_last_snapshot_is_two_minutes_old` is expected to fail. Simulated time does not pass while commands are applied, so it counts those after the order and charges the measured time for each.
 The same check found that it fails for the bug's own reason: over 18,000 commands are applied after the order, which come to 2.0 s. It sets the interval of compaction and the time for a command itself, so a fix that changes either must change it there too.
 It does not show the breach with a short log on a very busy machine.
+
+## The state is rebuilt during the outage
+Two changes took the ledger's work out of the pause. They were measured only together, since a survivor that copies the whole ledger gains nothing from the first.
+
+- The log's header now records an entry that is known to be committed. While a replica waits, a twin of its machine applies the log that far (`replication/src/applier/early_replay.rs`). The prefill starts from that state too, so the disk is replayed once and not twice.
+- A survivor keeps its snapshot and its entries if the new ledger kept a later entry of the same leader, which proves that its log is the start of the new one. It is sent only the rest.
+
+The second made unfinished copies common. A voter now never goes on from one, and takes its old files back if no whole copy is left. The test above passes, unchanged.
+
+These are single losses of power at the peak, with the order 5 s after the anchors' start, and a load average of 65 to 95 on 32 cores. The earlier program was a release build, and the later one the slower build of the tests.
+
+| ledger | command before, s | after, s | longest pause before, s | after, s |
+|---|---|---|---|---|
+| after 200 s of load | 2.59 | 0.77 | 8.68 | 7.28 |
+| a second loss, 25 s later | 3.65 | 0.74 | 9.39 | 6.91 |
+| full, with a snapshot of 298 MiB | 10.13 | 1.02 | 15.63 | **9.51** |
+| a second loss | 4.93 | 0.97 | 9.98 | 7.83 |
+
+What is left is the prefill, which takes 6.6 s unless the outage gives it a head start. With a full ledger, reading and decoding the snapshot used up the whole 5 s, so the limit can still be broken by an order that comes that soon.
+Both survivors prefill the same replies first. Sharing them out might save another 1.7 s at this wait, but placement would have to know who has which, so that was not built.

@@ -51,3 +51,6 @@ with C, but a copy of the whole machine or a new disk lacks that note too. The f
 
 A second check asked whether the signs of an ended process, which the fix of bug 79 uses, would allow a cure. They do not. Even if A's process has really ended, it can return on its own disk beside an emptied B while C is cut off, and nothing
 tells it that the other two went on. Those signs can also be wrong, which is harmless when a vote is taken, but not when one is given without a quorum.
+
+## With a witness
+Three anchors and [a witness](../witness.md) do not have this bug. It stays open for three machines.

@@ -74,3 +74,6 @@ any shorter time is as safe, and trades this outage for that of bug 78.
 
 A further check ran 21 changes of model and 44 rotations of certificates on three real servers under load. In most, one anchor was killed or stopped for 0.2 to 4 s at a random moment, or all were restarted in turn.
 All three got their votes back each time, and no accepted reply was cut or changed. No request was refused during the rotations, though one that met a stopped anchor had to be run again.
+
+## With a witness
+Three anchors and [a witness](../witness.md) do not have this bug. It stays open for three machines.

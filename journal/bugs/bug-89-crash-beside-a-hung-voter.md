@@ -36,3 +36,6 @@ The code shows that the restart for a change of model gives no notice, so it cou
 
 A second check tried to serve in both rows of the table, by letting A go on with a restarted B if it has seen C hung throughout. That is not safe. A may itself be paused for a moment, in which C goes on and commits with B. If C then hangs again
 and B returns on an old disk, A has seen nothing that differs from a plain crash. So one of the two outages must stay.
+
+## With a witness
+Three anchors and [a witness](../witness.md) do not have this bug. It stays open for three machines.

@@ -19,3 +19,6 @@ serve. `draftmesh anchors remove` for the dead anchor, or a replacement, takes i
 ## Independent check
 The argument holds. The anchor that keeps its disk cannot vouch for the time since it last heard the emptied one, in which that one and the third may have committed without it. A lease would cover only a restart that is
 quicker than an election. Taking the dead voter's vote would be safe, and would bring back bug 78 for those who trust their disks.
+
+## With a witness
+Three anchors and [a witness](../witness.md) do not have this bug. It stays open for three machines.
