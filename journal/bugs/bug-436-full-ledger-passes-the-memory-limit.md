@@ -102,4 +102,4 @@ Three real anchors were given 104,000 private chats, 550,000 erasures and 250 Mi
 Another run of the last row gave 649 and 792 MiB. It took 29 s, on a machine so crowded that the cluster went through nine terms meanwhile.
 In a forced recovery, the survivors' peaks fell from 1,310 and 1,369 MiB to 798 and 765, since they [no longer hold a second state or copy the ledger](bug-75-long-pause-after-forced-recovery.md#the-state-is-rebuilt-during-the-outage).
 
-Every anchor now stays under 1 GiB, and both tests pass. One that installs nothing can still be a few MiB over the 796 that full grammars leave it. That was not profiled.
+Every anchor now stays under 1 GiB, and both tests pass. One that installs nothing reached 811 MiB under the peak's load, which is over the 796 that full grammars leave it. That was not profiled.

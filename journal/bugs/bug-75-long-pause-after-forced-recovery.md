@@ -131,5 +131,7 @@ These are single losses of power at the peak, with the order 5 s after the ancho
 | full, with a snapshot of 298 MiB | 10.13 | 1.02 | 15.63 | **9.51** |
 | a second loss | 4.93 | 0.97 | 9.98 | 7.83 |
 
+A second run with the full ledger, on a quieter machine, gave 7.95 s. With the order 30 s after the start, it gave 1.27 s.
+
 What is left is the prefill, which takes 6.6 s unless the outage gives it a head start. With a full ledger, reading and decoding the snapshot used up the whole 5 s, so the limit can still be broken by an order that comes that soon.
 Both survivors prefill the same replies first. Sharing them out might save another 1.7 s at this wait, but placement would have to know who has which, so that was not built.
