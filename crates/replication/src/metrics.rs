@@ -11,14 +11,15 @@ pub(crate) struct Metrics {
     pub(crate) term: Gauge,
     pub(crate) sync_seconds: Histogram,
     pub(crate) rivals: Gauge,
+    pub(crate) voters: Gauge,
     pub(crate) allowance_seconds: Gauge<f64, AtomicU64>,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
-        let [leader, term, rivals] = Default::default();
-        Self { leader, term, sync_seconds, rivals, allowance_seconds: Gauge::default() }
+        let [leader, term, rivals, voters] = Default::default();
+        Self { leader, term, sync_seconds, rivals, voters, allowance_seconds: Gauge::default() }
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
@@ -29,6 +30,7 @@ impl Metrics {
         registry.register("sync_seconds", help, self.sync_seconds.clone());
         let help = "Anchors that hold another ledger of this cluster, until the operator chooses";
         registry.register("rivals", help, self.rivals.clone());
+        registry.register("voters", "Anchors and witnesses that vote", self.voters.clone());
         let help = "How much this anchor adds to its timeouts, for recent stalls and round trips";
         registry.register("allowance_seconds", help, self.allowance_seconds.clone());
     }
