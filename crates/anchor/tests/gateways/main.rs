@@ -14,6 +14,7 @@ mod repeats;
 mod slow_anchors;
 mod slow_disks;
 mod stale_copies;
+mod stale_replicas;
 mod stuck;
 mod timing;
 mod unread;
