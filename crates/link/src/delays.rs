@@ -195,6 +195,7 @@ mod tests {
         while !delays.time_left(TIMEOUT, began).is_zero() {
             advance(10 * TICK).await;
         }
-        assert!(began.elapsed().abs_diff(10 * (TIMEOUT + MAX_ALLOWANCE)) <= 10 * TICK);
+        let stall = 9 * TICK;
+        assert_eq!(began.elapsed(), 10 * (TIMEOUT + stall));
     }
 }
