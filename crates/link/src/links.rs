@@ -127,27 +127,27 @@ impl Incoming {
     pub async fn next(&mut self) -> (Purpose, Link) {
         loop {
             tokio::select! {
-                            biased;
-                            Some(Ok(greeted)) = self.handshakes.join_next() => match greeted {
-                                Ok(link) => return link,
-                                Err(error @ (Error::Untrusted | Error::Version(_))) => {
-                                    tracing::warn!(%error, "refused a link");
-                                }
-                                Err(error) => tracing::debug!(%error, "a handshake failed"),
-                            },
-                            accepted = self.listener.accept_from() => match accepted {
-                                Ok((io, from)) => {
-                                    let connection = self.pending.enter(from);
-                                    let (identity, delays) = (self.identity.clone(), self.delays.clone());
-            self.handshakes.spawn(greet(io, identity, delays, connection));
-                                    self.pending.trim(MAX_HANDSHAKES);
-                                }
-                                Err(error) => {
-                                    tracing::warn!(%error, "could not accept a link");
-                                    sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
-                                }
-                            },
-                        }
+                biased;
+                Some(Ok(greeted)) = self.handshakes.join_next() => match greeted {
+                    Ok(link) => return link,
+                    Err(error @ (Error::Untrusted | Error::Version(_))) => {
+                        tracing::warn!(%error, "refused a link");
+                    }
+                    Err(error) => tracing::debug!(%error, "a handshake failed"),
+                },
+                accepted = self.listener.accept_from() => match accepted {
+                    Ok((io, from)) => {
+                        let connection = self.pending.enter(from);
+                        let (identity, delays) = (self.identity.clone(), self.delays.clone());
+                        self.handshakes.spawn(greet(io, identity, delays, connection));
+                        self.pending.trim(MAX_HANDSHAKES);
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "could not accept a link");
+                        sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
+                    }
+                },
+            }
         }
     }
 }
