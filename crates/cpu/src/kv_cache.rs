@@ -66,7 +66,7 @@ impl Slot {
     }
 }
 
-/// The model's keys and values. A block takes no memory until it is written.
+/// The model's keys and values.
 pub(crate) struct KvCache {
     pool: Slabs,
     scratch: Slabs,
@@ -83,7 +83,10 @@ impl KvCache {
         checks: Option<InstructionSet>,
     ) -> Self {
         let layout = Layout::new(weights);
-        let [pool, scratch] = [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages()));
+        // A draft model commits no memory ahead of need, since a terminal has little to spare.
+        let prefault = checks.map(|_| threads.clone());
+        let [pool, scratch] =
+            [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages(), prefault.clone()));
         Self { pool, scratch, layout, checks, threads }
     }
 

@@ -10,8 +10,8 @@ use serde::Serialize;
 
 use crate::{Token, Tokenizer};
 
-/// One block of the KV cache. Ids are dense from zero. A block that was never written is empty, and
-/// takes no memory.
+/// One block of the KV cache. Ids are dense from zero. A block that was never written is empty. A
+/// model takes memory as blocks are written, at most a few at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct BlockId(pub u32);
 

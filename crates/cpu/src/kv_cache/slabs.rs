@@ -3,13 +3,18 @@
 //! Attention reads a little from each of thousands of blocks, which with small pages would miss
 //! the TLB every 4 kB. So neighbouring blocks share a mapping, a slab, that gets huge pages.
 
+use std::sync::Arc;
+
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
 use crate::kernels::Line;
+use crate::threads::Threads;
 
 /// A slab is at least this large, so that little of it is left outside whole huge pages.
 const SLAB_BYTES: usize = 32 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const SMALL_PAGE_BYTES: usize = 4 << 10;
 
 /// The checksums of a page's keys and of its values, or `None` if it has not been written.
 pub(super) type Checksums = Option<[u64; 2]>;
@@ -17,14 +22,17 @@ pub(super) type Checksums = Option<[u64; 2]>;
 pub(super) type BlockRef<'a> = (&'a [Line], &'a [Checksums]);
 pub(super) type BlockMut<'a> = (&'a mut [Line], &'a mut [Checksums]);
 
-/// Blocks by their indices. The system commits memory only as it is written, and gets a slab back
-/// when all its blocks are free.
+/// Blocks by their indices. A slab is mapped when one of its blocks is written, and the system gets
+/// it back when they are all free.
 pub(super) struct Slabs {
     slabs: Vec<Option<Slab>>,
     block_lines: usize,
     block_pages: usize,
     /// A slab has two to the power of this many blocks.
     shift: u32,
+    /// If these are given, they fault in all of a new slab side by side. Otherwise memory is committed
+    /// only as it is written, and a whole step waits while the system clears one huge page.
+    threads: Option<Arc<Threads>>,
 }
 
 struct Slab {
@@ -34,10 +42,14 @@ struct Slab {
 }
 
 impl Slabs {
-    pub(super) fn new(block_lines: usize, block_pages: usize) -> Self {
+    pub(super) fn new(
+        block_lines: usize,
+        block_pages: usize,
+        threads: Option<Arc<Threads>>,
+    ) -> Self {
         let blocks = SLAB_BYTES.div_ceil(block_lines * size_of::<Line>());
         let shift = blocks.next_power_of_two().ilog2();
-        Self { slabs: Vec::new(), block_lines, block_pages, shift }
+        Self { slabs: Vec::new(), block_lines, block_pages, shift, threads }
     }
 
     /// A block that has been lent out since it was last freed.
@@ -92,8 +104,16 @@ impl Slabs {
         let (slab, index) = self.locate(block);
         self.slabs.resize_with(self.slabs.len().max(slab + 1), || None);
         let new = || {
-            let memory = crate::matrix::map_lines(self.block_lines << self.shift);
-            let memory = memory.expect("there is memory for the KV cache");
+            // Linux aligns a mapping to huge pages if its size is a whole number of them.
+            let lines = (self.block_lines << self.shift)
+                .next_multiple_of(HUGE_PAGE_BYTES / size_of::<Line>());
+            let mut memory =
+                crate::matrix::map_lines(lines).expect("there is memory for the KV cache");
+            if let Some(threads) = &self.threads {
+                threads.for_each_chunk(&mut memory, HUGE_PAGE_BYTES, |_, bytes| {
+                    bytes.iter_mut().step_by(SMALL_PAGE_BYTES).for_each(|byte| *byte = 0);
+                });
+            }
             Slab { memory, checksums: vec![Vec::new(); 1 << self.shift] }
         };
         self.slabs[slab].get_or_insert_with(new).checksums[index].resize(self.block_pages, None);
