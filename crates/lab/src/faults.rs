@@ -4,6 +4,7 @@
 mod firewall;
 mod kind;
 mod membership;
+mod stalls;
 mod step;
 
 use std::ops::Range;
@@ -33,6 +34,12 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    /// A fault that a scenario inflicts by itself.
+    #[cfg(feature = "simulation")]
+    pub(crate) fn without_steps(what: String) -> Self {
+        Self { what, is_noticed: false, steps: Vec::new(), hold: 0 }
+    }
+
     /// Chooses a fault's details at random. The first of `anchors` is the victim. A `brief` plan
     /// waits a fifth as long. If the fault drops large packets, its size limit is one of
     /// `large_bytes`.
@@ -132,6 +139,7 @@ impl Planner<'_> {
             Kind::LoseQuorum => return self.lose_quorum(),
             Kind::StaleMajority => return self.stale_majority(),
             Kind::ForcedRecovery => return self.forced_recovery(),
+            Kind::Stalls => return self.stalls(),
             Kind::Blackout => {
                 self.begin(Harm::Quorum, "every anchor".into());
                 self.blackout();
