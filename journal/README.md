@@ -38,6 +38,8 @@ since changed; [a table below](#old-words) translates them.
   CPU.
 - [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
   libraries compared.
+- [int8-kv-cache.md](int8-kv-cache.md): how keys and values are rounded to 8 bits, and read at the speed of memory.
+- [accepted-tokens.md](accepted-tokens.md): what sampling and keeping a draft token cost, and how low that can go.
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 
