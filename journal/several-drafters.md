@@ -71,3 +71,9 @@ its weights, and on two threads is hardly faster than the target. A desktop has 
 - **Giving a peer of version 2 the smallest draft model.** A real one of that release ended with an error, since it cannot read a converted model. It gets the one that was named first,
   which an upgrade leaves as it was.
 - **A chunk of prefill had to be large.** Chunks of 32 tokens are within about 15% of chunks of 96, and chunks of 12 lose up to a quarter more.
+
+## A first look with a real anchor
+The 1.7B ran on one or two cores with no drafts of its own, beside three peers that had two threads of AVX2 and all four drafters. This was before the anchor's choice was tuned.
+At 3 streams and 53 ms a pass, it used the 135M and the 360M, and made 98 tokens a second against 66 with no peers. At 16 streams and 167 ms a pass it used the target's own file,
+and accepted 420 draft tokens of 421. But it moved peers between streams every two seconds, so they spent most of their time in prefill. The honest 135M also failed
+about half of its probes, whose questions are harder than real text.
