@@ -38,6 +38,8 @@ pub(crate) mod elementwise;
 pub(crate) mod fit;
 mod instructions;
 pub(crate) mod matmul;
+#[cfg(target_arch = "x86_64")]
+mod narrow_matmul;
 mod rotated_matmul;
 #[cfg(test)]
 mod rotated_tests;
@@ -191,6 +193,8 @@ pub(crate) fn multiply_rotated(
         Level::Amx(simd, amx) => {
             tile_matmul::multiply(simd, &mut amx.configure(), strip, inputs, outputs, sums);
         }
+        #[cfg(target_arch = "x86_64")]
+        Level::Avx2(simd) => narrow_matmul::multiply(simd, strip, inputs, outputs, sums),
         _ => dispatch!(set, simd => rotated_matmul::multiply(simd, strip, inputs, outputs, sums)),
     }
     checksum.map(Fletcher::finish)

@@ -22,7 +22,7 @@ use crate::checkpoint::Checkpoint;
 
 /// Raise this whenever the same checkpoint would get other bytes, so that it is converted again.
 /// That changes its fingerprint.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// A thread converts the rows of one attention head at a time, and this many are held in memory.
 const RUNS_AT_ONCE: usize = 64;
 

@@ -4,6 +4,8 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i16x32, i32x16};
 use half::slice::HalfFloatSliceExt;
 
+#[cfg(target_arch = "x86_64")]
+pub(super) use self::x86::pair_products;
 use super::Line;
 
 pub(super) trait Instructions: Simd {
@@ -218,10 +220,7 @@ mod x86 {
 
         #[inline(always)]
         fn add_quad(self, sums: i32x16<Self>, inputs: i32, weights: i32x16<Self>) -> i32x16<Self> {
-            let (low, high) = weights.split();
-            let low = i16x16::simd_from(self, limited_pairs_256(self, inputs, low.into()));
-            let pairs = low.combine(limited_pairs_256(self, inputs, high.into()));
-            sums + pairs.pairwise_dot_product(i16x32::splat(self, 1))
+            sums + pair_products(self, inputs, weights).pairwise_dot_product(i16x32::splat(self, 1))
         }
 
         #[inline(always)]
@@ -229,6 +228,14 @@ mod x86 {
             let [low, high] = bytemuck::cast(*halves);
             f32x8::simd_from(self, widen_256(self, low)).combine(widen_256(self, high))
         }
+    }
+
+    /// The products of [`Instructions::add_quad`], added only in pairs.
+    #[inline(always)]
+    pub(crate) fn pair_products(simd: Avx2, inputs: i32, weights: i32x16<Avx2>) -> i16x32<Avx2> {
+        let (low, high) = weights.split();
+        let low = i16x16::simd_from(simd, limited_pairs_256(simd, inputs, low.into()));
+        low.combine(limited_pairs_256(simd, inputs, high.into()))
     }
 
     kernel!(

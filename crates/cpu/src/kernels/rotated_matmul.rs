@@ -142,7 +142,8 @@ impl<'a> Sweep<'a> {
 
     #[inline(always)]
     pub(super) fn prefetch<S: Instructions>(&mut self, simd: S) {
-        let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch);
+        let next_block_end = self.block.header.as_ptr().wrapping_add(2 * BLOCK_LINES);
+        let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch).min(next_block_end);
         while self.next_prefetch < end {
             simd.prefetch_near(self.next_prefetch);
             self.next_prefetch = self.next_prefetch.wrapping_add(1);

@@ -107,15 +107,28 @@ fn every_kernel_gives_the_same_product_and_it_is_near_that_of_floats_despite_an_
     }
 }
 
+/// Weights that are parallel to the inputs give the largest sums that the limits allow.
 #[test]
-fn the_largest_pairs_of_weights_times_the_largest_inputs_are_exact() {
-    let mut input = Rounded::zeroed();
-    cast_slice_mut(&mut input.quads).fill(u8::MAX);
-    input.scale = 1.0;
-    for pair in [[127_i8, 1], [64, 64], [-128, 0], [-64, -64], [127, -128]] {
-        let row = [&half::bf16::ONE.to_le_bytes(), cast_slice(&[pair; 128])].concat();
-        let expected = 128.0 * 127.0 * (f32::from(pair[0]) + f32::from(pair[1]));
-        let outputs = product(&pack(&row.repeat(GROUP), BLOCK_GROUPS), &[input; 5], 5);
-        assert!(outputs.iter().all(|it| it.0 == [expected; GROUP]), "{pair:?}");
+fn no_sum_overflows_when_weights_and_inputs_are_parallel() {
+    for (length, period) in [(1, 1), (2, 1), (3, 4), (5, 2), (8, 4), (16, 1), (256, 1)] {
+        // These values are rotated into `length` equal ones, at every `period`th column.
+        let mut values = [Floats::default(); BLOCK_GROUPS];
+        cast_slice_mut(&mut values)
+            .iter_mut()
+            .step_by(period)
+            .take(length)
+            .for_each(|it| *it = 1_f32);
+        rotation::restore_weights(InstructionSet::best(), &mut values);
+        let mut input = [Rounded::zeroed()];
+        rotation::round(InstructionSet::best(), &values, &mut input, 1);
+
+        let values: &[f32] = cast_slice(&values);
+        let expected: f32 = values.iter().map(|value| value * value).sum();
+        for sign in [1.0, -1.0] {
+            let row =
+                round_to_rotated(&Vec::from_iter(values.iter().map(|it| it * sign)), values.len());
+            let outputs = product(&pack(&row.repeat(GROUP), BLOCK_GROUPS), &input.repeat(5), 5);
+            assert!((outputs[0].0[0] * sign / expected - 1.0).abs() < 0.03, "{length}, {period}");
+        }
     }
 }

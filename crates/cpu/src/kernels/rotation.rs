@@ -14,6 +14,14 @@ use super::{Floats, GROUP, InstructionSet};
 pub(crate) const BLOCK_GROUPS: usize = 8;
 pub(crate) const BLOCK: usize = BLOCK_GROUPS * GROUP;
 
+/// The greatest Euclidean length of 16 rounded inputs that AVX2 adds up in one 16-bit sum. Those are a
+/// group's even pairs of columns, or its odd pairs.
+pub(super) const INPUT_LENGTH: i16 = 203;
+/// The same for weights. By the Cauchy-Schwarz inequality, such a sum then always fits.
+pub(crate) const WEIGHT_LENGTH: i16 = i16::MAX / INPUT_LENGTH;
+/// Rounding 16 values adds at most 2 to their length. The rest is for the errors of floats.
+pub(crate) const ROUNDING_LENGTH: f32 = 2.01;
+
 /// One block of one token's activations, rotated and rounded for a matrix product.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -143,8 +151,11 @@ fn round_block<S: Simd>(simd: S, values: &[Floats], block: &mut Rounded) {
         }
     }
     let largest = f32::from_bits(bits.reduce_max().cast_unsigned());
-    let inverse = f32x16::splat(simd, if largest > 1e-30 { 127.0 / largest } else { 0.0 });
-    block.scale = largest * (1.0 / 127.0);
+    let inverse = if largest > 1e-30 { 127.0 / largest } else { 0.0 };
+    let excess =
+        greatest_length(simd, values, inverse) / (f32::from(INPUT_LENGTH) - ROUNDING_LENGTH);
+    let inverse = f32x16::splat(simd, inverse / excess.max(1.0));
+    block.scale = largest * (1.0 / 127.0) * excess.max(1.0);
     for (group, quads) in values.iter().zip(&mut block.quads) {
         let [low, high] = group.load(simd);
         let low: i32x16<S> = (low * inverse).round_ties_even().to_int();
@@ -152,4 +163,19 @@ fn round_block<S: Simd>(simd: S, values: &[Floats], block: &mut Rounded) {
             low.saturating_narrow((high * inverse).round_ties_even().to_int()).split();
         *quads = bytemuck::cast((low.saturating_narrow(high) ^ i8::MIN).to_array());
     }
+}
+
+/// What [`INPUT_LENGTH`] limits, for `values` times `factor`.
+#[inline(always)]
+fn greatest_length<S: Simd>(simd: S, values: &[Floats], factor: f32) -> f32 {
+    let mut greatest = f32x16::splat(simd, 0.0);
+    for group in values {
+        let [low, high] = group.load(simd);
+        let (low, high) = (low * factor, high * factor);
+        let mut sums = low * low + high * high;
+        sums += sums.rotate_elements_left::<8>();
+        sums += sums.rotate_elements_left::<4>();
+        greatest = greatest.max(sums + sums.slide_within_blocks::<1>(sums));
+    }
+    greatest[0].max(greatest[2]).sqrt()
 }

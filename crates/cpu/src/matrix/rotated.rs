@@ -4,16 +4,20 @@
 //! In a file, a block is a scale in bfloat16 and then a signed byte for each column. GGUF has no such
 //! type, so the tensor is one of plain bytes (I8), whose rows are longer by the scales.
 //!
-//! The two quants of a pair of neighbouring columns add up to at most 128 in magnitude. AVX2 adds a
-//! pair's products with unsigned bytes in 16 bits, and this limit keeps that sum exact.
+//! AVX2 adds products in 16 bits, and two limits keep those sums exact. The quants of a pair of
+//! neighbouring columns add up to at most 128 in magnitude, and [`WEIGHT_LENGTH`] limits each group.
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use half::bf16;
 
-use crate::kernels::rotation::{BLOCK, BLOCK_GROUPS, restore_weights, rotate_weights};
+use crate::kernels::rotation::{
+    BLOCK, BLOCK_GROUPS, ROUNDING_LENGTH, WEIGHT_LENGTH, restore_weights, rotate_weights,
+};
 use crate::kernels::{Floats, GROUP, InstructionSet, Line};
 
 const SCALE_BYTES: usize = size_of::<bf16>();
+/// With smaller weights, the squares that make up a length would underflow.
+const LEAST_SCALE: f32 = 1e-18;
 const HEADER_LINES: usize = 2;
 pub(crate) const GROUP_LINES: usize = 16;
 pub(crate) const BLOCK_LINES: usize = strip_lines(BLOCK_GROUPS);
@@ -58,11 +62,12 @@ pub fn round_to_rotated(values: &[f32], columns: usize) -> Vec<u8> {
         let block = &mut [Floats::default(); BLOCK_GROUPS][..values.len() / GROUP];
         cast_slice_mut(block).copy_from_slice(values);
         rotate_weights(set, block);
-        let pairs = cast_slice::<_, [f32; 2]>(block).iter();
-        let sizes =
-            pairs.map(|[left, right]| left.abs().max(right.abs()).max((left + right).abs()));
+        let (pair, squared_length) = extremes(block.iter().map(|group| group.0));
+        let largest =
+            cast_slice(block).iter().fold(pair, |most, value: &f32| most.max(value.abs()));
+        let for_length = squared_length.sqrt() / (f32::from(WEIGHT_LENGTH) - ROUNDING_LENGTH);
         // The scale is rounded up. Rounding a pair's two quants then adds at most 1 to their 127.
-        let scale = (sizes.fold(0.0, f32::max) / 127.0).max(f32::MIN_POSITIVE);
+        let scale = (largest / 127.0).max(for_length).max(LEAST_SCALE);
         let scale = bf16::from_bits(scale.to_bits().div_ceil(1 << 16) as u16);
         bytes.extend(scale.to_le_bytes());
         let quant = |value: &f32| ((value / scale.to_f32()).round() as i8).cast_unsigned();
@@ -78,11 +83,28 @@ fn file_blocks(bytes: &[u8]) -> impl Iterator<Item = (bf16, &[i8])> {
         .map(|block| (bf16::from_le_bytes([block[0], block[1]]), cast_slice(&block[SCALE_BYTES..])))
 }
 
-/// Whether every pair of quants in a file's row keeps to its limit.
+/// The two quantities that are limited: the greatest magnitude of a pair's sum, and the greatest squared
+/// length.
+fn extremes(groups: impl Iterator<Item = [f32; GROUP]>) -> (f32, f32) {
+    // This is `f32::max` without its rule for NaN, which would keep the loops from being vectorized.
+    let max = |left: f32, right: f32| if left > right { left } else { right };
+    let (mut pairs, mut squared_length) = ([0.0; GROUP / 2], 0.0);
+    for group in groups {
+        pairs = std::array::from_fn(|it| max(pairs[it], (group[2 * it] + group[2 * it + 1]).abs()));
+        let add = |sums: [f32; 4], quad: &[f32; 4]| {
+            std::array::from_fn(|it| sums[it] + quad[it] * quad[it])
+        };
+        let [first, second, third, fourth] = group.as_chunks().0.iter().fold([0.0; 4], add);
+        squared_length = max(squared_length, max(first + second, third + fourth));
+    }
+    (pairs.into_iter().fold(0.0, max), squared_length)
+}
+
+/// Whether a file's row keeps to the limits.
 pub(super) fn is_valid(bytes: &[u8]) -> bool {
-    let size = |&[left, right]: &[i8; 2]| (i16::from(left) + i16::from(right)).abs();
-    file_blocks(bytes)
-        .all(|(_, quants)| quants.as_chunks().0.iter().map(size).fold(0, i16::max) <= 128)
+    let groups = file_blocks(bytes).flat_map(|(_, quants)| quants.as_chunks().0);
+    let (pair, squared_length) = extremes(groups.map(|quants| quants.map(f32::from)));
+    pair <= 128.0 && squared_length <= f32::from(WEIGHT_LENGTH.pow(2))
 }
 
 /// Writes one of a strip's 32 rows, from that row's bytes in the file.

@@ -87,14 +87,16 @@ fn the_logits_are_the_same_on_every_machine() {
             format!("{:?}", Vec::from_iter(bits(&logits).iter().map(|it| it.1))).as_bytes(),
         );
     }
-    assert_eq!(&digest.finalize().to_hex()[..16], "ae5a73a12c66a204");
+    assert_eq!(&digest.finalize().to_hex()[..16], "d633ae41bd3f0958");
 }
 
 #[test]
 fn weights_that_would_overflow_with_avx2_and_a_mix_with_other_types_are_refused() {
     let mut recipe = Recipe::new("llama", &[I8]);
-    recipe.overwrites.insert("output.weight".into(), vec![0, 0, 64, 65]);
-    assert!(refusal(&recipe).contains("out of range"));
+    for scale_and_quants in [vec![0, 0, 64, 65], vec![0, 0, 120, 0, 0, 0, 120, 0]] {
+        recipe.overwrites.insert("output.weight".into(), [scale_and_quants, vec![0; 32]].concat());
+        assert!(refusal(&recipe).contains("out of range"));
+    }
     assert!(refusal(&Recipe::new("llama", &[I8, Q8_0])).contains("a mix of the type I8"));
 }
 

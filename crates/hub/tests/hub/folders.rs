@@ -33,7 +33,7 @@ fn a_conversion_has_the_same_bytes_on_every_machine() {
         "original_max_position_embeddings": 8192,
     });
     let bytes = convert(&with(llama(), "config.json", "rope_scaling", scaling)).unwrap();
-    assert_eq!(&blake3::hash(&bytes).to_hex()[..32], "5f9f9920c06a5fa7fccc9d7eb5a3a355");
+    assert_eq!(&blake3::hash(&bytes).to_hex()[..32], "b4e75526c6a456759707ff9f1c288930");
 }
 
 #[test]

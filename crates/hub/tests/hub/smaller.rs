@@ -51,7 +51,7 @@ fn a_copy_has_the_same_bytes_on_every_machine_and_is_not_copied_again() {
     assert!(smaller_copy(&converted(&llama(), scratch.path()), &copy).unwrap());
     assert_eq!(
         &blake3::hash(&fs::read(&copy).unwrap()).to_hex()[..32],
-        "e5df2980ceda35c0e4d8dff9339bc40d"
+        "a0bf78202849dacdf93a9add78264d7b"
     );
     assert!(!smaller_copy(&copy, &again).unwrap() && !again.exists());
 }
