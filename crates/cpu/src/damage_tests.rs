@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
+use gguf_rs_lib::format::GGUFTensorType::I8;
 use model::{BlockId, DraftNode, Model, Segment, Token, Vocabulary as _};
 use protocol::integrity::is_damage;
 
 use crate::gguf::Gguf;
 use crate::kernels::elementwise::Activation;
 use crate::kv_cache::Block;
+use crate::random_files::Recipe;
 use crate::vocabulary::Vocabulary;
 use crate::weights::Weights;
 use crate::{CpuTarget, Hardware, Settings};
@@ -58,6 +60,20 @@ fn no_logits_come_from_weights_that_have_gone_bad() {
         // This pass stops before the output layer, which shares its weights with the embedding.
         let chunk = Segment { samples: false, ..next_token(1) };
         assert!(stops(|| model.forward(&[chunk])), "{case}");
+    }
+}
+
+#[test]
+fn no_logits_come_from_rotated_weights_that_have_gone_bad() {
+    let (file, hardware) =
+        (Recipe::new("llama", &[I8]).write(), Hardware::new(NonZero::new(2).unwrap()));
+    for tokens in [1, CACHED] {
+        let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+        let batch = [Segment { cached: 0, tokens: vec![Token(5); tokens], ..next_token(1) }];
+        model.forward(&batch);
+        let weights = Arc::get_mut(&mut model.transformer.runtime.weights).unwrap();
+        weights.arena.damage(&weights.layers[1].qkv[2]);
+        assert!(stops(|| model.forward(&batch)));
     }
 }
 

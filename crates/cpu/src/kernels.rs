@@ -41,6 +41,7 @@ pub(crate) mod matmul;
 #[cfg(target_arch = "x86_64")]
 mod narrow_matmul;
 mod rotated_matmul;
+pub(crate) mod rotated_product;
 #[cfg(test)]
 mod rotated_tests;
 pub(crate) mod rotation;
@@ -173,32 +174,6 @@ impl Line {
     fn widen<S: Instructions>(&self, simd: S, half: usize) -> f32x16<S> {
         simd.widen_f16(&bytemuck::cast_ref::<Self, [[u16; 16]; 2]>(self)[half])
     }
-}
-
-/// Multiplies by a strip of rotated weights. `outputs` has an entry for each token. `inputs` has one for
-/// each token of the strip's first block, then for each token of its second, and so on.
-///
-/// If it `verifies`, it returns the strip's [`checksum()`], as of each line's last use. The lines are in
-/// registers then, so that costs next to nothing.
-pub(crate) fn multiply_rotated(
-    set: InstructionSet,
-    strip: &[Line],
-    inputs: &[rotation::Rounded],
-    outputs: &mut [Floats],
-    verifies: bool,
-) -> Option<u64> {
-    let mut checksum = verifies.then(Fletcher::default);
-    let sums = checksum.as_mut();
-    match set.0 {
-        #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
-        Level::Amx(simd, amx) => {
-            tile_matmul::multiply(simd, &mut amx.configure(), strip, inputs, outputs, sums);
-        }
-        #[cfg(target_arch = "x86_64")]
-        Level::Avx2(simd) => narrow_matmul::multiply(simd, strip, inputs, outputs, sums),
-        _ => dispatch!(set, simd => rotated_matmul::multiply(simd, strip, inputs, outputs, sums)),
-    }
-    checksum.map(Fletcher::finish)
 }
 
 /// Asks the processor to fetch all of `value` into its cache.

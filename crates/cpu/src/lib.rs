@@ -3,11 +3,15 @@
 //! The logits depend only on the text, to the last bit. Each output is computed by one SIMD lane of
 //! one thread, which adds its terms in an order that only the model's shape and the text decide. So
 //! they have the same bits in any batch, tree or block, with any number of threads, and with
-//! AVX-512, AVX2 or neither. `transformer.rs` is the pass, and `kernels/matmul.rs` is where its
-//! time goes.
+//! AVX-512, AVX2 or neither. `transformer.rs` is the pass. Its time goes to `kernels/matmul.rs`
+//! for a standard file, and to `kernels/rotated_matmul.rs` for one that draftmesh has converted.
 //!
 //! A target model verifies the checksums of the weights and the KV pages that each pass has read, and
 //! stops its node if they have gone bad in memory.
+
+// `random_files` names this crate as the integration tests do.
+#[cfg(test)]
+extern crate self as draftmesh_cpu;
 
 mod architecture;
 #[cfg(test)]
@@ -19,6 +23,10 @@ mod kernels;
 mod kv_cache;
 mod matrix;
 mod model_file;
+#[cfg(test)]
+#[expect(dead_code, reason = "the integration tests use the rest")]
+#[path = "../tests/backend/files.rs"]
+mod random_files;
 mod rope;
 mod spare_lists;
 mod target;

@@ -183,7 +183,6 @@ impl Activations {
         logits: &mut Grid<Floats>,
         cancelled: &AtomicBool,
     ) -> bool {
-        let Self { residual, inputs, products, hidden } = self;
         let weights = &*ops.0.weights;
         let attention = attention::Plan::new(ops, batch, cache);
         let groups = weights.output_norm.len();
@@ -191,17 +190,17 @@ impl Activations {
         let norm = |index| {
             weights.layers.get(index).map_or(&weights.output_norm, |it: &Layer| &it.attention_norm)
         };
-        residual.resize(batch.len() * groups, Floats::default());
-        ops.update_and_normalize(residual, norm(0), inputs, |token, row| {
+        self.residual.resize(batch.len() * groups, Floats::default());
+        ops.update_and_normalize(&mut self.residual, norm(0), &mut self.inputs, |token, row| {
             ops.embed(batch[token].token, row);
         });
         for (index, layer) in weights.layers.iter().enumerate() {
             if index > 0 && cancelled.load(Relaxed) {
                 return false;
             }
-            ops.multiply(&layer.qkv, inputs, products);
-            attention.store(index, products, cache);
-            attention.attend(index, products, cache, hidden);
+            ops.multiply(&layer.qkv, &self.inputs, &mut self.products);
+            attention.store(index, &self.products, cache);
+            attention.attend(index, &self.products, cache, &mut self.hidden);
 
             // After the last layer's keys and values are stored, only the tokens whose logits are
             // wanted need any more work.
@@ -212,36 +211,42 @@ impl Activations {
                     return true;
                 }
                 for (index, token) in kept.iter().enumerate() {
-                    residual.copy_within(token * groups..(token + 1) * groups, index * groups);
+                    self.residual.copy_within(token * groups..(token + 1) * groups, index * groups);
                 }
-                residual.truncate(kept.len() * groups);
-                inputs.round(ops.0, &hidden.select(kept.into_iter()));
+                self.residual.truncate(kept.len() * groups);
+                self.inputs.round(ops.0, &self.hidden.select(kept.into_iter()));
             } else {
-                inputs.round(ops.0, hidden);
+                self.inputs.round(ops.0, &self.hidden);
             }
-            ops.multiply(&layer.attention_output.slices, inputs, products);
-            ops.update_and_normalize(residual, &layer.feed_forward_norm, inputs, |token, row| {
-                ops.add_projection(&layer.attention_output, products, token, row);
-            });
-            match &layer.feed_forward {
-                FeedForward::Dense { gate, up, down } => {
-                    ops.gate([gate, up], inputs, hidden);
-                    inputs.round(ops.0, hidden);
-                    ops.multiply(&down.slices, inputs, products);
-                    ops.update_and_normalize(residual, norm(index + 1), inputs, |token, row| {
-                        ops.add_projection(down, products, token, row);
-                    });
-                }
-                FeedForward::Mixture(mixture) => {
-                    let choices = experts::route(ops, mixture, &layer.feed_forward_norm, residual);
-                    let outputs = experts::run(ops, mixture, choices, inputs);
-                    ops.update_and_normalize(residual, norm(index + 1), inputs, |token, row| {
-                        outputs.add(ops, token, row);
-                    });
-                }
+            self.finish_layer(ops, layer, norm(index + 1));
+        }
+        ops.multiply(std::slice::from_ref(&weights.output), &self.inputs, logits);
+        true
+    }
+
+    /// Runs what follows a layer's attention, up to the norm that the next product needs.
+    fn finish_layer(&mut self, ops: Ops, layer: &Layer, next_norm: &[Floats]) {
+        let Self { residual, inputs, products, hidden } = self;
+        ops.multiply(&layer.attention_output.slices, inputs, products);
+        ops.update_and_normalize(residual, &layer.feed_forward_norm, inputs, |token, row| {
+            ops.add_projection(&layer.attention_output, products, token, row);
+        });
+        match &layer.feed_forward {
+            FeedForward::Dense { gate, up, down } => {
+                ops.gate([gate, up], inputs, hidden);
+                inputs.round(ops.0, hidden);
+                ops.multiply(&down.slices, inputs, products);
+                ops.update_and_normalize(residual, next_norm, inputs, |token, row| {
+                    ops.add_projection(down, products, token, row);
+                });
+            }
+            FeedForward::Mixture(mixture) => {
+                let choices = experts::route(ops, mixture, &layer.feed_forward_norm, residual);
+                let outputs = experts::run(ops, mixture, choices, inputs);
+                ops.update_and_normalize(residual, next_norm, inputs, |token, row| {
+                    outputs.add(ops, token, row);
+                });
             }
         }
-        ops.multiply(std::slice::from_ref(&weights.output), inputs, logits);
-        true
     }
 }

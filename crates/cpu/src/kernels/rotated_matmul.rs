@@ -13,7 +13,7 @@ use super::rotation::{BLOCK_GROUPS, Rounded};
 use super::{Floats, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block, GROUP_LINES};
 
-/// See [`multiply_rotated`](super::multiply_rotated).
+/// See [`multiply_rotated`](super::rotated_product::multiply_rotated).
 pub(super) fn multiply<S: Instructions>(
     simd: S,
     strip: &[Line],

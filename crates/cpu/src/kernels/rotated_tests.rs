@@ -4,9 +4,10 @@ use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use model::noise::{bell, hash};
 
 use super::checksum::Fletcher;
+use super::rotated_product::multiply_rotated;
 use super::rotation::{self, BLOCK_GROUPS, Rounded};
 use super::tile_matmul::{self, TILE_ROW_BYTES, TILE_ROWS, Tiles};
-use super::{Floats, GROUP, InstructionSet, Line, checksum, multiply_rotated};
+use super::{Floats, GROUP, InstructionSet, Line, checksum};
 use crate::matrix::Encoding;
 use crate::round_to_rotated;
 

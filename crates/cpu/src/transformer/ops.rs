@@ -3,8 +3,9 @@
 use super::Runtime;
 use super::grid::Grid;
 use super::inputs::Inputs;
+use crate::kernels::rotated_product::multiply_rotated;
 use crate::kernels::rotation::BLOCK_GROUPS;
-use crate::kernels::{Floats, GROUP, elementwise, matmul, multiply_rotated};
+use crate::kernels::{Floats, GROUP, elementwise, matmul};
 use crate::matrix::{Encoding, Matrix, Strip};
 use crate::weights::Projection;
 
