@@ -38,6 +38,9 @@ since changed; [a table below](#old-words) translates them.
   CPU.
 - [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
   libraries compared.
+- [rotated-weights.md](rotated-weights.md): the 8-bit format of converted models, its kernels, and how near they come to the processor's limit.
+- [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
+- [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits.
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 
