@@ -85,6 +85,7 @@ since changed; [a table below](#old-words) translates them.
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.
+- [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
 - [backups.md](backups.md): what a backup holds, and what a restore asks.
@@ -93,6 +94,7 @@ since changed; [a table below](#old-words) translates them.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
+- [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.

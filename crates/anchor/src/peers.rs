@@ -20,7 +20,7 @@ use metrics::{Labelled, add};
 use model::Fingerprint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use protocol::drafting::{Draft, Ticket, ToPeer};
+use protocol::drafting::{Draft, Ready, Ticket, ToPeer};
 use protocol::{JoinTokenId, Privacy};
 use rustix::process::Resource;
 use secrets::Keyring;
@@ -30,10 +30,10 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
-pub use self::download::DraftModelFile;
 use self::handshake::{Accepted, Admitted};
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
+use crate::draft_models::DraftModels;
 
 /// The most connections that may be waiting to finish their handshake. At the rate that
 /// [`ACCEPT_PRICE`] allows, a flood needs at least three quarters of a second to push out an honest
@@ -49,6 +49,7 @@ const ACCEPT_PRICE: Duration = Duration::from_micros(500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// How many messages a peer may fall behind.
 const OUTBOX_MESSAGES: usize = 128;
+const WRONG_TOKEN: &str = "the join token is wrong, or has been revoked; ask the operator for one";
 
 /// Who may join.
 #[derive(Clone)]
@@ -64,7 +65,7 @@ pub struct JoinRules {
     /// The most peers joined at once.
     pub max_peers: usize,
     /// What peers may fetch.
-    pub draft_model: Option<Arc<DraftModelFile>>,
+    pub draft_models: Option<Arc<DraftModels>>,
 }
 
 /// What peers do, as the pass loop sees it.
@@ -82,6 +83,8 @@ pub enum PeerEvent {
         clearance: Privacy,
         /// A ticket that it says another anchor gave it. It has not been checked yet.
         ticket: Option<Ticket>,
+        /// What it can draft with.
+        ready: Ready,
         /// Dropping this hangs up, once what it holds has been sent.
         outbox: mpsc::Sender<ToPeer>,
     },
@@ -92,6 +95,13 @@ pub enum PeerEvent {
         peer: PeerId,
         /// What it sent.
         draft: Draft,
+    },
+    /// A peer has loaded or unloaded a drafter.
+    Ready {
+        /// Which peer.
+        peer: PeerId,
+        /// What it can draft with now.
+        ready: Ready,
     },
     /// The last event of every peer that joined, whichever side hung up.
     Left {
@@ -153,7 +163,7 @@ impl From<tungstenite::Error> for CloseReason {
 struct PeerServer {
     rules: JoinRules,
     slots: Arc<Semaphore>,
-    /// Limits the connections that download the draft model. They are counted separately from
+    /// Limits the connections that download draft models. They are counted separately from
     /// joined peers, so neither kind can crowd out the other.
     downloads: Semaphore,
     shared_limit: SharedLimit,
@@ -245,9 +255,9 @@ impl PeerServer {
     async fn attend(self: Arc<Self>, peer: PeerId, outcome: Result<Accepted, CloseReason>) {
         match outcome {
             Ok(Accepted::Peer(admitted)) => self.host(peer, admitted).await,
-            Ok(Accepted::Download(socket, token)) => {
+            Ok(Accepted::Download(download, first)) => {
                 let Ok(_place) = self.downloads.try_acquire() else { return };
-                if let Err(reason) = download::serve(socket, &token, &self.rules).await {
+                if let Err(reason) = download.serve(&first, &self.rules).await {
                     self.count(peer, reason);
                 }
             }
@@ -256,7 +266,7 @@ impl PeerServer {
     }
 
     async fn host(&self, peer: PeerId, admitted: Admitted) {
-        let Admitted { mut socket, unparsed, name, ticket, grant, slot } = admitted;
+        let Admitted { mut socket, unparsed, name, ticket, ready, grant, slot } = admitted;
         let mut place = self.rules.terminal_limits.claim(&grant);
         if let Err(reason) = place.until_granted().await {
             let refusal = ToPeer::Refused { reason, lasting: false };
@@ -266,7 +276,7 @@ impl PeerServer {
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         let token = grant.token_id();
-        let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, outbox };
+        let joined = PeerEvent::Joined { peer, name, token, clearance, ticket, ready, outbox };
         if self.events.send(joined).await.is_err() {
             return;
         }

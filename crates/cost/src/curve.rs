@@ -3,8 +3,10 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 /// The time of a pass by its size, at one typical length of context.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Curve {
     /// How many streams each decoded one token, and the seconds that took. Both increase.
     points: Vec<(f64, f64)>,
@@ -12,6 +14,10 @@ pub struct Curve {
     draft_weight: f64,
     /// What a token of a prompt costs, likewise. It needs no logits, so it is cheaper.
     prompt_weight: f64,
+    /// What each cached token adds, if the points leave that out.
+    context_token: Duration,
+    /// The greatest share by which one pass is quicker or slower than the curve says.
+    noise: f64,
 }
 
 impl Curve {
@@ -26,7 +32,29 @@ impl Curve {
         };
         let points: Vec<_> = passes.into_iter().scan(f64::EPSILON, rising).collect();
         assert!(points.len() >= 2, "a curve needs two points");
-        Self { points, draft_weight: 1.0, prompt_weight: 1.0 }
+        Self {
+            points,
+            draft_weight: 1.0,
+            prompt_weight: 1.0,
+            context_token: Duration::ZERO,
+            noise: 0.0,
+        }
+    }
+
+    /// The same curve, for passes that also take this long for each cached token.
+    pub fn with_context_cost(self, context_token: Duration) -> Self {
+        Self { context_token, ..self }
+    }
+
+    /// The same curve, for passes whose times are spread evenly over this share above and below it.
+    pub fn with_noise(self, noise: f64) -> Self {
+        Self { noise, ..self }
+    }
+
+    /// What a model's `number`th pass takes, if its tokens usually take `tokens` and `context` are cached.
+    pub(crate) fn imitate(&self, number: u64, tokens: Duration, context: usize) -> Duration {
+        let luck = model::noise::hash(0, number).cast_signed() as f64 / i64::MAX as f64;
+        (tokens + self.context_token * context as u32).mul_f64(1.0 + self.noise * luck)
     }
 
     /// Learns what draft tokens cost from a large pass that had some.
@@ -37,6 +65,26 @@ impl Curve {
     /// Learns what prompts cost from a large pass that held nothing else.
     pub fn fit_prompts(&mut self, tokens: usize, time: Duration) {
         self.prompt_weight = self.size_of(time).max(0.0) / tokens as f64;
+    }
+
+    /// Makes every pass take `factor` times as long.
+    pub fn stretch(&mut self, factor: f64) {
+        self.points.iter_mut().for_each(|(_, seconds)| *seconds *= factor);
+    }
+
+    /// What a draft token costs, in decoded tokens.
+    pub fn draft_weight(&self) -> f64 {
+        self.draft_weight
+    }
+
+    /// Whether a curve that was read from a file could have been measured.
+    pub fn is_sound(&self) -> bool {
+        let figures = self.points.iter().flat_map(|&(size, seconds)| [size - 1.0, seconds]);
+        let mut figures = figures.chain([self.draft_weight, self.prompt_weight]);
+        self.points.len() >= 2
+            && self.points.is_sorted_by(|a, b| a.0 + 1.0 <= b.0 && 0.0 < a.1 && a.1 < b.1)
+            && figures.all(|figure| (0.0..1e4).contains(&figure))
+            && (0.0..1.0).contains(&self.noise)
     }
 
     /// The time of a pass with so many tokens of each kind.
@@ -79,5 +127,15 @@ mod tests {
         curve.fit_prompts(200, ms(900));
         assert!(is_near(curve.pass(4, 12, 0), 100) && is_near(curve.pass(0, 0, 200), 900));
         assert!(is_near(curve.pass(8, 8, 0), 120), "a draft token costs half of a decoded one");
+    }
+
+    #[test]
+    fn an_imitated_pass_pays_for_its_context_and_varies_about_the_curve() {
+        let ms = Duration::from_millis;
+        let curve = Curve::new([(1, ms(50)), (4, ms(60))]).with_context_cost(ms(1)).with_noise(0.1);
+        let mut times =
+            Vec::from_iter((0..1_000).map(|it| curve.imitate(it, ms(50), 50).as_millis()));
+        times.sort_unstable();
+        assert_eq!([times[0], times[999]], [90, 109]);
     }
 }

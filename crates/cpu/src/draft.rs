@@ -1,4 +1,4 @@
-//! The draft model, which a peer runs for one text and an anchor for many.
+//! The draft model, which a peer runs for a text or two and an anchor for many.
 //!
 //! Each text is cached in a block table, and its tree of draft tokens in the scratch space. When
 //! the text grows by tokens that were in its tree, their keys and values are copied instead of
@@ -9,8 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use model::{
-    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint,
-    Sampler, SequenceId, Token,
+    BatchDraftModel, BlockId, DraftLimits, DraftModel, DraftSegment, DraftToken, DraftWork,
+    Fingerprint, LaneStep, Sampler, SequenceId, Token,
 };
 
 use crate::architecture::Architecture;
@@ -30,13 +30,12 @@ const MAX_NODES: usize = 256;
 /// If a peer gets no more than this many new tokens, it prefills them as part of its next step,
 /// which saves a pass.
 const DEFERRED_TOKENS: usize = 8;
-/// The id of the only text that a peer has.
-const ONLY: SequenceId = SequenceId(0);
 
 /// A GGUF model that drafts, with the anchor's own noise.
 pub struct CpuDraft {
     transformer: Transformer,
     vocabulary: Arc<Vocabulary>,
+    limits: Arc<DraftLimits>,
     sequences: BTreeMap<SequenceId, Sequence>,
     /// How many blocks have ever been used, and those of them that are free.
     blocks: u32,
@@ -46,6 +45,8 @@ pub struct CpuDraft {
     /// For each segment of the last pass, its paths and where their logits are, if it could be run.
     last_pass: Vec<(SequenceId, Vec<DraftedPath>)>,
     logits: SpareLists,
+    /// The text of the lane that a peer has selected.
+    lane: SequenceId,
 }
 
 type DraftedPath = (Vec<Token>, Option<usize>);
@@ -98,7 +99,19 @@ impl Sequence {
 impl CpuDraft {
     /// A draft model with an empty cache. The file needs no chat template.
     pub fn load(path: &Path, hardware: Hardware) -> Result<Self, Error> {
+        Self::load_within(path, hardware, Arc::default(), || false)
+    }
+
+    /// The same, for a model that obeys `limits`. Loading fails before the next tensor once
+    /// `is_abandoned` returns true.
+    pub fn load_within(
+        path: &Path,
+        hardware: Hardware,
+        limits: Arc<DraftLimits>,
+        is_abandoned: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
         let mut file = Gguf::open(path)?;
+        file.is_abandoned = Some(Box::new(is_abandoned));
         let architecture = Architecture::read(&mut file)?;
         let vocabulary = Arc::new(Vocabulary::read(&file)?);
         let transformer = Transformer::new(hardware.load(file, architecture, &vocabulary)?);
@@ -106,12 +119,14 @@ impl CpuDraft {
         Ok(Self {
             transformer,
             vocabulary,
+            limits,
             sequences,
             blocks,
             free_blocks,
             slots,
             last_pass,
             logits,
+            lane: SequenceId(0),
         })
     }
 
@@ -125,7 +140,9 @@ impl CpuDraft {
         let Sequence { text, cached, .. } = &self.sequences[&id];
         let longest = self.transformer.runtime.weights.architecture.context_tokens;
         let mut tokens = text[*cached..].iter().chain(paths.iter().flatten());
+        let cache_bytes = text.len().div_ceil(BLOCK_TOKENS) * self.transformer.cache.block_bytes();
         (1..=longest.min(MAX_CONTEXT_TOKENS)).contains(&text.len())
+            && cache_bytes as u64 <= self.limits.cache_bytes()
             && paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES
             && tokens.all(|token| (token.0 as usize) < self.vocabulary.size())
     }
@@ -215,6 +232,7 @@ impl CpuDraft {
             }
             self.last_pass.push((id, paths.iter().cloned().zip(places).collect()));
         }
+        let starts = Vec::from_iter(parts.iter().map(|&(id, from, ..)| (id, from)));
         let mut inputs = Vec::new();
         for (id, from, wants_root, nodes) in parts {
             let Sequence { text, table, .. } = &self.sequences[&id];
@@ -224,8 +242,23 @@ impl CpuDraft {
                 |(token, path, wants_logits)| Input { token, table, prefix, path, wants_logits };
             inputs.extend(nodes.into_iter().map(node));
         }
-        self.transformer.forward(&inputs);
-        DraftWork { tokens: inputs.len(), ..work }
+        work.tokens = inputs.len();
+        if !self.transformer.forward_unless(&inputs, self.limits.interrupted()) {
+            self.undo_pass(&starts);
+        }
+        work
+    }
+
+    /// Forgets what an interrupted pass has half computed. `starts` has each of its sequences, and
+    /// the first position that it ran.
+    fn undo_pass(&mut self, starts: &[(SequenceId, usize)]) {
+        for &(id, from) in starts {
+            let sequence = self.sequences.entry(id).or_default();
+            sequence.cached = from;
+            sequence.drop_tree();
+        }
+        let paths = self.last_pass.iter_mut().flat_map(|(_, paths)| paths);
+        paths.for_each(|(_, place)| *place = None);
     }
 }
 
@@ -272,23 +305,38 @@ impl DraftModel for CpuDraft {
 
     fn prefill(&mut self, keep: usize, tokens: &[Token]) {
         if keep == 0 {
-            self.free(ONLY);
+            self.free(self.lane);
         }
-        self.truncate(ONLY, keep);
-        self.extend(ONLY, tokens);
-        let Sequence { text, cached, .. } = &self.sequences[&ONLY];
+        self.truncate(self.lane, keep);
+        self.extend(self.lane, tokens);
+        let Sequence { text, cached, .. } = &self.sequences[&self.lane];
         if cached + DEFERRED_TOKENS < text.len() {
-            self.run(&[(ONLY, &[])]);
+            self.run(&[(self.lane, &[])]);
         }
     }
 
     fn skip(&mut self, tokens: &[Token], _: usize) {
-        self.sequences.entry(ONLY).or_default().skipped = tokens.len();
+        self.sequences.entry(self.lane).or_default().skipped = tokens.len();
     }
 
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
-        self.extend(ONLY, &[]);
-        self.run(&[(ONLY, paths)]);
+        self.extend(self.lane, &[]);
+        self.run(&[(self.lane, paths)]);
         self.candidates(0, sampler)
+    }
+
+    fn lanes(&self) -> u8 {
+        u8::MAX
+    }
+
+    fn select(&mut self, lane: u8) {
+        self.lane = SequenceId(lane.into());
+    }
+
+    fn draft_lanes(&mut self, steps: &mut [LaneStep]) -> Vec<Vec<Vec<DraftToken>>> {
+        let batch: Vec<_> = steps.iter().map(|it| (SequenceId(it.lane.into()), it.paths)).collect();
+        batch.iter().for_each(|&(id, _)| self.extend(id, &[]));
+        self.run(&batch);
+        self.all_candidates(steps.iter_mut().map(|step| &mut *step.sampler).collect())
     }
 }

@@ -44,7 +44,7 @@ impl Mesh {
                 vocabulary,
                 max_peers: 1000,
                 terminal_limits: Default::default(),
-                draft_model: None,
+                draft_models: None,
             };
             let (sender, receiver) = mpsc::channel(1024);
             tokio::spawn(peers::serve(listener, rules, sender, &mut registry));
@@ -58,6 +58,9 @@ impl Mesh {
             prefill_tokens_per_s: 1000.0,
             round_trip_ms: 10.0,
             behaviour,
+            windows_keep: None,
+            larger_drafters: Vec::new(),
+            recorded: Vec::new(),
             turn_at_s: None,
             cover: None,
         };
@@ -122,6 +125,7 @@ impl Mesh {
             PeerEvent::Drafted { peer, .. } => {
                 self.answers.push(self.outboxes[&(anchor, peer)].0.elapsed());
             }
+            PeerEvent::Ready { .. } => {}
             PeerEvent::Left { peer } => drop(self.outboxes.remove(&(anchor, peer))),
         }
     }

@@ -1,5 +1,8 @@
 //! What a peer asks of a draft model.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Logits, Sampler, Token, Vocabulary};
@@ -42,7 +45,56 @@ impl DraftToken {
     }
 }
 
+/// One lane's share of a step.
+pub struct LaneStep<'a> {
+    /// The lane whose context the paths follow.
+    pub lane: u8,
+    /// The model drafts the token after each of these.
+    pub paths: &'a [Vec<Token>],
+    /// It must already have been given that context.
+    pub sampler: &'a mut Sampler,
+}
+
+/// Bounds on a draft model's work, which another thread may change while the model runs.
+#[derive(Debug)]
+pub struct DraftLimits {
+    interrupted: AtomicBool,
+    cache_bytes: AtomicU64,
+}
+
+impl Default for DraftLimits {
+    /// No bounds.
+    fn default() -> Self {
+        Self { interrupted: false.into(), cache_bytes: u64::MAX.into() }
+    }
+}
+
+impl DraftLimits {
+    /// While this is set, the model abandons its work as soon as it can, and drafts nothing.
+    pub fn interrupted(&self) -> &AtomicBool {
+        &self.interrupted
+    }
+
+    /// Sets or clears [`Self::interrupted`].
+    pub fn set_interrupted(&self, is_interrupted: bool) {
+        self.interrupted.store(is_interrupted, Relaxed);
+    }
+
+    /// The most memory for one text's KV cache. The model drafts nothing for a text that needs more.
+    pub fn cache_bytes(&self) -> u64 {
+        self.cache_bytes.load(Relaxed)
+    }
+
+    /// Changes [`Self::cache_bytes`].
+    pub fn set_cache_bytes(&self, bytes: u64) {
+        self.cache_bytes.store(bytes, Relaxed);
+    }
+}
+
 /// A cheap model that often chooses as the anchor will, because it draws the same noise.
+///
+/// It may have several *lanes*, each with a context of its own, so that a peer can draft for
+/// several streams in one step.
 pub trait DraftModel: Send {
     /// What its tokens mean.
     fn vocabulary(&self) -> &dyn Vocabulary;
@@ -59,4 +111,22 @@ pub trait DraftModel: Send {
     /// path, best first. The context must not be empty, but a path may be. `sampler` must already
     /// have been given the context.
     fn draft(&mut self, paths: &[Vec<Token>], sampler: &mut Sampler) -> Vec<Vec<DraftToken>>;
+
+    /// How many lanes it has.
+    fn lanes(&self) -> u8 {
+        1
+    }
+
+    /// Chooses the lane whose context the methods above use. At first that is lane 0.
+    fn select(&mut self, _lane: u8) {}
+
+    /// One step for several lanes, which gives what [`Self::draft`] would for each. Any lane may be
+    /// selected afterwards.
+    fn draft_lanes(&mut self, steps: &mut [LaneStep]) -> Vec<Vec<Vec<DraftToken>>> {
+        let draft = |step: &mut LaneStep| {
+            self.select(step.lane);
+            self.draft(step.paths, step.sampler)
+        };
+        steps.iter_mut().map(draft).collect()
+    }
 }

@@ -1,22 +1,26 @@
 //! One anchor of a rehearsal: the real engine and the charged stand-in, with no thread between them.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cost::{Charged, ChargedDraft, Cost, Curve, Pacing, TransferCost};
 use model::{Clock, Model, SimulatedClock};
 use speculation::{DraftOutput, Engine, KvCache, PassOutput, Policy, ProbeText, Progress};
-use stand_in::{StandInBatchDraft, Target, Weights};
+use stand_in::{Recording, StandInBatchDraft, Target, Weights};
 
-/// How long a real anchor's model waits for its next pass to be planned: this much, and this much
-/// more for each stream. Together they come to the 1.8 ms that was measured at the peak.
-const PLANNING: Duration = Duration::from_micros(200);
-const PLANNING_A_STREAM: Duration = Duration::from_micros(12);
+/// How long a real anchor's model waits for its next pass to be planned: this much, this much
+/// more for each stream, and more again for each that has a peer. All were measured on real processes.
+const PLANNING: Duration = Duration::from_micros(450);
+const PLANNING_A_STREAM: Duration = Duration::from_micros(5);
+const PLANNING_WITH_A_PEER: Duration = Duration::from_micros(12);
 
 /// What was measured of a pair of real models, for the stand-in to imitate.
 #[derive(Debug)]
 pub struct Measured {
     /// How often the draft model's first choice is right.
     pub agreement: f32,
+    /// Its choices, if they were recorded. They are then replayed.
+    pub recording: Option<Arc<Recording>>,
     /// The times of the target's passes.
     pub target: Curve,
     /// The times of the draft model's passes, on an anchor.
@@ -48,7 +52,8 @@ impl Anchor {
         let simulated = SimulatedClock::default();
         let (pacing, clock) = (Pacing::Simulated(simulated.clone()), Clock::Simulated(simulated));
         let agreement = measured.map_or(StandInBatchDraft::AGREEMENT, |it| it.agreement);
-        let draft_model = StandInBatchDraft::new(Weights::built_in(), agreement);
+        let draft_model = StandInBatchDraft::new(Weights::built_in(), agreement)
+            .replaying(measured.and_then(|it| it.recording.clone()));
         let mut draft_model = ChargedDraft::new(Box::new(draft_model), cost, pacing.clone())
             .following(measured.map(|it| it.draft_model.clone()));
         let self_draft = policy.self_draft;
@@ -86,7 +91,9 @@ impl Anchor {
             (Running::Pass(output, time), time)
         };
         // Planning a draft pass is about a quarter of the work. The model exports while it waits.
-        let planning = PLANNING + PLANNING_A_STREAM * self.engine.stream_counts().0 as u32;
+        let streams = self.engine.stream_counts().0 as u32;
+        let with_peers = streams.min(self.engine.peer_counts().drafting as u32);
+        let planning = PLANNING + PLANNING_A_STREAM * streams + PLANNING_WITH_A_PEER * with_peers;
         let wait = match running {
             Running::Drafts(_) => planning / 4,
             Running::Pass(..) => planning.max(self.exports),

@@ -124,7 +124,7 @@ fn anchor_settings(
         max_peers: 64,
         secrets: None,
         model_changes: None,
-        draft_model: None,
+        draft_models: None,
         model_name: "stand-in".into(),
         instructions: None,
         kv_cache,
@@ -208,6 +208,9 @@ pub(super) fn peers(setup: Setup, random: &mut StdRng) -> impl Future<Output = (
         prefill_tokens_per_s: 5_000.0,
         round_trip_ms: 0.0,
         behaviour,
+        windows_keep: None,
+        larger_drafters: Vec::new(),
+        recorded: Vec::new(),
         turn_at_s: None,
         cover,
     };
