@@ -47,6 +47,8 @@ mod rotated_tests;
 pub(crate) mod rotation;
 #[cfg(any(test, all(target_arch = "x86_64", target_os = "linux")))]
 mod tile_matmul;
+#[cfg(any(test, all(target_arch = "x86_64", target_os = "linux")))]
+mod tiles;
 
 use bytemuck::{Pod, Zeroable};
 use fearless_simd::prelude::*;

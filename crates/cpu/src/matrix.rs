@@ -1,6 +1,6 @@
 //! Quantized weights, rearranged without loss so that a SIMD lane holds a row.
 
-mod format;
+pub(crate) mod format;
 mod pack;
 mod quantize;
 pub(crate) mod rotated;
@@ -10,7 +10,7 @@ use std::ops::Range;
 use gguf_rs_lib::format::GGUFTensorType;
 use memmap2::MmapMut;
 
-pub(crate) use self::format::{Format, IQ4_LEVELS, Scaling};
+use self::format::{Format, Scaling, Strip};
 pub(crate) use self::pack::floats;
 pub use self::quantize::Quantizer;
 use crate::Error;
@@ -94,13 +94,6 @@ pub(crate) struct Matrix {
     first_line: usize,
     /// One for each strip, made as it was loaded.
     pub(crate) checksums: Vec<u64>,
-}
-
-/// Thirty-two rows of a matrix in one of GGUF's formats, which make one group of its output.
-#[derive(Clone, Copy)]
-pub(crate) struct Strip<'a> {
-    pub(crate) format: Format,
-    pub(crate) lines: &'a [Line],
 }
 
 /// A tensor as a GGUF file stores it: row after row.

@@ -9,7 +9,7 @@ use std::arch::asm;
 use std::arch::x86_64::__cpuid_count;
 use std::marker::PhantomData;
 
-use super::tile_matmul::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
+use super::tiles::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
 
 /// Proof that this process may use the tile instructions.
 #[derive(Clone, Copy, Debug)]

@@ -10,7 +10,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, u8x64};
 
 use super::{Floats, InstructionSet, Instructions, Line, Quants, even_ranges};
-use crate::matrix::{Format, IQ4_LEVELS, Scaling, Strip};
+use crate::matrix::format::{Format, IQ4_LEVELS, Scaling, Strip};
 
 /// How far ahead of the arithmetic weights are fetched.
 const PREFETCH_BYTES: usize = 4096;

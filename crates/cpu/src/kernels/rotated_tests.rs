@@ -6,8 +6,8 @@ use model::noise::{bell, hash};
 use super::checksum::Fletcher;
 use super::rotated_product::multiply_rotated;
 use super::rotation::{self, BLOCK_GROUPS, Rounded};
-use super::tile_matmul::{self, TILE_ROW_BYTES, TILE_ROWS, Tiles};
-use super::{Floats, GROUP, InstructionSet, Line, checksum};
+use super::tiles::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
+use super::{Floats, GROUP, InstructionSet, Line, checksum, tile_matmul};
 use crate::matrix::Encoding;
 use crate::round_to_rotated;
 

@@ -8,26 +8,15 @@ use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use super::checksum::Fletcher;
 use super::rotated_matmul::{self, Sweep};
 use super::rotation::{BLOCK, BLOCK_GROUPS, Rounded};
+use super::tiles::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
 use super::{Floats, GROUP, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block};
 
-pub(super) const TILE_ROWS: usize = 16;
-pub(super) const TILE_ROW_BYTES: usize = 64;
 /// A tile takes as long for one token as for 16, so fewer than this many are left to the vectors.
 const LEAST_TOKENS: usize = 4;
 const INPUT_STRIDE: usize = size_of::<Rounded>();
 /// Both weights and sums have a line for rows 0 to 15, and then one for rows 16 to 31.
 const PAIR_STRIDE: usize = 2 * size_of::<Line>();
-
-/// Eight registers, each of 16 rows of 64 bytes. In memory, a tile's rows are `STRIDE` bytes apart.
-pub(super) trait Tiles {
-    fn zero<const TILE: usize>(&mut self);
-    fn load<const TILE: usize, const STRIDE: usize>(&mut self, bytes: &[u8]);
-    fn store<const TILE: usize, const STRIDE: usize>(&mut self, bytes: &mut [u8]);
-    /// Word `n` of row `m` of the sums gains, for every `k`, the dot product of the bytes of word `k`
-    /// of the unsigned tile's row `m` with those of word `n` of the signed tile's row `k`.
-    fn add_product<const SUMS: usize, const UNSIGNED: usize, const SIGNED: usize>(&mut self);
-}
 
 /// Does what [`rotated_matmul::multiply`] does.
 pub(super) fn multiply<S: Instructions>(

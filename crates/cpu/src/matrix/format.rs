@@ -9,6 +9,15 @@
 
 use gguf_rs_lib::format::GGUFTensorType;
 
+use crate::kernels::Line;
+
+/// Thirty-two rows of a matrix in one of GGUF's formats, which make one group of its output.
+#[derive(Clone, Copy)]
+pub(crate) struct Strip<'a> {
+    pub(crate) format: Format,
+    pub(crate) lines: &'a [Line],
+}
+
 /// A tensor's type, by the name that GGUF gives it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Format {

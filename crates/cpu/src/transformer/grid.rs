@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+/// A step with fewer cells than this runs on one thread, since sharing it would take longer.
+pub(super) const MANY_CELLS: usize = 512;
+
 /// For each group of 32 features, a cell for each token.
 ///
 /// With this layout, a strip of a matrix writes one contiguous run of cells that no other thread

@@ -1,8 +1,7 @@
 //! Activations that have been rounded to 8 bits, in the form that a model's matrices multiply.
 
 use super::Runtime;
-use super::grid::Grid;
-use super::ops::MANY_CELLS;
+use super::grid::{Grid, MANY_CELLS};
 use crate::kernels::rotation::{self, BLOCK_GROUPS, Rounded};
 use crate::kernels::{Floats, InstructionSet, Quants, elementwise};
 

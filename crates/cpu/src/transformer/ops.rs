@@ -1,16 +1,13 @@
 //! The steps of a layer other than attention, each shared among the threads.
 
 use super::Runtime;
-use super::grid::Grid;
+use super::grid::{Grid, MANY_CELLS};
 use super::inputs::Inputs;
 use crate::kernels::rotated_product::multiply_rotated;
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, elementwise, matmul};
 use crate::matrix::{Encoding, Matrix, Strip};
 use crate::weights::Projection;
-
-/// A step with fewer cells than this runs on one thread, since sharing it would take longer.
-pub(super) const MANY_CELLS: usize = 512;
 
 #[derive(Clone, Copy)]
 pub(super) struct Ops<'a>(pub(super) &'a Runtime);
