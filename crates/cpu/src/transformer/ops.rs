@@ -6,7 +6,8 @@ use super::inputs::Inputs;
 use crate::kernels::rotated_product::multiply_rotated;
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, elementwise, matmul};
-use crate::matrix::{Encoding, Matrix, Strip};
+use crate::matrix::format::Strip;
+use crate::matrix::{Encoding, Matrix};
 use crate::weights::Projection;
 
 #[derive(Clone, Copy)]
