@@ -64,7 +64,7 @@ impl Witness {
             challenge_key: member::challenge_key(&settings),
             model_changes: None,
             preparations: Arc::default(),
-            draft_model: None,
+            draft_models: None,
         };
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, Arc::new(maintenance)));
