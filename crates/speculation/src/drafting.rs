@@ -5,6 +5,7 @@
 //! much less than a further step. Other jobs take turns, and get equal time.
 
 mod lane;
+mod leaf_cost;
 mod task;
 
 use std::time::{Duration, Instant};
@@ -13,15 +14,13 @@ use model::DraftModel;
 use protocol::drafting::{Draft, DrafterId, Job, MAX_JOBS, Ready, Slot};
 
 use self::lane::Lane;
+use self::leaf_cost::LeafCost;
 use crate::reputation::Calibration;
 
 /// A long text is prefilled in chunks, so that a peer soon notices that its job has changed.
 const PREFILL_CHUNK: usize = 32;
 /// The chunk beside another job. A whole chunk of a large model could make that job miss a pass.
 const SHORT_PREFILL_CHUNK: usize = 12;
-/// A step also extends any leaf whose value is at least this share of the best leaf's. That is about
-/// what each further leaf adds to the step's time.
-const COMPANION_SHARE: f32 = 0.55;
 
 /// What one step asked of a draft model.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,8 +36,8 @@ pub struct StepWork {
 #[derive(Default)]
 pub struct Slots {
     drafters: Vec<Drafter>,
-    /// When the running step began.
-    step_began: Option<Instant>,
+    /// When the running step began, and what it is.
+    running: Option<(Instant, DrafterId, StepWork)>,
 }
 
 struct Drafter {
@@ -47,6 +46,7 @@ struct Drafter {
     /// A model's confidence says only how close its choices were. One that is nearly the anchor's own
     /// is right even when they were close, and should spend no time on second choices.
     calibration: Calibration,
+    leaf_cost: LeafCost,
     lanes: Vec<Lane>,
 }
 
@@ -62,7 +62,13 @@ impl Slots {
     pub fn insert(&mut self, id: DrafterId, model: Box<dyn DraftModel>) {
         self.remove(id);
         let lanes = (0..model.lanes().min(MAX_JOBS)).map(Lane::new).collect();
-        self.drafters.push(Drafter { id, model, calibration: Calibration::trusting(), lanes });
+        self.drafters.push(Drafter {
+            id,
+            model,
+            calibration: Calibration::trusting(),
+            leaf_cost: LeafCost::default(),
+            lanes,
+        });
     }
 
     /// Drops a drafter, with its jobs.
@@ -128,11 +134,10 @@ impl Slots {
         }
         turns.sort_unstable();
         let chunk = if turns.len() > 1 { SHORT_PREFILL_CHUNK } else { PREFILL_CHUNK };
-        self.step_began = Some(now);
         for (_, index, lane) in turns {
             let drafter = &mut self.drafters[index];
-            let prefill = drafter.lanes[lane].prefill(&mut *drafter.model, chunk);
-            if let Some(work) = prefill.or_else(|| drafter.draft(chunk)) {
+            if let Some(work) = drafter.step(lane, chunk) {
+                self.running = Some((now, drafter.id, work));
                 return Some((drafter.id, work));
             }
             self.share_time_afresh();
@@ -148,8 +153,12 @@ impl Slots {
     /// Ends the step that [`Self::begin_step`] began, which makes its draft tokens available to
     /// send.
     pub fn end_step(&mut self, now: Instant) {
-        let time = self.step_began.take().map_or(Duration::ZERO, |began| now - began);
-        for Drafter { calibration, lanes, .. } in &mut self.drafters {
+        let Some((began, drafter, work)) = self.running.take() else { return };
+        let time = now - began;
+        for Drafter { id, calibration, leaf_cost, lanes, .. } in &mut self.drafters {
+            if *id == drafter {
+                leaf_cost.learn(work, time);
+            }
             lanes.iter_mut().for_each(|lane| lane.end_step(calibration, time));
         }
     }
@@ -171,6 +180,12 @@ impl Slots {
 }
 
 impl Drafter {
+    /// Works for the job in `lane`. One that has nothing to draft still keeps up with its text.
+    fn step(&mut self, lane: usize, chunk: usize) -> Option<StepWork> {
+        let drafted = if self.lanes[lane].can_draft(chunk) { self.draft(chunk) } else { None };
+        drafted.or_else(|| self.lanes[lane].prefill(&mut *self.model, chunk))
+    }
+
     /// Extends the best leaves of all the jobs that have at most `chunk` tokens left to prefill.
     fn draft(&mut self, chunk: usize) -> Option<StepWork> {
         let mut leaves: Vec<_> = self.lanes.iter_mut().map(|lane| lane.leaves(chunk)).collect();
@@ -179,7 +194,7 @@ impl Drafter {
         for (lane, leaves) in self.lanes.iter_mut().zip(&mut leaves) {
             // A job's first step in each pass is always made, since it shows that the peer is alive.
             let is_owed = lane.task.as_ref().is_some_and(|task| !task.has_stepped());
-            let worthy = leaves.partition_point(|leaf| leaf.value >= COMPANION_SHARE * best);
+            let worthy = leaves.partition_point(|leaf| leaf.value >= self.leaf_cost.share() * best);
             leaves.truncate(worthy.max(is_owed.into()));
             let (lane_paths, prefilled) = lane.prepare(leaves, &mut *self.model);
             work.prefilled += prefilled;

@@ -248,6 +248,7 @@ impl Peers {
     pub(crate) fn run_probes(&mut self, shortest_pass: Duration, now: Instant) {
         self.pool.shortest_pass = shortest_pass.into();
         self.prober.end_overdue(shortest_pass, &mut self.pool, now);
+        self.prober.recheck(&mut self.pool, now);
         self.prober.begin(&mut self.pool, now);
     }
 

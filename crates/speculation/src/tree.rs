@@ -45,7 +45,7 @@ impl<T: Default> Tree<T> {
     }
 
     /// Every node, parents first.
-    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<T> {
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone + use<T> {
         (0..self.nodes.len() as u32).map(NodeId)
     }
 

@@ -87,17 +87,15 @@ impl Lane {
     }
 
     /// Whether what is left to prefill can be part of a drafting step.
-    fn can_draft(&self, chunk: usize) -> bool {
+    pub(super) fn can_draft(&self, chunk: usize) -> bool {
         self.given >= self.gap.end && self.unread() <= chunk
     }
 
-    /// Prefills the next chunk, unless the job is ready to draft.
+    /// Prefills the next chunk, if any of the text is left.
     pub(super) fn prefill(&mut self, model: &mut dyn DraftModel, chunk: usize) -> Option<StepWork> {
-        if self.can_draft(chunk) {
-            return None;
-        }
         let in_head = self.given < self.gap.end;
-        let prefilled = if in_head { chunk.min(self.gap.start - self.known) } else { chunk };
+        let left = if in_head { self.gap.start - self.known } else { self.unread() };
+        let prefilled = Some(left.min(chunk)).filter(|&tokens| tokens > 0)?;
         self.known += prefilled;
         self.give(model);
         if in_head && self.given == self.gap.start {

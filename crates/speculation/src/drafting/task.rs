@@ -13,7 +13,7 @@ use crate::tree::{NodeId, Tree};
 const WIDTH: usize = 4;
 /// A leaf's value is multiplied by this for each level of depth, since there will be time to extend
 /// a deep leaf later.
-const DEPTH_DISCOUNT: f32 = 0.85;
+const DEPTH_DISCOUNT: f32 = 0.95;
 /// A peer that drafts alone ignores any choice or leaf that is less likely than this, since it has
 /// no time for them.
 const NEGLIGIBLE: f32 = 0.02;
@@ -175,12 +175,17 @@ impl Task {
             Shape::Tree if place.forced => 1.0,
             Shape::Tree => place.chance * DEPTH_DISCOUNT,
         });
+        let is_allowed = |it: &Leaf| it.value > 0.0 && self.tree.depth(it.node) <= MAX_DEPTH;
         let open = self.tree.nodes().filter(|&node| !self.tree[node].extended);
         let open = open.map(|node| Leaf { node, value: values[node.index()] });
-        let mut leaves: Vec<Leaf> = open.filter(|leaf| leaf.value >= NEGLIGIBLE).collect();
+        let mut leaves: Vec<Leaf> = open.clone().filter(|it| it.value >= NEGLIGIBLE).collect();
+        leaves.retain(is_allowed);
+        // A peer that is far ahead must still answer its orders, or the anchor would give up on it.
+        if leaves.is_empty() && *shape == Shape::Tree && !self.has_stepped {
+            leaves.extend(open.filter(is_allowed).max_by(|a, b| a.value.total_cmp(&b.value)));
+        }
         leaves.sort_by(|a, b| b.value.total_cmp(&a.value));
         leaves.truncate(WIDTH.min(usize::from(*steps)));
-        leaves.retain(|leaf| self.tree.depth(leaf.node) <= MAX_DEPTH);
         leaves
     }
 

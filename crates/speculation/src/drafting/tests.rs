@@ -1,1 +1,194 @@
+use model::{Sampling, Token};
+use protocol::drafting::{Orders, Shape};
+use protocol::{JobId, Position};
+use stand_in::{StandInDraft, Weights};
 
+use super::*;
+
+const SMALL: DrafterId = DrafterId(1);
+const PERFECT: DrafterId = DrafterId(2);
+const SAMPLING: Sampling =
+    Sampling { key: 3, temperature: 0.7, top_k: 0, top_p: 1.0, banned: None };
+
+/// The target model, with the doubts that a real one reports whenever its choices are close.
+struct Modest(StandInDraft);
+
+impl DraftModel for Modest {
+    fn vocabulary(&self) -> &dyn model::Vocabulary {
+        self.0.vocabulary()
+    }
+
+    fn prefill(&mut self, keep: usize, tokens: &[Token]) {
+        self.0.prefill(keep, tokens);
+    }
+
+    fn skip(&mut self, tokens: &[Token], window: usize) {
+        self.0.skip(tokens, window);
+    }
+
+    fn draft(
+        &mut self,
+        paths: &[Vec<Token>],
+        sampler: &mut model::Sampler,
+    ) -> Vec<Vec<model::DraftToken>> {
+        let mut steps = self.0.draft(paths, sampler);
+        let choices = steps.iter_mut().flat_map(|it| it.iter_mut().zip([0.55, 0.4, 0.0, 0.0]));
+        choices.for_each(|(choice, confidence)| choice.confidence = confidence);
+        steps
+    }
+}
+
+fn stand_in(agreement: f32) -> StandInDraft {
+    StandInDraft::new(Weights::built_in(), agreement)
+}
+
+/// A text that the target model would write, after a first token of this id.
+fn true_text(first: u32, length: usize) -> Vec<Token> {
+    let (mut target, mut text) = (stand_in(1.0), vec![Token(first)]);
+    while text.len() < length {
+        target.prefill(text.len() - 1, &text[text.len() - 1..]);
+        text.push(target.draft(&[Vec::new()], &mut SAMPLING.into())[0][0].token);
+    }
+    text
+}
+
+fn orders(steps: u16) -> Orders {
+    let (branch, due_in, interval) = Default::default();
+    Orders { branch, shape: Shape::Tree, steps, due_in, interval }
+}
+
+/// A peer on which a step takes 1 ms for each token with the small drafter, and 10 with the other.
+struct Peer {
+    slots: Slots,
+    now: Instant,
+}
+
+impl Peer {
+    fn new() -> Self {
+        let mut slots = Slots::default();
+        slots.insert(SMALL, Box::new(stand_in(0.7)));
+        slots.insert(PERFECT, Box::new(stand_in(1.0)));
+        Self { slots, now: Instant::now() }
+    }
+
+    /// The job's id is its lane.
+    fn start(&mut self, drafter: DrafterId, lane: u8, text: &[Token], window: Option<u32>) {
+        let (id, text, orders) = (JobId(lane.into()), text.to_vec(), orders(24));
+        let (sampling, reuse) = (SAMPLING, u32::MAX);
+        let job = Job::Start { id, sampling, text, reuse, window, orders, processing: None };
+        self.slots.handle(Slot { drafter, lane }, job, self.now);
+    }
+
+    /// Tells the job in lane 0 that its text is now `text`, of which it knew all but `new` tokens.
+    fn renew(&mut self, drafter: DrafterId, text: &[Token], new: usize, steps: u16) {
+        let (version, tokens) = (Position::after(text), text[text.len() - new..].to_vec());
+        let job = Job::Renew { version, tokens, orders: orders(steps) };
+        self.slots.handle(Slot { drafter, lane: 0 }, job, self.now);
+    }
+
+    fn step(&mut self) -> Option<(DrafterId, StepWork)> {
+        let (drafter, work) = self.slots.begin_step(self.now)?;
+        let each = Duration::from_millis(if drafter == SMALL { 1 } else { 10 });
+        self.now += each * (work.prefilled + work.extended) as u32;
+        self.slots.end_step(self.now);
+        Some((drafter, work))
+    }
+
+    fn finish(&mut self) -> Vec<(DrafterId, StepWork)> {
+        std::iter::from_fn(|| self.step()).collect()
+    }
+
+    fn drafts(&mut self) -> Vec<Draft> {
+        std::iter::from_fn(|| self.slots.poll_draft(self.now)).collect()
+    }
+}
+
+#[test]
+fn two_jobs_with_one_drafter_share_each_step_and_each_continues_its_own_text() {
+    let (mut peer, texts) = (Peer::new(), [300, 400].map(|first| true_text(first, 40)));
+    (0..).zip(&texts).for_each(|(lane, text)| peer.start(PERFECT, lane, &text[..5], None));
+    assert!((0..8).all(|_| peer.step().unwrap().1.extended == 2));
+    let drafts = peer.drafts();
+    assert_eq!(drafts.len(), 2);
+    for draft in drafts {
+        let drafted: Vec<_> = draft.steps.iter().map(|step| step.choices[0].token).collect();
+        assert_eq!(drafted, texts[draft.job.0 as usize][5..13]);
+    }
+}
+
+#[test]
+fn a_small_drafter_goes_on_while_a_large_one_prefills_in_short_chunks() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 1_000));
+    peer.start(SMALL, 0, &text[..200], None);
+    peer.finish();
+    peer.start(PERFECT, 1, &text[..200], None);
+    let mut tokens = [0, 0];
+    for length in 201..=text.len() {
+        peer.renew(SMALL, &text[..length], 1, 24);
+        let (drafter, work) = peer.step().unwrap();
+        assert!(work.prefilled <= SHORT_PREFILL_CHUNK);
+        tokens[usize::from(drafter == PERFECT)] += work.prefilled + work.extended;
+    }
+    assert!((8..=11).contains(&(tokens[0] / tokens[1])), "each has half the time: {tokens:?}");
+}
+
+#[test]
+fn a_drafter_that_reads_a_window_beside_another_job_still_drafts_for_the_whole_text() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 400));
+    peer.start(SMALL, 1, &text[..5], None);
+    peer.start(PERFECT, 0, &text[..300], Some(64));
+    let steps = peer.finish().into_iter().filter(|&(drafter, _)| drafter == PERFECT);
+    assert_eq!(steps.map(|(_, work)| work.prefilled).sum::<usize>(), 32 + 63);
+    let is_right = |&length: &usize| {
+        peer.drafts();
+        peer.start(PERFECT, 0, &text[..length], Some(64));
+        peer.finish();
+        peer.drafts()[0].steps[0].choices[0].token == text[length]
+    };
+    assert!((300..340).filter(is_right).count() >= 25);
+}
+
+#[test]
+fn a_drafter_that_proves_always_right_drafts_one_long_chain_whatever_its_doubts() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 400));
+    peer.slots.insert(PERFECT, Box::new(Modest(stand_in(1.0))));
+    let depth = |peer: &mut Peer| {
+        peer.start(PERFECT, 0, &text[..5], None);
+        peer.finish();
+        peer.drafts()[0].steps.iter().map(|step| step.path.len()).max().unwrap()
+    };
+    assert!(depth(&mut peer) <= 6);
+    for length in 6..300 {
+        peer.renew(PERFECT, &text[..length], 1, 2);
+        peer.finish();
+    }
+    assert!(depth(&mut peer) >= 20);
+}
+
+#[test]
+fn a_peer_that_has_drafted_all_that_is_likely_still_answers_each_order() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 5));
+    peer.start(SMALL, 0, &text, None);
+    let steps = [(); 20].map(|()| {
+        peer.renew(SMALL, &text, 0, 24);
+        peer.finish().len()
+    });
+    assert_eq!(steps[17..], [1; 3]);
+}
+
+#[test]
+fn a_peer_holds_no_more_texts_than_it_takes_jobs_whatever_it_is_told() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 100));
+    let prefilled =
+        |peer: &mut Peer| -> usize { peer.finish().iter().map(|it| it.1.prefilled).sum() };
+    for (drafter, lane) in [(SMALL, 0), (SMALL, 1), (PERFECT, 0), (DrafterId(9), 0)] {
+        peer.start(drafter, lane, &text, None);
+    }
+    assert_eq!(prefilled(&mut peer), 2 * 99);
+    let again = [PERFECT, SMALL].map(|drafter| {
+        peer.slots.stop_all();
+        peer.start(drafter, 0, &text, None);
+        prefilled(&mut peer)
+    });
+    assert_eq!(again, [0, 99], "a new job frees the other idle slots");
+}

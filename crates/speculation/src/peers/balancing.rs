@@ -28,9 +28,7 @@ const RANKS_A_TOKEN: f32 = 100.0;
 /// outweighs that.
 pub(super) fn drafting_power(pool: &Pool) -> f32 {
     let proven = pool.index().total_rank as f32 / RANKS_A_TOKEN;
-    let is_promising = |(id, peer): (PeerId, &Peer)| {
-        peer.has_passed_probe() && pool.rank(id) as f32 / RANKS_A_TOKEN >= MIN_YIELD
-    };
+    let is_promising = |(id, _)| pool.rank(id) as f32 / RANKS_A_TOKEN >= MIN_YIELD;
     if proven < MIN_YIELD && pool.peers().any(is_promising) { MIN_YIELD } else { proven }
 }
 

@@ -30,10 +30,23 @@ pub(crate) mod assignment {
     pub(crate) const RANKING_REPLY_PASSES: f32 = 12.5;
 }
 
+/// What a peer is expected to yield. `journal/several-drafters.md` says how these were fitted.
+pub(crate) mod yields {
+    /// Measured. The steps that a lone peer spends on wrong branches for each wrong first choice.
+    pub(crate) const STEPS_AN_ERROR: f32 = 5.5;
+    /// Measured. The most right tokens that a lone peer has ready for a pass, as a share of its mean run
+    /// of right first choices.
+    pub(crate) const LONGEST_RUN: f32 = 0.65;
+    /// Chosen in rehearsals. The same share for the tokens that pay to be verified, from any number of
+    /// peers, where a token must be right about a third of the time to pay.
+    pub(crate) const CEILING: f32 = 0.6;
+}
+
 /// Peers that have two jobs at once.
 pub(crate) mod sharing {
-    /// Measured. A step takes this many times as long if it extends a leaf of each of two jobs.
-    pub(crate) const IN_ONE_STEP: f32 = 1.55;
+    /// Measured. Each of two jobs that share their steps delivers what it would alone with steps this
+    /// many times as long. That is if a further leaf adds half a step, and is less if it adds less.
+    pub(crate) const IN_ONE_STEP: f32 = 1.65;
     /// Derived. Jobs that cannot share a step take turns, so each takes this many times as long.
     pub(crate) const IN_TURNS: f32 = 2.0;
     /// Chosen. The fewest right tokens that a peer must have drafted before it is given a second job.
@@ -74,9 +87,9 @@ pub(crate) mod jobs {
 
     /// Bound. The most steps that one set of orders asks for.
     pub(crate) const STEPS: u16 = 24;
-    /// Chosen. A peer holds its steps until this long before the next pass, and sends later ones
-    /// singly. A delay in the network then costs a pass one step, and not the whole draft.
-    pub(crate) const SEND_AHEAD: Duration = Duration::from_millis(14);
+    /// Chosen. A peer holds its steps for this share of the running pass, and sends later ones singly.
+    /// A pass that ends sooner than expected then loses a step or two, and not the whole draft.
+    pub(crate) const HOLD_SHARE: f32 = 0.8;
     /// Chosen. A peer whose round trip is longer than a pass sends this many drafts in each pass.
     pub(crate) const DRAFTS_FROM_AFAR: f32 = 6.0;
     /// Chosen. A peer is quarantined when it has been silent for this many passes, and for at least
@@ -91,7 +104,7 @@ pub(crate) mod jobs {
     /// Chosen. Moving to another leaf costs a member about one step, so the new leaf must be this
     /// many times as likely as its present one.
     pub(crate) const WORTH_MOVING: f32 = 2.0;
-    /// Chosen. What a member's step may be delayed by networks and timers without being overdue.
+    /// Chosen. What a step may be delayed by networks and timers without being overdue.
     pub(crate) const JITTER: Duration = Duration::from_millis(3);
     /// Bound. The most draft tokens that an anchor keeps in one tree.
     pub(crate) const MAX_TREE_NODES: usize = 1024;
@@ -156,8 +169,9 @@ pub(crate) mod probes {
     pub(crate) const TOP_K: usize = 40;
     /// Chosen. The most questions that a peer is asked.
     pub(crate) const ROUNDS: usize = 24;
-    /// Chosen. The share of them that it must answer rightly. Real draft models reach 0.6 or more.
-    pub(crate) const PASS_MARK: f32 = 0.4;
+    /// Measured. The share of them that it must answer rightly. The questions are harder than ordinary
+    /// text: a small real draft model averages 0.42 on them, and seldom falls below this.
+    pub(crate) const PASS_MARK: f32 = 0.2;
     /// Chosen. The first rounds, this many, ask for [`TIMED_STEPS`] each. The spacing of those steps
     /// shows the peer's speed apart from its distance.
     pub(crate) const TIMED_ROUNDS: usize = 4;
@@ -175,9 +189,11 @@ pub(crate) mod probes {
     /// Chosen. A peer's larger drafters have this many times as long as its smallest. They are meant
     /// for a busy anchor, whose passes are far longer than its shortest.
     pub(crate) const LARGER_DRAFTER: u32 = 3;
-    /// Chosen. A drafter that fails its probe, on a peer that has others, is probed again after the
-    /// peer has had this many jobs.
-    pub(crate) const JOBS_BEFORE_RETRY: u32 = 20;
+    /// Chosen. A peer that may have been misjudged is checked again when it has been connected for this
+    /// long, then four times as long, and so on.
+    pub(crate) const FIRST_RECHECK: Duration = Duration::from_secs(20);
+    /// Bound. The most peers that one round looks at for a recheck. None begins beside this many probes.
+    pub(crate) const MAX_RECHECKS: usize = 8;
     /// Chosen. A probe counts as busy while its rounds take less than this on average.
     pub(crate) const BUSY_ROUND: Duration = Duration::from_millis(400);
     /// Bound. The most busy probes at once. It limits the messages that probes make.

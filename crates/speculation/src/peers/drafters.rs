@@ -74,11 +74,6 @@ impl Drafters {
         useful.map(|job| job.ready_in(now)).reduce(Seconds::min)
     }
 
-    /// The accepted tokens that the peers which are ready should add to each pass.
-    pub(crate) fn expected_tokens(&self) -> f32 {
-        self.yield_now().best()
-    }
-
     /// What the best of the peers that are ready would yield alone, and what all would as a team.
     fn yield_now(&self) -> Yield {
         let ready = || self.jobs.iter().filter(|job| job.is_ready()).map(|job| job.worth);

@@ -10,7 +10,7 @@ use super::draft_tree::DraftTree;
 use super::id::Author;
 use super::yields::{Conditions, Speed, Yield};
 use crate::peers::constants::jobs::{
-    DRAFTS_FROM_AFAR, LONGEST_COMPILE, MIN_TIMEOUT, SEND_AHEAD, STEPS, TIMEOUT_PASSES,
+    DRAFTS_FROM_AFAR, HOLD_SHARE, JITTER, LONGEST_COMPILE, MIN_TIMEOUT, STEPS, TIMEOUT_PASSES,
 };
 use crate::peers::constants::sharing::IN_TURNS;
 use crate::seconds::Seconds;
@@ -154,7 +154,8 @@ impl DraftJob {
     ) -> Orders {
         let round_trip = self.speed.round_trip.duration();
         let pass_left = pass_left.filter(|_| self.is_ready());
-        let due_in = pass_left.unwrap_or_default().saturating_sub(round_trip + SEND_AHEAD);
+        let hold = pass_left.unwrap_or_default().mul_f32(HOLD_SHARE);
+        let due_in = hold.saturating_sub(round_trip + JITTER);
         let is_far = pass_left.is_some_and(|left| left < round_trip);
         let interval =
             if is_far { (conditions.pass / DRAFTS_FROM_AFAR).duration() } else { Duration::ZERO };

@@ -6,7 +6,8 @@
 
 use protocol::drafting::DrafterId;
 
-use super::constants::probes::{JOBS_BEFORE_RETRY, ROUNDS};
+use super::constants::assignment::HYSTERESIS;
+use super::constants::probes::ROUNDS;
 use super::constants::trust::{MAX_ACCURACY, PRIOR_WEIGHT};
 use super::yields::Speed;
 use crate::reputation::Reputation;
@@ -34,8 +35,10 @@ pub(super) struct Models {
     /// What the peer says that it has, in its own order.
     named: Vec<DrafterId>,
     usable: Vec<Model>,
-    /// Those that failed their probes, each with the jobs that the peer must begin before another.
-    failed: Vec<(DrafterId, u32)>,
+    /// Those that failed their probes.
+    failed: Vec<DrafterId>,
+    /// The usable ones that are to be timed again.
+    untimed: Vec<DrafterId>,
 }
 
 /// Which drafters there are.
@@ -51,8 +54,8 @@ impl Models {
 
     /// The next drafter that needs a probe, and whether it is the first that the peer named.
     pub(super) fn next_to_probe(&self) -> Option<(DrafterId, bool)> {
-        let has_failed = |id| self.failed.iter().any(|&(failed, _)| failed == id);
-        let index = self.named.iter().position(|&id| self.get(id).is_none() && !has_failed(id))?;
+        let is_unknown = |id: &DrafterId| self.get(*id).is_none() && !self.failed.contains(id);
+        let index = self.named.iter().position(|id| is_unknown(id) || self.untimed.contains(id))?;
         Some((self.named[index], index == 0))
     }
 
@@ -64,18 +67,33 @@ impl Models {
     }
 
     pub(super) fn reject(&mut self, id: DrafterId) {
-        self.failed.push((id, JOBS_BEFORE_RETRY));
+        self.failed.push(id);
     }
 
-    /// The peer has begun a job.
-    pub(super) fn count_job(&mut self) {
-        self.failed.iter_mut().for_each(|(_, jobs)| *jobs -= 1);
-        self.failed.retain(|&(_, jobs)| jobs > 0);
+    pub(super) fn has_several(&self) -> bool {
+        self.named.len() > 1
+    }
+
+    /// Gives the drafters that failed another probe, and has the others timed again.
+    pub(super) fn recheck(&mut self) {
+        self.failed.clear();
+        self.untimed = self.usable.iter().map(|model| model.id).collect();
+    }
+
+    /// A drafter has been timed again, unless it did not answer. Other work on its machine can only
+    /// have slowed it, so only a clearly quicker time counts.
+    pub(super) fn retime(&mut self, id: DrafterId, speed: Option<Speed>) {
+        self.untimed.retain(|&untimed| untimed != id);
+        if let (Some(model), Some(speed)) = (self.get_mut(id), speed)
+            && speed.step * HYSTERESIS < model.speed.step
+        {
+            model.speed = speed;
+        }
     }
 
     /// Forgets all that has been measured.
     pub(super) fn forget(&mut self) {
-        (self.usable, self.failed) = Default::default();
+        (self.usable, self.failed, self.untimed) = Default::default();
     }
 
     pub(super) fn usable(&self) -> &[Model] {
@@ -115,3 +133,6 @@ impl Models {
         model.reputation.delivery_given(known.map_or(1.0, |it| it.reputation.delivery()))
     }
 }
+
+#[cfg(test)]
+mod tests;

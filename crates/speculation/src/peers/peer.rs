@@ -57,6 +57,8 @@ pub(super) struct Peer {
     pub(super) models: Models,
     /// When it last named its drafters.
     pub(super) named_at: Instant,
+    /// How many times its drafters have been checked again since their probes.
+    pub(super) rechecks: u32,
     /// How many jobs it says that it takes at once.
     pub(super) max_jobs: u8,
     /// Its jobs, oldest first. No two have the same lane, even with different drafters.
@@ -81,6 +83,7 @@ impl Peer {
             conduct: Conduct::default(),
             models,
             named_at: probe_from,
+            rechecks: 0,
             max_jobs: ready.jobs,
             busy: Vec::new(),
             cached: Default::default(),
@@ -133,9 +136,11 @@ impl Peer {
     /// How many times as long the steps of a job for `stream` take, because of the peer's other job.
     /// `None` if there is no other.
     pub(super) fn slowdown(&self, slot: Slot, stream: StreamId) -> Option<f32> {
+        let is_prefilling = self.busy.iter().any(|it| it.slot == slot && it.is_prefilling);
         self.job_beside(slot).map(|other| match other.stream == stream {
-            // Of two jobs for one stream, the worse ends as soon as both are ready.
-            true if !other.is_prefilling => 1.0,
+            // Of two jobs for one stream, the worse ends as soon as both are ready. So only one that
+            // drafts while the other prefills is slowed.
+            true if is_prefilling || !other.is_prefilling => 1.0,
             false if other.slot.drafter == slot.drafter => IN_ONE_STEP,
             _ => IN_TURNS,
         })

@@ -11,6 +11,7 @@ use protocol::report::JoinTokenUse;
 use protocol::{JobId, JoinTokenId, Privacy, StreamId};
 
 pub use self::quarantine::Strike;
+use super::constants::probes::FIRST_RECHECK;
 use super::id::PeerId;
 use super::index::{PeerCounts, PeerIndex};
 use super::newcomers::Newcomers;
@@ -55,6 +56,11 @@ impl Pool {
 
     pub(super) fn peers(&self) -> impl Iterator<Item = (PeerId, &Peer)> {
         self.peers.iter().map(|(&id, peer)| (id, peer))
+    }
+
+    /// The ids of the peers that joined no earlier than `first`, in order.
+    pub(super) fn ids_from(&self, first: PeerId) -> impl Iterator<Item = PeerId> {
+        self.peers.range(first..).map(|(&id, _)| id)
     }
 
     pub(super) fn index(&self) -> &PeerIndex {
@@ -113,6 +119,24 @@ impl Pool {
         (peer.max_jobs, peer.named_at) = (ready.jobs, now);
         if peer.has_passed_probe() && peer.busy.is_empty() && peer.models.next_to_probe().is_some()
         {
+            self.make_available(id);
+        }
+    }
+
+    /// Has a peer's drafters checked again, if it is free and that is due. A probe that fell in a busy
+    /// moment would otherwise keep a drafter, or the whole peer, out of use for as long as it stayed.
+    pub(super) fn recheck(&mut self, id: PeerId, now: Instant) {
+        let peer = self.peer(id);
+        let may_be_misjudged = match peer.stage {
+            Stage::InReserve(_) => true,
+            Stage::Idle(_) => peer.models.has_several(),
+            _ => false,
+        };
+        let wait = FIRST_RECHECK.saturating_mul(4_u32.saturating_pow(peer.rechecks));
+        if may_be_misjudged && now.saturating_duration_since(peer.named_at) > wait {
+            let peer = self.peer_mut(id);
+            peer.models.recheck();
+            peer.rechecks += 1;
             self.make_available(id);
         }
     }
@@ -181,7 +205,6 @@ impl Pool {
             peer.conduct.gather_in(slot.lane);
         }
         peer.busy.push(BusySlot { slot, stream, is_prefilling: true });
-        peer.models.count_job();
         if let Some(replaced) = replaced.filter(|replaced| replaced.slot != slot) {
             self.outbox.send(id, replaced.slot, Job::Stop);
         }
@@ -205,7 +228,11 @@ impl Pool {
     pub(super) fn make_available(&mut self, id: PeerId) {
         let peer = self.peer(id);
         if peer.models.next_to_probe().is_some() {
-            self.move_to(id, Stage::AwaitingProbe(peer.named_at));
+            // The probe will overwrite its KV cache.
+            self.change(id, |peer| {
+                (peer.stage, peer.cached) =
+                    (Stage::AwaitingProbe(peer.named_at), Default::default());
+            });
         } else if self.newcomers.is_proven(peer.conduct.served) {
             self.move_to(id, Stage::Idle(self.rank(id)));
         } else {

@@ -118,6 +118,12 @@ impl Probe {
         (Self { job, text, questions, right, began: now, round_began: now, steps, rounds }, start)
     }
 
+    /// Cuts the probe to the rounds that show a drafter's speed, and lets it pass with any answers.
+    pub(super) fn only_time(&mut self) {
+        self.questions.drain(..self.questions.len().saturating_sub(TIMED_ROUNDS));
+        self.right = TIMED_ROUNDS;
+    }
+
     /// Whether the probe's rounds have so far been quick, so that it keeps the anchor busy.
     pub(super) fn is_busy(&self, now: Instant) -> bool {
         now < self.began + BUSY_ROUND * (self.rounds.len() as u32 + 1)

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use protocol::drafting::{Draft, Job, Slot};
 
-use super::constants::probes::{LARGER_DRAFTER, MAX_AT_ONCE, MAX_BUSY, QUICK_PASS};
+use super::constants::probes::{LARGER_DRAFTER, MAX_AT_ONCE, MAX_BUSY, MAX_RECHECKS, QUICK_PASS};
 use super::id::PeerId;
 use super::models::Model;
 use super::peer::Stage;
@@ -18,6 +18,8 @@ use crate::reputation::{Failure, Reputation};
 pub(super) struct Prober {
     text: ProbeText,
     probes: BTreeMap<PeerId, Running>,
+    /// Where the search for peers to check again goes on from.
+    next_to_recheck: PeerId,
 }
 
 /// The probe of one drafter.
@@ -31,7 +33,7 @@ struct Running {
 
 impl Prober {
     pub(super) fn new(text: ProbeText) -> Self {
-        Self { text, probes: BTreeMap::new() }
+        Self { text, probes: BTreeMap::new(), next_to_recheck: PeerId(0) }
     }
 
     /// Begins as many of the probes that are due as there is room for. A probe that is waiting for a
@@ -46,10 +48,24 @@ impl Prober {
             pool.move_to(id, Stage::Probing);
             let next = pool.peer(id).models.next_to_probe();
             let (drafter, is_first) = next.expect("a peer awaits a probe only if it needs one");
-            let (probe, start) = Probe::begin(pool.outbox.new_job_id(), self.text.clone(), now);
+            let (mut probe, start) = Probe::begin(pool.outbox.new_job_id(), self.text.clone(), now);
+            if pool.peer(id).models.get(drafter).is_some() {
+                probe.only_time();
+            }
             let (slot, reputation) = (Slot { drafter, lane: 0 }, Reputation::default());
             self.probes.insert(id, Running { probe, slot, is_first, reputation });
             pool.outbox.send(id, slot, start);
+        }
+    }
+
+    /// Looks at the next few peers for any that should be checked again, while few probes are running.
+    pub(super) fn recheck(&mut self, pool: &mut Pool, now: Instant) {
+        if self.probes.len() < MAX_RECHECKS {
+            let mut ids: Vec<_> =
+                pool.ids_from(self.next_to_recheck).take(MAX_RECHECKS + 1).collect();
+            let is_unfinished = ids.len() > MAX_RECHECKS;
+            self.next_to_recheck = ids.pop_if(|_| is_unfinished).unwrap_or(PeerId(0));
+            ids.into_iter().for_each(|id| pool.recheck(id, now));
         }
     }
 
@@ -88,6 +104,9 @@ impl Running {
         pool.outbox.send(id, self.slot, Job::Stop);
         let models = &mut pool.peer_mut(id).models;
         match result {
+            _ if models.get(self.slot.drafter).is_some() => {
+                models.retime(self.slot.drafter, result.ok())
+            }
             Ok(speed) => models.admit(Model::new(self.slot.drafter, speed, self.reputation)),
             Err(failure) => {
                 models.reject(self.slot.drafter);

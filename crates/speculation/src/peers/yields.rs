@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::constants::yields::{CEILING, LONGEST_RUN, STEPS_AN_ERROR};
 use crate::seconds::Seconds;
 
 /// How fast a peer is. The anchor times all of it, and never asks the peer.
@@ -73,21 +74,26 @@ impl Ability {
     /// predict.
     pub(crate) fn predict(self, delivery: f32, conditions: Conditions) -> Yield {
         let in_team = conditions.pass / self.time_in_team(conditions);
-        let team = (delivery * in_team - 1.0).clamp(0.0, delivery * self.ceiling(conditions));
-        Yield { alone: delivery * self.alone(conditions), team }
+        let ceiling = self.ceiling(conditions);
+        let team = (delivery * in_team - 1.0).clamp(0.0, delivery * ceiling);
+        Yield { alone: delivery * self.run(ceiling.min(self.longest_run()), conditions), team }
     }
 
-    /// The yield of a peer that drafts alone: the length of a run of right tokens, limited by the
-    /// steps that it has time for. Its first step adds nothing, since it drafts the token that the
-    /// running pass is already making. Some of the other steps go to branches that turn out
-    /// wrong: about half if a quarter of its first choices are, and none if it is always right. A longer round trip means that more steps are spent catching up with the anchor
-    /// before any count.
+    /// The right tokens that a peer which drafts alone should have ready for each pass, whether or
+    /// not the pass verifies them all.
     pub(crate) fn alone(self, conditions: Conditions) -> f32 {
+        self.run(self.longest_run(), conditions)
+    }
+
+    /// The length of a run of right tokens, which nears `limit` as the peer has time for more steps.
+    /// Its first step adds nothing, since it drafts the token that the running pass is already making.
+    /// The less accurate it is, the more of its other steps go to branches that turn out wrong. A
+    /// longer round trip means that more steps are spent catching up with the anchor before any count.
+    fn run(self, limit: f32, conditions: Conditions) -> f32 {
         let Self { speed, accuracy } = self;
-        let steps_a_token = 1.0 + 4.0 * (1.0 - accuracy);
+        let steps_a_token = 1.0 + STEPS_AN_ERROR * (1.0 - accuracy);
         let depth = ((conditions.pass / speed.step - 1.0) / steps_a_token).max(0.0);
-        let run = accuracy * accuracy * (1.0 - accuracy.powf(depth)) / (1.0 - accuracy);
-        let run = run.min(self.ceiling(conditions));
+        let run = limit * (1.0 - (-depth / limit.max(f32::EPSILON)).exp());
         let unseen = speed.round_trip * (1.0 + run) / conditions.pass.nonzero();
         run * ((1.0 + accuracy) / 2.0).powf(unseen)
     }
@@ -101,11 +107,20 @@ impl Ability {
         speed.step + change * wrong + conditions.pass * (wrong * wrong)
     }
 
+    /// How many of its first choices are right for each that is wrong.
+    fn odds(self) -> f32 {
+        self.accuracy / (1.0 - self.accuracy)
+    }
+
+    /// What one peer would have ready for each pass if its steps took no time.
+    fn longest_run(self) -> f32 {
+        LONGEST_RUN * self.odds()
+    }
+
     /// The most that even instant drafts would yield, given that only tokens above the break-even
     /// chance are verified.
     fn ceiling(self, conditions: Conditions) -> f32 {
-        let odds = self.accuracy / (1.0 - self.accuracy);
-        (odds * -conditions.break_even.ln() / 2.0).max(0.0)
+        CEILING * self.odds() * (-conditions.break_even.ln()).max(0.0).sqrt()
     }
 }
 
@@ -136,7 +151,7 @@ mod tests {
     fn a_lone_peer_yields_nothing_at_a_step_a_pass_and_at_best_a_run_of_right_tokens() {
         assert_near(predict(TOO_SLOW, 0.05).alone, 0.0);
         // Runs are three tokens long, and there is none unless it has anticipated the running pass.
-        assert_near(predict(INSTANT, 0.05).alone, 0.75 * 3.0);
+        assert_near(predict(INSTANT, 0.05).alone, LONGEST_RUN * 3.0);
         assert!((1.2..1.6).contains(&predict(FAST, 0.05).alone));
     }
 
@@ -152,9 +167,9 @@ mod tests {
 
     #[test]
     fn no_speed_yields_much_on_an_anchor_that_can_afford_only_likely_tokens() {
-        let busy = predict(INSTANT, 0.5);
-        assert_near(busy.best(), 1.04);
-        assert_near(busy.net(Conditions { break_even: 0.5, ..USUAL }), 0.52);
+        let busy = predict(INSTANT, 0.75);
+        assert_near(busy.best(), 0.965);
+        assert_near(busy.net(Conditions { break_even: 0.75, ..USUAL }), 0.241);
     }
 
     #[test]

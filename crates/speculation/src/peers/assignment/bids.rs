@@ -131,7 +131,8 @@ impl Round<'_> {
             let is_changing =
                 matches!(peer.busy[..], [first, second] if first.stream == second.stream);
             let could_widen = window != Window::WHOLE && self.job(at).is_ready();
-            !is_changing && (could_widen || peer.models.usable().len() > 1)
+            let is_late = self.job(at).lateness(self.conditions) > 0.0;
+            !is_changing && !is_late && (could_widen || peer.models.usable().len() > 1)
         };
         let jobs = self.useful_jobs(index).filter(can_change);
         let at = jobs.min_by(|&a, &b| self.margin(a).total_cmp(&self.margin(b)))?;
@@ -205,9 +206,13 @@ impl Round<'_> {
         let (mut kept, mut loss) = (None, 0.0);
         if let Effect::Slows(at) = effect {
             let (job, host) = (self.job(at), &self.bidders[at.bidder]);
-            let in_one_step = at.bidder != index && job.author.slot.drafter == author.slot.drafter;
-            let slowdown = Some(if in_one_step { IN_ONE_STEP } else { IN_TURNS });
-            let tokens = self.pool.worth(job.author, slowdown, self.conditions);
+            let slowdown = match at.bidder == index {
+                // The new job only covers for this one, and ends when this is ready.
+                true if !job.is_ready() => 1.0,
+                false if job.author.slot.drafter == author.slot.drafter => IN_ONE_STEP,
+                _ => IN_TURNS,
+            };
+            let tokens = self.pool.worth(job.author, Some(slowdown), self.conditions);
             let slowed = Offer { ready_in: job.ready_in(self.now) * IN_TURNS, tokens };
             if at.bidder == index {
                 kept = Some(slowed);
@@ -240,3 +245,6 @@ fn least(
     }
     least.into_iter().map(|(_, job)| job).collect()
 }
+
+#[cfg(test)]
+mod tests;

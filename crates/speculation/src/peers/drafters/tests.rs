@@ -7,7 +7,7 @@ use protocol::{JobId, Position, StreamId};
 use super::scoring::score_tree;
 use super::*;
 use crate::fixtures::{assert_near, ms, owned, spell, tokens};
-use crate::peers::constants::jobs::{MIN_TIMEOUT, SEND_AHEAD, STEPS};
+use crate::peers::constants::jobs::{JITTER, MIN_TIMEOUT, STEPS};
 use crate::peers::scene::{FAST, Scene, USUAL};
 
 fn orders(scene: &mut Scene, peer: PeerId) -> Orders {
@@ -143,7 +143,7 @@ fn a_near_peer_sends_its_tree_just_before_the_next_pass_and_a_far_one_several_ti
         orders(&mut scene, peer)
     };
     let (near, far) = (orders_at(ms(10.0)), orders_at(ms(100.0)));
-    assert_near((near.due_in + SEND_AHEAD).as_secs_f32(), 0.030);
+    assert_near((near.due_in + JITTER).as_secs_f32(), 0.8 * 0.040 - 0.010);
     assert!(near.shape == Shape::Tree && near.interval.is_zero() && far.due_in.is_zero());
     assert!((2.0..10.0).contains(&(USUAL.pass / Seconds::from(far.interval))));
 }

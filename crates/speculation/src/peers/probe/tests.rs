@@ -151,12 +151,15 @@ fn answer_round(probe: &mut Probe, is_right: bool) -> ProbeState {
 
 #[test]
 fn the_pass_mark_is_a_share_of_all_the_questions_however_few_there_are() {
-    let passes = |answers: [bool; 3]| {
+    let passes = |answers: [bool; 6]| {
         let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
         probe.questions.truncate(answers.len());
         matches!(answers.map(|it| answer_round(&mut probe, it)), [.., ProbeState::Passed(_)])
     };
-    assert_eq!([[true, true, false], [true, false, false]].map(passes), [true, false]);
+    assert_eq!(
+        [2, 1].map(|right| passes(std::array::from_fn(|round| round < right))),
+        [true, false]
+    );
 }
 
 #[test]
