@@ -55,6 +55,8 @@ since changed; [a table below](#old-words) translates them.
   anchor, and fairness between callers.
 - [placing-by-tpot.md](placing-by-tpot.md): one estimate for where streams and good peers go; private chats, restarted anchors and a first terminal.
 - [least-speed.md](least-speed.md): why replies were slow under overload, admitting streams by the time that they cost, and waiting briefly for room.
+- [slow-anchors.md](slow-anchors.md): measuring each anchor's speed, and giving a slow one less work.
+- [between-passes.md](between-passes.md): why the model waits between passes, and the pass loop's own thread.
 - [metering.md](metering.md): limiting the bytes that each account can store, bounding uncommitted tokens, and finding a
   stream that crashes its anchors.
 - [costs-of-inputs.md](costs-of-inputs.md): the full list of what each input could cost, and what bounded it.
@@ -80,6 +82,7 @@ since changed; [a table below](#old-words) translates them.
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.
+- [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.
 - [backups.md](backups.md): what a backup holds, and what a restore asks.
@@ -88,6 +91,7 @@ since changed; [a table below](#old-words) translates them.
 - [cluster-settings.md](cluster-settings.md): changing the model and the chat page's settings once, for every server.
 - [demo.md](demo.md): what the demo page compares the mesh with, how it knows who drafted a token, and who may use its
   buttons.
+- [real-benchmark.md](real-benchmark.md): how a real model is timed with real peers and against other servers.
 - [predicting.md](predicting.md): how `predict` works, and every comparison of it with a real run.
 - [pages.md](pages.md): the chat page and its Markdown, where the dashboard's history is kept, and how accurate its
   speed-up is.

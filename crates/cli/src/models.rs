@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use chat_template::NoCallFormat;
 use cpu::{CpuDraft, CpuTarget, Hardware, InstructionSet};
-use model::{BatchDraftModel, DraftModel, Fingerprint, Model};
+use model::{BatchDraftModel, DraftLimits, DraftModel, Fingerprint, Model};
 use stand_in::{StandInBatchDraft, StandInDraft, Target, Weights};
 
 /// A draft model is small, and more threads would mostly wait for each other.
@@ -32,8 +32,9 @@ pub struct Choice {
     /// The threads that run --model [default: one for each core, up to 32]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<u16>>,
-    /// The SIMD instructions for --model. They change no text [default: the best that there are]
-    #[arg(long, value_name = "avx512|avx2|portable", value_parser = instructions)]
+    /// The SIMD instructions for --model. They change no text. The code for amx has never been run on
+    /// a processor that has it [default: the best of the others]
+    #[arg(long, value_name = "amx|avx512|avx2|portable", value_parser = instructions)]
     pub instructions: Option<InstructionSet>,
     /// The text of the chat template. If this is set, --chat-template is not read.
     #[arg(skip)]
@@ -49,6 +50,38 @@ pub struct CacheSize {
     /// Size that cache for this many whole chats instead
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(2..=256))]
     pub slots: Option<u16>,
+}
+
+/// The flags that say what a peer's draft models run on.
+#[derive(Clone, Copy, clap::Args)]
+pub struct DraftHardware {
+    /// The threads that run a draft model [default: one for every two cores, up to 8]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZero<u16>>,
+    /// The SIMD instructions that they use [default: the best that there are]
+    #[arg(long, value_name = "amx|avx512|avx2|portable", value_parser = instructions)]
+    pub instructions: Option<InstructionSet>,
+}
+
+impl DraftHardware {
+    /// The model in a file, and the fingerprint of its vocabulary. See [`CpuDraft::load_within`].
+    pub fn load(
+        self,
+        path: &Path,
+        limits: Arc<DraftLimits>,
+        is_abandoned: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
+        let model = CpuDraft::load_within(path, self.hardware(), limits, is_abandoned)?;
+        let vocabulary = model.vocabulary_fingerprint();
+        Ok((Box::new(model), vocabulary))
+    }
+
+    fn hardware(self) -> Hardware {
+        Hardware {
+            threads: self.threads.unwrap_or_else(|| threads_each(2).min(MOST_DRAFT_THREADS)),
+            instructions: self.instructions.unwrap_or_else(InstructionSet::best),
+        }
+    }
 }
 
 /// A target model.
@@ -167,10 +200,8 @@ fn cpu_target(
 }
 
 fn instructions(name: &str) -> Result<InstructionSet, String> {
-    let available = InstructionSet::available();
-    let names: Vec<_> = available.iter().map(|set| set.name()).collect();
-    let found = available.into_iter().find(|set| set.name() == name);
-    found.ok_or_else(|| format!("this machine has only {}", names.join(", ")))
+    let names = Vec::from_iter(InstructionSet::available().into_iter().map(InstructionSet::name));
+    InstructionSet::named(name).ok_or_else(|| format!("this machine has only {}", names.join(", ")))
 }
 
 /// The stand-in model that `--corpus` describes, or else the built-in one.
@@ -195,10 +226,13 @@ pub fn drafter(
     path: &Path,
     threads: Option<NonZero<u16>>,
 ) -> Result<(Box<dyn DraftModel>, Fingerprint)> {
-    let threads = threads.unwrap_or_else(|| threads_each(2).min(MOST_DRAFT_THREADS));
-    let model = CpuDraft::load(path, Hardware::new(threads)).with_context(|| unusable(path))?;
-    let vocabulary = model.vocabulary_fingerprint();
-    Ok((Box::new(model), vocabulary))
+    let hardware = DraftHardware { threads, instructions: None };
+    hardware.load(path, Arc::default(), || false).with_context(|| unusable(path))
+}
+
+/// AVX2, which is what most desktops have, if this machine has it too.
+pub fn desktop_instructions() -> Option<InstructionSet> {
+    instructions("avx2").ok()
 }
 
 /// How many threads each of `sharers` models on this machine should have. A model's threads wait

@@ -9,13 +9,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use model::{
-    BatchDraftModel, BlockId, DraftModel, DraftSegment, DraftToken, DraftWork, Fingerprint,
-    LaneStep, Logits, Sampler, SequenceId, Token,
+    BatchDraftModel, BlockId, DraftLimits, DraftModel, DraftSegment, DraftToken, DraftWork,
+    Fingerprint, LaneStep, Sampler, SequenceId, Token,
 };
 
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
 use crate::kv_cache::{BLOCK_TOKENS, Slot};
+use crate::spare_lists::SpareLists;
 use crate::transformer::{Input, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
@@ -34,6 +35,7 @@ const DEFERRED_TOKENS: usize = 8;
 pub struct CpuDraft {
     transformer: Transformer,
     vocabulary: Arc<Vocabulary>,
+    limits: Arc<DraftLimits>,
     sequences: BTreeMap<SequenceId, Sequence>,
     /// How many blocks have ever been used, and those of them that are free.
     blocks: u32,
@@ -42,7 +44,7 @@ pub struct CpuDraft {
     slots: usize,
     /// For each segment of the last pass, its paths and where their logits are, if it could be run.
     last_pass: Vec<(SequenceId, Vec<DraftedPath>)>,
-    logits: Logits,
+    logits: SpareLists,
     /// The text of the lane that a peer has selected.
     lane: SequenceId,
 }
@@ -97,7 +99,19 @@ impl Sequence {
 impl CpuDraft {
     /// A draft model with an empty cache. The file needs no chat template.
     pub fn load(path: &Path, hardware: Hardware) -> Result<Self, Error> {
+        Self::load_within(path, hardware, Arc::default(), || false)
+    }
+
+    /// The same, for a model that obeys `limits`. Loading fails before the next tensor once
+    /// `is_abandoned` returns true.
+    pub fn load_within(
+        path: &Path,
+        hardware: Hardware,
+        limits: Arc<DraftLimits>,
+        is_abandoned: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
         let mut file = Gguf::open(path)?;
+        file.is_abandoned = Some(Box::new(is_abandoned));
         let architecture = Architecture::read(&mut file)?;
         let vocabulary = Arc::new(Vocabulary::read(&file)?);
         let transformer = Transformer::new(hardware.load(file, architecture, &vocabulary)?);
@@ -105,6 +119,7 @@ impl CpuDraft {
         Ok(Self {
             transformer,
             vocabulary,
+            limits,
             sequences,
             blocks,
             free_blocks,
@@ -125,7 +140,9 @@ impl CpuDraft {
         let Sequence { text, cached, .. } = &self.sequences[&id];
         let longest = self.transformer.runtime.weights.architecture.context_tokens;
         let mut tokens = text[*cached..].iter().chain(paths.iter().flatten());
+        let cache_bytes = text.len().div_ceil(BLOCK_TOKENS) * self.transformer.cache.block_bytes();
         (1..=longest.min(MAX_CONTEXT_TOKENS)).contains(&text.len())
+            && cache_bytes as u64 <= self.limits.cache_bytes()
             && paths.iter().map(Vec::len).sum::<usize>() <= MAX_NODES
             && tokens.all(|token| (token.0 as usize) < self.vocabulary.size())
     }
@@ -146,6 +163,13 @@ impl CpuDraft {
 
     /// Adds `tokens` to a sequence, and caches at once those that it had run as draft tokens.
     fn extend(&mut self, id: SequenceId, tokens: &[Token]) {
+        let moves = self.append(id, tokens);
+        self.transformer.cache.keep(moves);
+    }
+
+    /// The same, but it returns the copies that the cache must make, so that they can be batched.
+    fn append(&mut self, id: SequenceId, tokens: &[Token]) -> Vec<(Slot, Slot)> {
+        let mut moves = Vec::new();
         let sequence = self.sequences.entry(id).or_default();
         sequence.text.extend(tokens);
         while sequence.table.len() * BLOCK_TOKENS < sequence.text.len().min(MAX_CONTEXT_TOKENS) {
@@ -159,9 +183,24 @@ impl CpuDraft {
             && let Some(&slot) = sequence.nodes.get(&(sequence.root, next))
         {
             let place = Slot::in_table(&sequence.table, sequence.cached);
-            self.transformer.cache.keep(Slot::in_scratch(slot), place);
+            moves.push((Slot::in_scratch(slot), place));
             (sequence.cached, sequence.root) = (sequence.cached + 1, Some(slot));
         }
+        moves
+    }
+
+    /// The candidates for each path of one segment of the last pass.
+    fn rank(&self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
+        let (id, paths) = &self.last_pass[segment];
+        let length = self.sequences[id].skipped + self.sequences[id].text.len();
+        let candidates = paths.iter().map(|(path, place)| {
+            let Some(place) = place else { return Vec::new() };
+            self.logits.lend(|logits| {
+                self.vocabulary.list(self.transformer.logits(*place), logits);
+                DraftToken::candidates(logits, sampler, path, length + path.len())
+            })
+        });
+        candidates.collect()
     }
 
     /// Runs what is not cached of these sequences and of their paths, in one pass.
@@ -193,6 +232,7 @@ impl CpuDraft {
             }
             self.last_pass.push((id, paths.iter().cloned().zip(places).collect()));
         }
+        let starts = Vec::from_iter(parts.iter().map(|&(id, from, ..)| (id, from)));
         let mut inputs = Vec::new();
         for (id, from, wants_root, nodes) in parts {
             let Sequence { text, table, .. } = &self.sequences[&id];
@@ -202,30 +242,49 @@ impl CpuDraft {
                 |(token, path, wants_logits)| Input { token, table, prefix, path, wants_logits };
             inputs.extend(nodes.into_iter().map(node));
         }
-        self.transformer.forward(&inputs);
-        DraftWork { tokens: inputs.len(), ..work }
+        work.tokens = inputs.len();
+        if !self.transformer.forward_unless(&inputs, self.limits.interrupted()) {
+            self.undo_pass(&starts);
+        }
+        work
+    }
+
+    /// Forgets what an interrupted pass has half computed. `starts` has each of its sequences, and
+    /// the first position that it ran.
+    fn undo_pass(&mut self, starts: &[(SequenceId, usize)]) {
+        for &(id, from) in starts {
+            let sequence = self.sequences.entry(id).or_default();
+            sequence.cached = from;
+            sequence.drop_tree();
+        }
+        let paths = self.last_pass.iter_mut().flat_map(|(_, paths)| paths);
+        paths.for_each(|(_, place)| *place = None);
     }
 }
 
 impl BatchDraftModel for CpuDraft {
     fn forward(&mut self, batch: &[DraftSegment]) -> DraftWork {
+        let mut moves = Vec::new();
         for DraftSegment { sequence, tokens, gap, .. } in batch {
             let skipped = gap.as_ref().map_or(0..0, |gap| gap.skipped.clone());
-            self.extend(*sequence, &[&tokens[..skipped.start], &tokens[skipped.end..]].concat());
+            let read = [&tokens[..skipped.start], &tokens[skipped.end..]].concat();
+            moves.extend(self.append(*sequence, &read));
             self.sequences.entry(*sequence).or_default().skipped += skipped.len();
         }
+        self.transformer.cache.keep(moves);
         self.run(&batch.iter().map(|it| (it.sequence, &it.paths[..])).collect::<Vec<_>>())
     }
 
     fn candidates(&mut self, segment: usize, sampler: &mut Sampler) -> Vec<Vec<DraftToken>> {
-        let (id, paths) = &self.last_pass[segment];
-        let length = self.sequences[id].skipped + self.sequences[id].text.len();
-        let candidates = paths.iter().map(|(path, place)| {
-            let Some(place) = place else { return Vec::new() };
-            self.vocabulary.list(self.transformer.logits(*place), &mut self.logits);
-            DraftToken::candidates(&self.logits, sampler, path, length + path.len())
+        self.rank(segment, sampler)
+    }
+
+    fn all_candidates(&mut self, samplers: Vec<&mut Sampler>) -> Vec<Vec<Vec<DraftToken>>> {
+        let mut jobs = Vec::from_iter(samplers.into_iter().map(|sampler| (sampler, Vec::new())));
+        self.transformer.runtime.threads.run_each(&mut jobs, |segment, (sampler, candidates)| {
+            *candidates = self.rank(segment, sampler);
         });
-        candidates.collect()
+        jobs.into_iter().map(|(_, candidates)| candidates).collect()
     }
 
     fn free(&mut self, sequence: SequenceId) {
@@ -278,6 +337,6 @@ impl DraftModel for CpuDraft {
         let batch: Vec<_> = steps.iter().map(|it| (SequenceId(it.lane.into()), it.paths)).collect();
         batch.iter().for_each(|&(id, _)| self.extend(id, &[]));
         self.run(&batch);
-        steps.iter_mut().enumerate().map(|(index, it)| self.candidates(index, it.sampler)).collect()
+        self.all_candidates(steps.iter_mut().map(|step| &mut *step.sampler).collect())
     }
 }

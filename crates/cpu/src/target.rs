@@ -1,18 +1,24 @@
 //! The model that anchors run.
 
+mod placement;
+
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use chat_template::NoCallFormat;
-use model::{BlockId, Fingerprint, Logits, Model, NotABlock, Segment, Tokenizer};
+use model::{
+    BlockId, Fingerprint, Logits, Model, NotABlock, Segment, SegmentLogits, Tokenizer, Verifier,
+};
 
+use self::placement::Output;
 use crate::architecture::Architecture;
 use crate::gguf::Gguf;
-use crate::kv_cache::{BLOCK_TOKENS, Slot};
+use crate::kv_cache::BLOCK_TOKENS;
+use crate::spare_lists::SpareLists;
 use crate::tokenizer::{ChatTokenizer, read_template};
-use crate::transformer::{Input, Runtime, Transformer};
+use crate::transformer::{Runtime, Transformer};
 use crate::vocabulary::Vocabulary;
 use crate::{Error, Hardware};
 
@@ -41,17 +47,23 @@ pub struct CpuTarget {
     /// One for each segment of the last pass.
     outputs: Vec<Output>,
     logits: Logits,
+    spare_lists: SpareLists,
 }
 
-struct Output {
-    table: Vec<BlockId>,
-    /// The tokens cached, up to the end of the segment's own.
-    known: usize,
-    /// The scratch slot of its first draft node.
-    first_slot: usize,
-    /// The index, among the pass's logits, of those that follow its first draft node. The logits
-    /// that follow its own tokens come just before.
-    first_logits: usize,
+/// Lists one segment's logits for the thread that verifies it.
+struct Reader<'a> {
+    model: &'a CpuTarget,
+    segment: usize,
+    list: &'a mut Logits,
+}
+
+impl SegmentLogits for Reader<'_> {
+    fn after(&mut self, node: Option<usize>) -> &Logits {
+        let CpuTarget { transformer, vocabulary, outputs, .. } = self.model;
+        let index = outputs[self.segment].logits_index(node);
+        vocabulary.list(transformer.logits(index), self.list);
+        self.list
+    }
 }
 
 impl CpuTarget {
@@ -83,14 +95,19 @@ impl CpuTarget {
         digest
             .update(&(context_tokens as u64).to_le_bytes())
             .update(template.unwrap_or("").as_bytes());
+        let runtime = Runtime { verifies: true, ..runtime? };
+        if !runtime.agrees_with_portable_kernels() {
+            return Err(Error::WrongKernels(hardware.instructions.name()));
+        }
         Ok(Self {
-            transformer: Transformer::new(Runtime { verifies: true, ..runtime? }),
+            transformer: Transformer::new(runtime),
             vocabulary,
             tokenizer,
             context_tokens,
             fingerprint: digest.finalize().into(),
             outputs: Vec::new(),
             logits: Logits::new(),
+            spare_lists: SpareLists::default(),
         })
     }
 
@@ -139,45 +156,33 @@ impl Model for CpuTarget {
     }
 
     fn forward_unless(&mut self, batch: &[Segment], cancelled: &AtomicBool) -> bool {
-        self.outputs.clear();
-        let (mut inputs, mut first_slot, mut first_logits) = (Vec::new(), 0, 0);
-        for Segment { blocks: table, cached, tokens, drafts, samples } in batch {
-            inputs.extend(Input::text(table, *cached, tokens, *samples));
-            let (known, first_node) = (cached + tokens.len(), inputs.len());
-            for (slot, node) in (first_slot..).zip(drafts) {
-                let mut path =
-                    node.parent.map_or_else(Vec::new, |it| inputs[first_node + it].path.clone());
-                path.push(slot);
-                inputs.push(Input {
-                    token: node.token,
-                    table,
-                    prefix: known,
-                    path,
-                    wants_logits: true,
-                });
-            }
-            first_logits += usize::from(*samples);
-            self.outputs.push(Output { table: table.clone(), known, first_slot, first_logits });
-            first_slot += drafts.len();
-            first_logits += drafts.len();
-        }
+        let (inputs, outputs) = placement::place(batch);
+        self.outputs = outputs;
         self.transformer.forward_unless(&inputs, cancelled)
     }
 
     fn logits(&mut self, segment: usize, after: Option<usize>) -> &Logits {
-        let first = self.outputs[segment].first_logits;
-        let index = after.map_or_else(|| first - 1, |node| first + node);
+        let index = self.outputs[segment].logits_index(after);
         self.vocabulary.list(self.transformer.logits(index), &mut self.logits);
         &self.logits
     }
 
     fn keep(&mut self, segment: usize, path: &[usize]) {
-        let Output { table, known, first_slot, .. } = &self.outputs[segment];
-        for (position, node) in (*known..).zip(path) {
-            self.transformer
-                .cache
-                .keep(Slot::in_scratch(first_slot + node), Slot::in_table(table, position));
-        }
+        self.transformer.cache.keep(self.outputs[segment].moves(path).collect());
+    }
+
+    fn verify_each(&mut self, batch: &[Segment], verify: &Verifier) {
+        let mut moves = vec![Vec::new(); batch.len()];
+        self.transformer.runtime.threads.run_each(&mut moves, |segment, moves| {
+            let verify =
+                |list: &mut Logits| verify(segment, &mut Reader { model: self, segment, list });
+            moves.extend(self.outputs[segment].moves(&self.spare_lists.lend(verify)));
+        });
+        self.transformer.cache.keep(moves.concat());
+    }
+
+    fn share(&self, jobs: usize, job: &(dyn Fn(usize) + Sync)) {
+        self.transformer.runtime.threads.run_each(&mut vec![(); jobs], |index, ()| job(index));
     }
 
     fn free(&mut self, block: BlockId) {

@@ -20,7 +20,7 @@ use crate::workload::{CallerAttack, SampleRequest, Workload};
 const MOST_STAGGERED: u32 = 600;
 
 /// A client waits this long after a failure, or it would use up request numbers in a tight loop.
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+pub(crate) const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// An open-loop run warms up for this long for each turn of a chat. Nearly every stream is shorter than
 /// this, so by the end of the warm-up the number of running streams has settled.

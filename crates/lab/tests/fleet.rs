@@ -44,7 +44,7 @@ impl Mesh {
                 vocabulary,
                 max_peers: 1000,
                 terminal_limits: Default::default(),
-                draft_model: None,
+                draft_models: None,
             };
             let (sender, receiver) = mpsc::channel(1024);
             tokio::spawn(peers::serve(listener, rules, sender, &mut registry));
@@ -60,6 +60,7 @@ impl Mesh {
             behaviour,
             windows_keep: None,
             larger_drafters: Vec::new(),
+            recorded: Vec::new(),
             turn_at_s: None,
             cover: None,
         };

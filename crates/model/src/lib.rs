@@ -20,6 +20,7 @@ mod pass;
 mod reply_format;
 mod reply_reader;
 mod sampler;
+mod scans;
 mod tokenizer;
 mod tool_parameters;
 mod tools;
@@ -31,14 +32,16 @@ pub use calibration::time_passes;
 pub use call_format::{CallFormat, CallId, ParameterTags, TextParameter};
 pub use chat::{Chat, DEFAULT_MAX_TOKENS, Finish, PromptForm, Request, Unservable};
 pub use clock::{Clock, SimulatedClock};
-pub use draft::{DraftModel, DraftToken, LaneStep};
+pub use draft::{DraftLimits, DraftModel, DraftToken, LaneStep};
 pub use ending::Ending;
 pub use grammar::{Grammar, GrammarService, GrammarWorkers, TrialError};
 pub use logit_processors::{LogitProcessors, Sampler};
 pub use logprobs::{Logprobs, MAX_TOP_LOGPROBS};
 pub use message::{Message, Role, ToolCall};
 pub use oracle::{Reply, fingerprint, generate};
-pub use pass::{BlockId, DraftNode, Logits, Model, NotABlock, Segment, block_table};
+pub use pass::{
+    BlockId, DraftNode, Logits, Model, NotABlock, Segment, SegmentLogits, Verifier, block_table,
+};
 pub use reply_format::{
     REPLY_MARKERS, Reasoning, ReplyFormat, ReplyParser, ReplyParts, THINK_CLOSE, THINK_OPEN,
 };

@@ -1,15 +1,31 @@
-//! Attention over paged blocks and draft trees: what each token may see, and who computes it.
+//! Attention over paged blocks and draft trees, and how the threads share it.
+//!
+//! One job computes all the queries that a run of one sequence's tokens has for some KV heads. A
+//! stream's draft tree is usually one run, so its cache is read from memory, and verified, once.
 
-use std::ops::Range;
+mod visibility;
 
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use self::visibility::{Reach, Visibility};
 use super::Input;
 use super::grid::Grid;
-use super::ops::{MANY_CELLS, Ops};
+use super::ops::Ops;
 use crate::architecture::Architecture;
-use crate::kernels::attention::{MAX_QUERIES, MaskedPage, attend, tile_queries};
-use crate::kernels::{Floats, GROUP, Quants, even_ranges};
-use crate::kv_cache::{self, BLOCK_TOKENS, Block, KvCache};
+use crate::kernels::attention::{Job, MaskedBlock};
+use crate::kernels::{Floats, GROUP, even_ranges, prefetch};
+use crate::kv_cache::{BLOCK_TOKENS, Block, KvCache};
 use crate::rope::Rotation;
+
+/// A sequence is cut into runs of about this many queries for each KV head. Long runs read and verify
+/// a prompt's cache less often, and short ones are easier to share evenly among the threads.
+const RUN_QUERIES: RangeInclusive<usize> = 24..=48;
+/// A job takes no further KV head once it has this many scores in a span, so that they stay in the
+/// L2 cache.
+const JOB_SCORES: usize = 32 << 10;
+/// A step has at least this many jobs for each thread if it can, so that the threads end together.
+const JOBS_PER_THREAD: usize = 8;
 
 /// The projections, in the order in which a layer has them.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,58 +42,89 @@ pub(super) struct Plan<'a> {
     batch: &'a [Input<'a>],
     /// For each token, and each of the architecture's RoPEs.
     rotations: Vec<Rotation>,
-    /// The blocks that are written, and for each the tokens that it gets.
+    /// The blocks that are written, in ascending order, and for each the tokens that it gets.
     blocks: Vec<Block>,
     writers: Vec<Vec<usize>>,
-    /// Queries that are computed together, which all belong to one sequence. Those that share a KV
-    /// head are numbered by token, and then by head.
-    tiles: Vec<Range<usize>>,
+    /// The distinct reaches of the layers.
+    reaches: Vec<Reach>,
+    runs: Vec<Run>,
+    /// The run and the KV heads of each job. Jobs that read the same pages are neighbours.
+    jobs: Vec<(usize, Range<usize>)>,
+}
+
+/// Consecutive tokens of one sequence.
+struct Run {
+    tokens: Range<usize>,
+    /// One for each of the plan's reaches.
+    visibilities: Vec<Visibility>,
 }
 
 impl<'a> Plan<'a> {
-    pub(super) fn new(ops: Ops<'a>, batch: &'a [Input<'a>]) -> Self {
-        let sizes = &ops.0.weights.architecture;
+    pub(super) fn new(ops: Ops<'a>, batch: &'a [Input<'a>], cache: &KvCache) -> Self {
+        let (sizes, threads) = (&ops.0.weights.architecture, &ops.0.threads);
         let mut rotations = vec![Rotation::default(); batch.len() * sizes.ropes.len()];
-        ops.0.threads.for_each_chunk(&mut rotations, sizes.ropes.len(), |token, rotations| {
+        threads.for_each_chunk(&mut rotations, sizes.ropes.len(), |token, rotations| {
             for (rotation, rope) in rotations.iter_mut().zip(&sizes.ropes) {
                 *rotation = rope.at(batch[token].position());
             }
         });
 
-        let (mut blocks, mut writers) = (Vec::new(), Vec::<Vec<usize>>::new());
-        for (token, block) in batch.iter().map(|input| input.slot().block).enumerate() {
-            match blocks.iter().position(|&known| known == block) {
-                Some(index) => writers[index].push(token),
-                None => {
-                    blocks.push(block);
-                    writers.push(vec![token]);
-                }
+        let mut writers = BTreeMap::<Block, Vec<usize>>::new();
+        for (token, input) in batch.iter().enumerate() {
+            writers.entry(input.slot().block).or_default().push(token);
+        }
+        let (blocks, writers) = writers.into_iter().unzip();
+
+        let mut reaches = Vec::new();
+        for reach in (0..sizes.layers).map(|layer| reach(sizes, cache, layer)) {
+            if !reaches.contains(&reach) {
+                reaches.push(reach);
             }
         }
 
-        let mut tiles: Vec<Range<usize>> = Vec::new();
-        for sequence in batch.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
-            let first = tiles.last().map_or(0, |tile| tile.end);
-            let queries = sequence.len() * sizes.heads_per_kv_head();
-            let ranges = even_ranges(queries, tile_queries(ops.0.instructions));
-            tiles.extend(ranges.map(|tile| first + tile.start..first + tile.end));
-        }
-        Self { ops, sizes, batch, rotations, blocks, writers, tiles }
+        let sharing = sizes.heads_per_kv_head();
+        let longest_span = reaches.iter().map(|reach| reach.span_tokens).max().unwrap_or(1);
+        let (mut runs, jobs) = divide(batch, sizes, threads.count(), longest_span);
+        threads.for_each_chunk(&mut runs, 1, |_, run| {
+            let inputs = &batch[run[0].tokens.clone()];
+            let visibilities = reaches.iter().map(|&reach| Visibility::new(inputs, sharing, reach));
+            run[0].visibilities = visibilities.collect();
+        });
+        Self { ops, sizes, batch, rotations, blocks, writers, reaches, runs, jobs }
     }
 
     /// Puts the keys and values of `qkv` in the cache.
     pub(super) fn store(&self, layer: usize, qkv: &Grid<Floats>, cache: &mut KvCache) {
-        let heads = self.sizes.kv_heads;
-        cache.write_pages(&self.blocks, layer, |pages| {
-            self.ops.0.threads.for_each_chunk(pages, 1, |index, page| {
-                page[0].edit(|lines| {
-                    for &token in &self.writers[index / heads] {
-                        let [key, value] = [Part::Key, Part::Value]
-                            .map(|part| self.head(layer, qkv, part, token, index % heads));
-                        kv_cache::store(lines, self.batch[token].slot().offset, &key, &value);
+        let (heads, groups) = (self.sizes.kv_heads, self.sizes.head_width / GROUP);
+        let (set, precision) = (self.ops.0.instructions, cache.precision(layer));
+        let mut pages = cache.pages_mut(&self.blocks, layer);
+        let size = pages.len().div_ceil(JOBS_PER_THREAD * self.ops.0.threads.count());
+        self.ops.0.threads.for_each_chunk(&mut pages, size, |chunk, pages| {
+            let writers = |page: usize| {
+                let index = chunk * size + page;
+                self.writers[index / heads].iter().map(move |&token| [token, index % heads])
+            };
+            let mut buffer = vec![Floats::default(); 2 * groups];
+            let (key, value) = buffer.split_at_mut(groups);
+            for head in (0..pages.len()).flat_map(writers) {
+                let cells = [Part::Key, Part::Value].map(|part| self.cells(qkv, part, head));
+                cells.into_iter().flatten().for_each(|cell| prefetch(set, cell));
+            }
+            for page in 0..pages.len() {
+                pages.get(page + 1).inspect(|next| next.prefetch(set));
+                pages[page].edit(|[keys, values]| {
+                    for head @ [token, _] in writers(page) {
+                        self.read_head(layer, qkv, Part::Key, head, key);
+                        self.read_head(layer, qkv, Part::Value, head, value);
+                        precision.store(
+                            set,
+                            [key, value],
+                            [keys, values],
+                            self.batch[token].slot().offset,
+                        );
                     }
                 });
-            });
+            }
         });
     }
 
@@ -87,73 +134,115 @@ impl<'a> Plan<'a> {
         layer: usize,
         qkv: &Grid<Floats>,
         cache: &KvCache,
-        output: &mut Grid<Quants>,
+        output: &mut Grid<Floats>,
     ) {
         let (tokens, sharing) = (self.batch.len(), self.sizes.heads_per_kv_head());
         let groups = self.sizes.head_width / GROUP;
-        let mut results = vec![Quants::default(); tokens * self.sizes.heads * groups];
-        let mut jobs = Vec::new();
-        for (kv_head, mut rest) in results.chunks_mut(tokens * sharing * groups).enumerate() {
-            for tile in &self.tiles {
-                let results =
-                    rest.split_off_mut(..tile.len() * groups).expect("tiles cover a head");
-                jobs.push((kv_head, tile, results));
+        // A job gets its run's cells in each group of each query head that shares one of its KV heads.
+        let each = sharing * groups;
+        let cells = output.reshape(self.sizes.heads * groups, tokens);
+        let mut unclaimed = Vec::from_iter(cells.chunks_mut(tokens));
+        let mut claimed = Vec::with_capacity(self.runs.len() * unclaimed.len());
+        for (run, heads) in &self.jobs {
+            let tokens = self.runs[*run].tokens.len();
+            let groups = unclaimed[heads.start * each..heads.end * each].iter_mut();
+            claimed
+                .extend(groups.map(|it| it.split_off_mut(..tokens).expect("runs cover the batch")));
+        }
+        let mut rest = &mut claimed[..];
+        let outputs =
+            self.jobs.iter().flat_map(|(_, heads)| rest.split_off_mut(..heads.len() * each));
+        self.ops.0.threads.for_each_chunk(&mut Vec::from_iter(outputs), 1, |job, outputs| {
+            let (run, kv_heads) = (&self.runs[self.jobs[job].0], &self.jobs[job].1);
+            let mut heads = self.read_queries(layer, qkv, run, kv_heads.clone());
+            self.run_job(layer, cache, run, kv_heads.clone(), &mut heads);
+            let mut results = heads.chunks(each);
+            for outputs in outputs[0].chunks_mut(each) {
+                for (token, results) in (0..run.tokens.len()).zip(&mut results) {
+                    outputs.iter_mut().zip(results).for_each(|(cells, it)| cells[token] = *it);
+                }
+            }
+        });
+    }
+
+    /// The queries of a job: by KV head, then by token, and then by head.
+    fn read_queries(
+        &self,
+        layer: usize,
+        qkv: &Grid<Floats>,
+        run: &Run,
+        kv_heads: Range<usize>,
+    ) -> Vec<Floats> {
+        let (sharing, groups) = (self.sizes.heads_per_kv_head(), self.sizes.head_width / GROUP);
+        let mut heads = Vec::with_capacity(kv_heads.len() * run.tokens.len() * sharing);
+        for kv_head in kv_heads {
+            for token in run.tokens.clone() {
+                heads.extend((0..sharing).map(|head| [token, kv_head * sharing + head]));
             }
         }
-        self.ops.0.threads.for_each_chunk(&mut jobs, 1, |_, job| {
-            let (kv_head, tile, results) = &mut job[0];
-            let query = |index: usize| {
-                self.head(
-                    layer,
-                    qkv,
-                    Part::Query,
-                    index / sharing,
-                    *kv_head * sharing + index % sharing,
-                )
-            };
-            let queries: Vec<Vec<f32>> = tile.clone().map(query).collect();
-            let inputs: Vec<&Input> =
-                tile.clone().map(|index| &self.batch[index / sharing]).collect();
-            let page = |&(block, masks)| {
-                let (keys, values) = cache.page(block, layer, *kv_head);
-                MaskedPage { keys, values, masks }
-            };
-            let blocks: Vec<_> = visible_blocks(&inputs, self.sizes.window(layer)).collect();
-            let pages: Vec<_> = blocks.iter().map(page).collect();
-            attend(self.ops.0.instructions, &queries, &pages, results);
-            blocks.iter().rev().for_each(|&(block, _)| cache.verify_page(block, layer, *kv_head));
-        });
+        let cells = heads.iter().flat_map(|&head| self.cells(qkv, Part::Query, head));
+        cells.for_each(|cell| prefetch(self.ops.0.instructions, cell));
+        let mut queries = vec![Floats::default(); heads.len() * groups];
+        for (head, query) in heads.into_iter().zip(queries.chunks_mut(groups)) {
+            self.read_head(layer, qkv, Part::Query, head, query);
+        }
+        queries
+    }
 
-        let cells = output.reshape(self.sizes.heads * groups, tokens);
-        self.ops.0.threads.for_each_chunk_if(
-            cells.len() >= MANY_CELLS,
-            cells,
-            tokens,
-            |group, cells| {
-                let head = group / groups;
-                for (token, cell) in cells.iter_mut().enumerate() {
-                    let query = (head / sharing * tokens + token) * sharing + head % sharing;
-                    *cell = results[query * groups + group % groups];
-                }
-            },
-        );
+    /// Replaces a job's queries by their results, and verifies the pages that it has read.
+    fn run_job(
+        &self,
+        layer: usize,
+        cache: &KvCache,
+        run: &Run,
+        kv_heads: Range<usize>,
+        heads: &mut [Floats],
+    ) {
+        let reach = self.reaches.iter().position(|&it| it == reach(self.sizes, cache, layer));
+        let Visibility { blocks, masks } = &run.visibilities[reach.expect("every reach is listed")];
+        let pages = blocks.iter().map(|&(block, _)| cache.pages(block, layer, kv_heads.clone()));
+        let pages = Vec::from_iter(pages.inspect(|pages| pages.prefetch_checksums()));
+        let masked = blocks.iter().zip(&pages).zip(masks.chunks(masks.len() / blocks.len()));
+        let masked = masked.map(|((&(_, span), pages), masks)| MaskedBlock {
+            lines: pages.lines,
+            masks,
+            span,
+        });
+        let (blocks, kv_heads) = (&Vec::from_iter(masked), kv_heads.len());
+        let checksums =
+            &mut vec![[0; 2]; usize::from(self.ops.0.verifies) * blocks.len() * kv_heads];
+        let job = Job { blocks, kv_heads, checksums };
+        cache.precision(layer).attend(self.ops.0.instructions, heads, job);
+        let mut found = checksums.iter().copied();
+        pages.iter().for_each(|pages| pages.compare(found.by_ref().take(kv_heads)));
+    }
+
+    /// The cells of `qkv` that hold one head of one token.
+    fn cells<'q>(
+        &self,
+        qkv: &'q Grid<Floats>,
+        part: Part,
+        [token, head]: [usize; 2],
+    ) -> impl Iterator<Item = &'q Floats> + use<'q> {
+        let earlier_heads = [0, self.sizes.heads, self.sizes.heads + self.sizes.kv_heads];
+        let (head, groups) = (earlier_heads[part as usize] + head, self.sizes.head_width / GROUP);
+        (head * groups..(head + 1) * groups).map(move |group| &qkv.group(group)[token])
     }
 
     /// One head of one token, with its bias, norm, rotation and scale.
-    fn head(
+    fn read_head(
         &self,
         layer: usize,
         qkv: &Grid<Floats>,
         part: Part,
-        token: usize,
-        head: usize,
-    ) -> Vec<f32> {
+        [token, head]: [usize; 2],
+        groups: &mut [Floats],
+    ) {
         let (weights, width) = (&self.ops.0.weights.layers[layer], self.sizes.head_width);
-        let earlier_parts: usize = weights.qkv[..part as usize].iter().map(|it| it.strips).sum();
-        let mut values = Vec::with_capacity(width);
-        for group in head * width / GROUP..(head + 1) * width / GROUP {
-            values.extend_from_slice(&qkv.group(earlier_parts + group)[token].0);
+        for (group, cell) in groups.iter_mut().zip(self.cells(qkv, part, [token, head])) {
+            *group = *cell;
         }
+        let values: &mut [f32] = bytemuck::cast_slice_mut(groups);
         if let Some(biases) = &weights.qkv_biases[part as usize] {
             values.iter_mut().zip(&biases[head * width..]).for_each(|(value, bias)| *value += bias);
         }
@@ -163,46 +252,44 @@ impl<'a> Plan<'a> {
         }
         if part != Part::Value {
             let (ropes, rope) = (&self.sizes.ropes, self.sizes.rope(layer));
-            ropes[rope].rotate(&self.rotations[token * ropes.len() + rope], &mut values);
+            ropes[rope].rotate(&self.rotations[token * ropes.len() + rope], values);
         }
         if part == Part::Query {
             values.iter_mut().for_each(|value| *value *= self.sizes.query_scale);
         }
-        values
     }
 }
 
-/// The blocks that some of `inputs` see, in the order of the text, with a mask for each input.
-fn visible_blocks<'a>(
-    inputs: &'a [&Input],
-    window: usize,
-) -> impl Iterator<Item = (Block, [u32; MAX_QUERIES])> + 'a {
-    let first_seen = move |input: &Input| (input.position() + 1).saturating_sub(window);
-    let masks = move |mask: &dyn Fn(&Input) -> u32| {
-        std::array::from_fn(|index| inputs.get(index).map_or(0, |input| mask(input)))
-    };
+fn reach(sizes: &Architecture, cache: &KvCache, layer: usize) -> Reach {
+    Reach { window: sizes.window(layer), span_tokens: cache.precision(layer).span_tokens() }
+}
 
-    let start = inputs.iter().map(|input| first_seen(input)).min().unwrap_or(0);
-    let end = inputs.iter().map(|input| input.prefix).max().unwrap_or(0);
-    let text = (start / BLOCK_TOKENS..end.div_ceil(BLOCK_TOKENS)).map(move |index| {
-        let before = |position: usize| {
-            ((1u64 << position.saturating_sub(index * BLOCK_TOKENS).min(BLOCK_TOKENS)) - 1) as u32
-        };
-        let mask = |input: &Input| before(input.prefix) & !before(first_seen(input));
-        (Block::Pool(inputs[0].table[index]), masks(&mask))
-    });
-
-    let slots = inputs.iter().flat_map(|input| &input.path);
-    let mut scratch: Vec<usize> = slots.map(|slot| slot / BLOCK_TOKENS).collect();
-    scratch.sort_unstable();
-    scratch.dedup();
-    let drafts = scratch.into_iter().map(move |index| {
-        let mask = |input: &Input| {
-            let seen = input.path.iter().skip(first_seen(input).saturating_sub(input.prefix));
-            let here = seen.filter(|&slot| slot / BLOCK_TOKENS == index);
-            here.fold(0, |mask, slot| mask | 1 << (slot % BLOCK_TOKENS))
-        };
-        (Block::Scratch(index), masks(&mask))
-    });
-    text.chain(drafts)
+/// Cuts a batch into runs, which have no visibilities yet, and into jobs.
+fn divide(
+    batch: &[Input],
+    sizes: &Architecture,
+    threads: usize,
+    longest_span: usize,
+) -> (Vec<Run>, Vec<(usize, Range<usize>)>) {
+    let sharing = sizes.heads_per_kv_head();
+    let for_each_thread = batch.len() * sizes.kv_heads / threads;
+    let run_queries = (for_each_thread * sharing / JOBS_PER_THREAD)
+        .clamp(*RUN_QUERIES.start(), *RUN_QUERIES.end());
+    let longest_run = (run_queries / sharing).min(for_each_thread).max(1);
+    let (mut runs, mut jobs) = (Vec::<Run>::new(), Vec::new());
+    for sequence in batch.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
+        let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
+        for run in even_ranges(sequence.len(), longest_run) {
+            let tokens = first + run.start..first + run.end;
+            runs.push(Run { tokens, visibilities: Vec::new() });
+        }
+        let run = sequence.len().min(longest_run);
+        let context = sequence[sequence.len() - 1].position() + BLOCK_TOKENS;
+        let that_fit = JOB_SCORES / (run * sharing * context.min(longest_span));
+        let most = that_fit.min(for_each_thread / (run * JOBS_PER_THREAD)).max(1);
+        for heads in even_ranges(sizes.kv_heads, most) {
+            jobs.extend((first_run..runs.len()).map(|run| (run, heads.clone())));
+        }
+    }
+    (runs, jobs)
 }

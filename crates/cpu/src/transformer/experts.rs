@@ -5,46 +5,59 @@
 //! So the other tokens of a pass cannot change a bit of its result.
 
 use super::grid::Grid;
-use super::ops::{MANY_CELLS, Ops};
-use crate::kernels::{Floats, GROUP, Quants, elementwise};
-use crate::weights::Mixture;
+use super::inputs::Inputs;
+use super::ops::Ops;
+use crate::kernels::{Floats, elementwise};
+use crate::weights::{Expert, Mixture};
 
-/// For each expert, the tokens that chose it, and the weight that each gives to its output.
-pub(super) type Shares = Vec<Vec<(usize, f32)>>;
+/// A token's experts, with the weight that it gives to the output of each.
+type Choice = Vec<(usize, f32)>;
+
+/// What a layer's experts have computed.
+pub(super) struct Outputs {
+    /// One for each token, with its experts in the order of their numbers.
+    choices: Vec<Choice>,
+    /// One for each expert that some token chose, in the order of their numbers.
+    shares: Vec<Share>,
+}
+
+/// One expert's share of a micro-batch.
+#[derive(Default)]
+struct Share {
+    expert: usize,
+    /// The tokens that chose it, in ascending order.
+    tokens: Vec<usize>,
+    inputs: Inputs,
+    products: Grid<Floats>,
+}
 
 /// Chooses each token's experts, from the residual stream normalized by `norm`.
 pub(super) fn route(
     ops: Ops,
     mixture: &Mixture,
     norm: &[Floats],
-    residual: &Grid<Floats>,
-) -> Shares {
-    let factors = ops.inverse_rms(residual, norm.len());
-    let mut choices = vec![Vec::new(); residual.tokens()];
-    ops.0.threads.for_each_chunk(&mut choices, 1, |token, choice| {
-        let normalize = |(values, weights): (&Floats, &Floats)| {
-            std::array::from_fn(|lane| values.0[lane] * factors[token] * weights.0[lane])
-        };
-        let input: Vec<[f32; GROUP]> = residual.token(token).zip(norm).map(normalize).collect();
-        let mut scores = vec![Floats::default(); mixture.router.len()];
-        ops.0.threads.for_each_chunk(&mut scores, 1, |strip, scores| {
-            let (set, columns) = (ops.0.instructions, &mixture.router[strip]);
-            scores[0] = elementwise::multiply_floats(set, columns, input.as_flattened());
-        });
-        let scores = scores.iter().flat_map(|scores| scores.0).take(mixture.experts.len());
-        choice[0] = choose(scores, mixture.active);
+    residual: &[Floats],
+) -> Vec<Choice> {
+    let (tokens, strips) = (residual.len() / norm.len(), mixture.router.len());
+    let mut scores = vec![Floats::default(); tokens * strips];
+    ops.0.threads.for_each_chunk(&mut scores, 1, |index, scores| {
+        let input = ops.normalize(&residual[index / strips * norm.len()..][..norm.len()], norm);
+        let (set, columns) = (ops.0.instructions, &mixture.router[index % strips]);
+        scores[0] = elementwise::multiply_floats(set, columns, bytemuck::cast_slice(&input));
     });
-
-    let mut shares = vec![Vec::new(); mixture.experts.len()];
-    for (token, choice) in choices.into_iter().enumerate() {
-        choice.into_iter().for_each(|(expert, weight)| shares[expert].push((token, weight)));
-    }
-    shares
+    let mut choices = vec![Vec::new(); tokens];
+    ops.0.threads.for_each_chunk(&mut choices, 1, |token, choice| {
+        let scores =
+            scores[token * strips..].iter().flat_map(|it| it.0).take(mixture.experts.len());
+        choice[0] = choose(scores, mixture.active);
+        choice[0].sort_unstable_by_key(|&(expert, _)| expert);
+    });
+    choices
 }
 
 /// The `active` experts with the best scores, and the softmax of those scores. A tie goes to the
 /// expert with the lower number.
-fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Vec<(usize, f32)> {
+fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Choice {
     // A positive NaN sorts above every number, so it is chosen, and reaches the logits.
     let scores = scores.map(|score| if score.is_nan() { score.abs() } else { score });
     let best_first = |left: &(usize, f32), right: &(usize, f32)| {
@@ -62,31 +75,59 @@ fn choose(scores: impl Iterator<Item = f32>, active: usize) -> Vec<(usize, f32)>
     chosen
 }
 
-/// Runs the experts on their shares of `inputs`, and adds their outputs to the residual stream.
-pub(super) fn run(
+/// Runs each expert on the `inputs` of the tokens that chose it.
+pub(super) fn run(ops: Ops, mixture: &Mixture, choices: Vec<Choice>, inputs: &Inputs) -> Outputs {
+    let share = |expert| Share { expert, ..Share::default() };
+    let mut shares = Vec::from_iter((0..mixture.experts.len()).map(share));
+    for (token, choice) in choices.iter().enumerate() {
+        choice.iter().for_each(|&(expert, _)| shares[expert].tokens.push(token));
+    }
+    shares.retain(|share| !share.tokens.is_empty());
+
+    let Expert { gate, down, .. } = &mixture.experts[0];
+    ops.0.threads.for_each_chunk(&mut shares, 1, |_, job| {
+        job[0].inputs = inputs.select(job[0].tokens.iter().copied());
+        job[0].products.reshape(gate.strips, job[0].tokens.len());
+    });
+    for_each_strip(ops, mixture, &mut shares, |expert, strip, inputs, cells| {
+        ops.gate_strip([&expert.gate, &expert.up], strip, inputs, cells);
+    });
+    ops.0.threads.for_each_chunk(&mut shares, 1, |_, job| {
+        job[0].inputs.round(ops.0, &job[0].products);
+        job[0].products.reshape(down.strips, job[0].tokens.len());
+    });
+    for_each_strip(ops, mixture, &mut shares, |expert, strip, inputs, cells| {
+        ops.multiply_strip(&expert.down, strip, inputs, cells);
+    });
+    Outputs { choices, shares }
+}
+
+/// Fills the products of all the `shares` in one step, with a job for each strip.
+fn for_each_strip(
     ops: Ops,
     mixture: &Mixture,
-    shares: &Shares,
-    inputs: &Grid<Quants>,
-    residual: &mut Grid<Floats>,
+    shares: &mut [Share],
+    work: impl Fn(&Expert, usize, &Inputs, &mut [Floats]) + Sync,
 ) {
-    let used = mixture.experts.iter().zip(shares).filter(|(_, share)| !share.is_empty());
-    let mut jobs: Vec<_> = used.map(|(expert, share)| (expert, share, Grid::default())).collect();
-    // A thread usually runs a whole expert. When few are left, idle threads take parts of them.
+    let mut jobs = Vec::new();
+    for Share { expert, tokens, inputs, products } in shares {
+        let strips = products.cells_mut().chunks_mut(tokens.len()).enumerate();
+        let (expert, inputs) = (&mixture.experts[*expert], &*inputs);
+        jobs.extend(strips.map(|(strip, cells)| (expert, strip, inputs, cells)));
+    }
     ops.0.threads.for_each_chunk(&mut jobs, 1, |_, job| {
-        let (expert, share, output) = &mut job[0];
-        let mut hidden = Grid::default();
-        let inputs = inputs.select(share.iter().map(|&(token, _)| token));
-        ops.gate([&expert.gate, &expert.up], &inputs, &mut hidden);
-        ops.multiply(std::slice::from_ref(&expert.down), &hidden, output);
+        let (expert, strip, inputs, cells) = &mut job[0];
+        work(expert, *strip, inputs, cells);
     });
+}
 
-    let tokens = residual.tokens();
-    let cells = residual.cells_mut();
-    let is_large = cells.len() * mixture.active >= MANY_CELLS;
-    ops.0.threads.for_each_chunk_if(is_large, cells, tokens, |group, sums| {
-        for (_, share, output) in &jobs {
-            elementwise::add_weighted(ops.0.instructions, output.group(group), share, sums);
+impl Outputs {
+    /// Adds the outputs of a token's experts to its `row` of the residual stream.
+    pub(super) fn add(&self, ops: Ops, token: usize, row: &mut [Floats]) {
+        for &(expert, weight) in &self.choices[token] {
+            let share = &self.shares[self.shares.partition_point(|it| it.expert < expert)];
+            let terms = share.products.token(share.tokens.partition_point(|&it| it < token));
+            elementwise::add_weighted(ops.0.instructions, terms, weight, row);
         }
-    });
+    }
 }

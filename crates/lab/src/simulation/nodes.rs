@@ -124,7 +124,7 @@ fn anchor_settings(
         max_peers: 64,
         secrets: None,
         model_changes: None,
-        draft_model: None,
+        draft_models: None,
         model_name: "stand-in".into(),
         instructions: None,
         kv_cache,
@@ -210,6 +210,7 @@ pub(super) fn peers(setup: Setup, random: &mut StdRng) -> impl Future<Output = (
         behaviour,
         windows_keep: None,
         larger_drafters: Vec::new(),
+        recorded: Vec::new(),
         turn_at_s: None,
         cover,
     };
