@@ -23,6 +23,8 @@ since changed; [a table below](#old-words) translates them.
   which stream.
 - [peer-worth.md](peer-worth.md): judging peers by the accepted tokens that they deliver, and why a bad peer gains
   nothing by reconnecting.
+- [several-drafters.md](several-drafters.md): choosing among a peer's drafters for each job, and what real peers showed.
+- [two-streams.md](two-streams.md): letting a fast peer draft for two streams.
 - [trees.md](trees.md): drafting chains, trees, or with teams of peers, and why the speed-up on a quiet anchor stays
   under three.
 - [fairness.md](fairness.md): accepting a slightly slower median in order to speed up the slowest streams.
