@@ -90,6 +90,10 @@ impl Task {
         calibration: &mut Calibration,
         now: Instant,
     ) {
+        // If a pass has ended while steps were being held for it, the anchor is overestimating its
+        // passes. Holding the next steps too could keep this peer silent for ever.
+        let has_missed_pass =
+            !tokens.is_empty() && self.due().is_some() && self.orders.interval.is_zero();
         tokens.iter().try_fold(NodeId::ROOT, |place, &truth| {
             for (node, token) in self.tree.children(place) {
                 self.tree[node].claim.inspect(|&claim| calibration.score(claim, token == truth));
@@ -108,7 +112,7 @@ impl Task {
             self.tree.nodes().for_each(|node| self.tree[node].extended = false);
             self.unreported.clear();
         }
-        self.due = now + orders.due_in.min(LONGEST_HOLD);
+        self.due = if has_missed_pass { now } else { now + orders.due_in.min(LONGEST_HOLD) };
         (self.orders, self.has_stepped) = (orders, false);
     }
 

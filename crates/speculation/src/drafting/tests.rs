@@ -192,3 +192,18 @@ fn a_peer_holds_no_more_texts_than_it_takes_jobs_whatever_it_is_told() {
     });
     assert_eq!(again, [0, 99], "a new job frees the other idle slots");
 }
+
+#[test]
+fn a_peer_whose_held_steps_missed_their_pass_holds_none_for_the_next() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 10));
+    peer.start(PERFECT, 0, &text[..5], None);
+    let sends = [6, 7].map(|length| {
+        let orders = Orders { due_in: Duration::from_secs(5), ..orders(4) };
+        let job =
+            Job::Renew { version: Position(length as u32), tokens: vec![text[length - 1]], orders };
+        peer.slots.handle(Slot { drafter: PERFECT, lane: 0 }, job, peer.now);
+        peer.finish();
+        !peer.drafts().is_empty()
+    });
+    assert_eq!(sends, [false, true]);
+}
