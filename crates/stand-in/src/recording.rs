@@ -42,6 +42,9 @@ impl RecordedStep {
     pub(crate) fn replay(self, mut leaders: Vec<Token>) -> Vec<DraftToken> {
         let Self(rank, percents) = self;
         let truth = leaders.remove(0);
+        // The stand-in sometimes allows only one token, but a real model that misses still offers some.
+        let others = (0..5).map(Token).filter(|it| *it != truth && !leaders.contains(it));
+        leaders.extend(others.collect::<Vec<_>>());
         if usize::from(rank) <= leaders.len() {
             leaders.insert(rank.into(), truth);
         }
