@@ -59,6 +59,9 @@ Simulated peers had hidden three faults.
 
 A peer also used to hold its steps until 14 ms before the pass was expected to end. A pass of 300 ms can end more than that too soon, so it now holds them for four fifths of the pass.
 
+With real peers on other machines, honest ones were quarantined as unresponsive 176 times in four minutes. Two ways for that to happen were then closed. A peer whose held steps miss a pass now holds
+none for the next, and a peer that is far ahead still answers each order. That run has not been repeated, and a large drafter's slow prefill may be a third cause.
+
 ## A wrong turn
 At first every figure was 5% worse than before, and I searched the assignment for the cause. An edit had dropped the line by which the stand-in counts a window's skipped tokens.
 Printing the tokens delivered for each kind of job showed it at once. A test now checks that a drafter with a window is mostly right.
