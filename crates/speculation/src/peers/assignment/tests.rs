@@ -202,10 +202,10 @@ fn a_peer_that_is_only_just_worth_a_job_keeps_it_when_passes_get_a_little_shorte
         scene.drafters(0) == [peer]
     });
     assert!(is_hired);
-    scene.conditions.pass = scene.conditions.pass - ms(1.0);
+    scene.conditions.pass -= ms(1.0);
     scene.assign(&[1.0]);
     assert_eq!(scene.drafters(0), [peer]);
-    scene.conditions.pass = scene.conditions.pass - ms(8.0);
+    scene.conditions.pass -= ms(8.0);
     scene.assign(&[1.0]);
     assert_eq!(scene.drafters(0), []);
 }
