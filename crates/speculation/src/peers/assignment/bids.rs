@@ -4,7 +4,9 @@ use protocol::drafting::Slot;
 
 use super::value::Offer;
 use super::{Bidder, Round};
-use crate::peers::constants::assignment::{HYSTERESIS, MAX_DONORS, MIN_YIELD, WORTH_CHANGING};
+use crate::peers::constants::assignment::{
+    HYSTERESIS, MAX_DONORS, MIN_YIELD, RANKING_REPLY_PASSES, WORTH_CHANGING,
+};
 use crate::peers::constants::sharing::{IN_ONE_STEP, IN_TURNS, MAX_HOSTS};
 use crate::peers::id::{Author, PeerId};
 use crate::peers::job::DraftJob;
@@ -62,13 +64,21 @@ impl Round<'_> {
         jobs.filter(|&at| self.job(at).worth.best() > 0.0)
     }
 
+    /// The share of a short reply that would be left when a job's peer was ready to draft for it. Only a
+    /// few working peers are considered, so those that start late must not keep out the rest.
+    fn promptness(&self, at: JobAt) -> f32 {
+        let reply = (self.conditions.pass * RANKING_REPLY_PASSES).nonzero();
+        reply / (reply + self.job(at).speed.latency(Window::NARROWEST.tokens(usize::MAX)).into())
+    }
+
     pub(super) fn working_peers(&self) -> WorkingPeers {
         let jobs = (0..self.bidders.len()).flat_map(|bidder| self.useful_jobs(bidder));
         let settled = jobs.filter(|&at| self.job(at).passes > 0);
 
         let open = settled.clone().filter(|at| !self.bidders[at.bidder].drafters.is_closed());
-        let donors =
-            least(open, MAX_DONORS, |at| self.margin(at) / self.job(at).worth.best().powi(2));
+        let donors = least(open, MAX_DONORS, |at| {
+            self.margin(at) / (self.job(at).worth.best() * self.promptness(at)).powi(2)
+        });
         let with_loss = |at: JobAt| {
             let replacement = self.best_idle(at.bidder, Some(at.index)).map_or(0.0, |bid| bid.gain);
             (at, HYSTERESIS * self.margin(at) - replacement.max(0.0).min(self.margin(at)))
@@ -79,7 +89,8 @@ impl Round<'_> {
         let hosts = least(settled.filter(|&at| self.job(at).if_shared > 0.0), MAX_HOSTS, |at| {
             let job = self.job(at);
             let [alone, shared] = [job.worth.alone, job.if_shared].map(yields::time_saved);
-            self.bidders[at.bidder].demand.weight * (alone - shared) - usual_weight * shared
+            self.bidders[at.bidder].demand.weight * (alone - shared)
+                - usual_weight * shared * self.promptness(at)
         });
         WorkingPeers { donors: donors.into_iter().map(with_loss).collect(), hosts }
     }

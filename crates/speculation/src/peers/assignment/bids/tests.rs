@@ -7,6 +7,7 @@ use super::*;
 use crate::fixtures::{ms, owned};
 use crate::peers::Demand;
 use crate::peers::scene::{FAST, Scene, speed};
+use crate::peers::yields::Speed;
 use crate::seconds::Seconds;
 
 /// A peer with a small drafter, and with a nearly perfect one that makes 25 steps a second.
@@ -170,4 +171,19 @@ fn a_peer_with_two_streams_has_one_ticket_and_is_not_sent_away_from_either() {
     let tickets = [0, 1].map(|id| peers.refer(&streams[&StreamId(id)], AnchorId(1)).len());
     assert_eq!(tickets, [1, 0]);
     assert!(streams.values().all(|stream| peers.send_drafters(stream, AnchorId(1)).is_empty()));
+}
+
+#[test]
+fn perfect_peers_that_start_very_late_do_not_keep_a_prompt_one_from_being_shared() {
+    let (mut scene, prompt) = with_working_peer(2, 200);
+    let late = Speed { prefill: ms(50.0), ..speed(2_000.0) };
+    for stream in 1..=8 {
+        scene.add_stream(OwnedStream { privacy: Privacy::Trusted, ..owned(stream, 20) });
+        scene.add_terminal(&[(late, 1.0)], 2, 200, Privacy::Trusted);
+    }
+    scene.assign(&[0.01; 9]);
+    (1..=8).for_each(|stream| deliver(&mut scene, stream));
+    scene.add_stream(owned(9, 100));
+    scene.assign(&[0.01; 10]);
+    assert!(scene.drafters(9).contains(&prompt));
 }
