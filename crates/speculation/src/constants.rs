@@ -37,12 +37,17 @@ pub(crate) mod passes {
     pub(crate) const SLACK_SHARE: f32 = 0.25;
     /// Chosen in rehearsals. The share of what the anchor's own drafts save a stream that peers may not
     /// spend. With no peers, the rest would have gone on drafting for the other streams.
-    pub(crate) const OWN_SAVINGS_KEPT: f32 = 0.6;
+    pub(crate) const OWN_SAVINGS_KEPT: f32 = 0.75;
     /// Chosen. The least share of its weight that a stream's token keeps after paying for prefill.
     pub(crate) const LEAST_NET_SHARE: f32 = 0.05;
     /// Chosen in rehearsals. Where peers give a stream nearly all its tokens, this share of the anchor's own
     /// drafts for it would only repeat theirs.
     pub(crate) const PEERS_OVERLAP: f32 = 0.65;
+    /// Chosen. Peers are not worth having if they add less than this share to the anchor's own accepted tokens.
+    /// At the fast cost they add 3%, and their messages take more than that.
+    pub(crate) const LEAST_PEERS_SHARE: f32 = 0.1;
+    /// Chosen. This many streams get peers even then, to show when they have become useful.
+    pub(crate) const SAMPLED_STREAMS: usize = 12;
     /// Chosen in rehearsals. The anchor's draft model reads a text as if it would use it for this many
     /// passes for each token of the reply's horizon. A window that is too narrow can never be widened.
     pub(crate) const PASSES_OF_USE: f32 = 3.0;

@@ -34,7 +34,7 @@ impl Default for Policy {
             privacy: Privacy::Open,
             peers_per_reply: None,
             fairness: 2.0,
-            tolerance: 0.14,
+            tolerance: 0.1,
             self_draft: true,
             prefill_tokens: 16_384,
         }

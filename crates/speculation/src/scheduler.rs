@@ -37,7 +37,10 @@ use self::prefill::PrefillQueue;
 use self::sampling::SamplingQueue;
 use self::slack::Limits;
 use self::waste_cap::WasteCap;
-use crate::constants::passes::{LEAST_NET_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR};
+use crate::constants::passes::{
+    LEAST_NET_SHARE, LEAST_PEERS_SHARE, LONGEST_PASS, LONGEST_PREFILL, MAX_COST_ERROR,
+    SAMPLED_STREAMS, SMOOTHING,
+};
 use crate::kv_cache::KvCache;
 use crate::own_drafts::{DraftPlan, OwnDrafts};
 use crate::peers::constants::assignment::TENURE;
@@ -61,6 +64,8 @@ pub(crate) struct Scheduler {
     typical_tpot: Seconds,
     /// What all streams together lose to the prefill that one more token brings sooner.
     prefill_weight: f32,
+    /// The tokens a pass that peers have lately added to each of the [`sampled`] streams.
+    peers_tokens: f32,
     /// The time of the pass that is running will say nothing about the model.
     pub(crate) is_pass_disturbed: bool,
 }
@@ -79,6 +84,7 @@ impl Scheduler {
             draft_passes,
             typical_tpot,
             prefill_weight: 0.0,
+            peers_tokens: 0.0,
             is_pass_disturbed: false,
         }
     }
@@ -312,6 +318,8 @@ impl Scheduler {
         self.typical_tpot = fairness::typical_tpot(streams, now).unwrap_or(self.usual.tpot());
         let mean_weight = self.weight_of_all(streams, now) / delayed(streams).count().max(1) as f32;
         self.prefill_weight = mean_weight * self.usual.prefill_share();
+        let tokens: f32 = sampled(streams).map(|stream| stream.timing.from_peers).sum();
+        self.peers_tokens += SMOOTHING * (tokens / SAMPLED_STREAMS as f32 - self.peers_tokens);
     }
 
     /// The speeds that the ledger needs to know, to admit and place streams.
@@ -351,11 +359,17 @@ impl Scheduler {
         now: Instant,
     ) -> Vec<Option<Demand>> {
         let total = self.weight_of_all(streams, now);
+        // Peers that cannot keep up with the anchor's own drafts would only cost it their messages.
+        let are_outrun = self.draft_passes.has_model()
+            && self.peers_tokens < LEAST_PEERS_SHARE * self.usual.own_tokens;
+        let last_to_serve = sampled(streams).last().filter(|_| are_outrun);
         let demand = |stream: &Stream| {
+            let is_served = last_to_serve.is_none_or(|last| stream.id <= last.id);
+            let weight = if is_served { self.weight(stream, now) } else { 0.0 };
             let prefill = self.cost.prefill_token() * stream.unread().len() as f32;
             let first_token = Seconds::from(pass_left) + self.usual.decoding + prefill;
             Demand {
-                weight: self.weight(stream, now) / total * self.usual.weighted_tokens.max(1.0),
+                weight: weight / total * self.usual.weighted_tokens.max(1.0),
                 starts_in: if stream.is_decoding() { Seconds::ZERO } else { first_token },
                 horizon: self.typical_tpot * TENURE * fairness::horizon_tokens(&stream.timing),
             }
@@ -367,6 +381,11 @@ impl Scheduler {
 /// The streams that a longer pass delays, whether or not they are in it.
 fn delayed(streams: &Streams) -> impl Iterator<Item = &Stream> {
     streams.values().filter(|stream| !matches!(stream.phase, Phase::Deferred(_)))
+}
+
+/// The streams that are given peers however little those have lately added.
+fn sampled(streams: &Streams) -> impl Iterator<Item = &Stream> {
+    streams.values().filter(|stream| stream.wants_peers()).take(SAMPLED_STREAMS)
 }
 
 #[cfg(test)]

@@ -17,6 +17,8 @@ pub(super) struct Averages {
     pub(super) tokens_each: f32,
     /// The same, with each stream counted by its weight. Streams that are far ahead hardly affect it.
     pub(super) weighted_tokens: f32,
+    /// The part of `tokens_each` that the anchor's own drafts add.
+    pub(super) own_tokens: f32,
     /// The tokens that all streams together gain in a pass.
     pub(super) tokens_in_all: f32,
     /// The TPOT that streams would have with no drafts.
@@ -52,6 +54,7 @@ impl Averages {
         mix(&mut self.decoding.0, decoding.0);
         mix(&mut self.tokens_each, counts.tokens_each());
         mix(&mut self.weighted_tokens, weighted_tokens);
+        mix(&mut self.own_tokens, counts.unaided_accepted as f32 / counts.decode as f32);
         mix(&mut self.tokens_in_all, counts.tokens_each() * counts.decode as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }

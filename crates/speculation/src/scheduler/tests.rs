@@ -279,6 +279,21 @@ fn a_stream_that_is_behind_demands_more_of_the_peers_and_a_private_one_nothing()
 }
 
 #[test]
+fn only_a_few_streams_get_peers_while_those_add_nothing_to_the_anchors_own_drafts() {
+    let mut anchor = Anchor::new(20);
+    anchor.draft_model();
+    anchor.scheduler.usual.own_tokens = 2.0;
+    let served = [0.1, 0.5].map(|from_peers| {
+        (0..20).for_each(|stream| anchor.scene.stream(stream).timing.from_peers = from_peers);
+        (0..100).for_each(|_| {
+            anchor.scheduler.compare_streams(&anchor.scene.streams, anchor.scene.now)
+        });
+        anchor.demands(Seconds::ZERO).iter().flatten().filter(|it| it.weight > 0.0).count()
+    });
+    assert_eq!(served, [SAMPLED_STREAMS, 20]);
+}
+
+#[test]
 fn peers_are_told_when_a_prompt_will_have_been_prefilled_and_the_ledger_how_fast() {
     let mut anchor = Anchor::new(1);
     anchor.scene.add_stream(owned(1, 500));

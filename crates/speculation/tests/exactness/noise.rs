@@ -160,9 +160,7 @@ fn a_very_short_reply_keeps_promise_4_when_the_anchors_own_drafts_cost_ten_times
     assert!(worst < 1.2, "at {worst:.2} times, the anchor's own drafts kept too small a reserve");
 }
 
-/// The part of bug 245 that is older than the fix of bug 121, and is still open.
 #[test]
-#[should_panic(expected = "costly drafts broke promise 4")]
 fn four_very_short_replies_keep_promise_4_when_a_poor_draft_models_drafts_cost_ten_times_more() {
     let worst = worst_wave_with_dear_own_drafts(4, 0.5, 0.5);
     assert!(worst < 1.2, "at {worst:.2} times, costly drafts broke promise 4");
