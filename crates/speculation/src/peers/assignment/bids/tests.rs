@@ -75,8 +75,8 @@ fn a_stream_changes_to_a_smaller_drafter_when_its_passes_get_short() {
     scene.conditions.pass = ms(400.0);
     add_terminal(&mut scene, 1);
     assign_long_reply(&mut scene);
-    deliver(&mut scene, 0);
     scene.conditions.pass = ms(80.0);
+    deliver(&mut scene, 0);
     assign_long_reply(&mut scene);
     assert_eq!(drafters_used(&scene), [0]);
 }
