@@ -4,7 +4,9 @@ use protocol::drafting::Slot;
 
 use super::value::Offer;
 use super::{Bidder, Round};
-use crate::peers::constants::assignment::{HYSTERESIS, MAX_DONORS, MIN_YIELD, WORTH_CHANGING};
+use crate::peers::constants::assignment::{
+    HYSTERESIS, MAX_DONORS, MIN_YIELD, RANKING_REPLY_PASSES, WORTH_CHANGING,
+};
 use crate::peers::constants::sharing::{IN_ONE_STEP, IN_TURNS, MAX_HOSTS};
 use crate::peers::id::{Author, PeerId};
 use crate::peers::job::DraftJob;
@@ -62,13 +64,21 @@ impl Round<'_> {
         jobs.filter(|&at| self.job(at).worth.best() > 0.0)
     }
 
+    /// The share of a short reply that would be left when a job's peer was ready to draft for it. Only a
+    /// few working peers are considered, so those that start late must not keep out the rest.
+    fn promptness(&self, at: JobAt) -> f32 {
+        let reply = (self.conditions.pass * RANKING_REPLY_PASSES).nonzero();
+        reply / (reply + self.job(at).speed.latency(Window::NARROWEST.tokens(usize::MAX)).into())
+    }
+
     pub(super) fn working_peers(&self) -> WorkingPeers {
         let jobs = (0..self.bidders.len()).flat_map(|bidder| self.useful_jobs(bidder));
         let settled = jobs.filter(|&at| self.job(at).passes > 0);
 
         let open = settled.clone().filter(|at| !self.bidders[at.bidder].drafters.is_closed());
-        let donors =
-            least(open, MAX_DONORS, |at| self.margin(at) / self.job(at).worth.best().powi(2));
+        let donors = least(open, MAX_DONORS, |at| {
+            self.margin(at) / (self.job(at).worth.best() * self.promptness(at)).powi(2)
+        });
         let with_loss = |at: JobAt| {
             let replacement = self.best_idle(at.bidder, Some(at.index)).map_or(0.0, |bid| bid.gain);
             (at, HYSTERESIS * self.margin(at) - replacement.max(0.0).min(self.margin(at)))
@@ -79,7 +89,8 @@ impl Round<'_> {
         let hosts = least(settled.filter(|&at| self.job(at).if_shared > 0.0), MAX_HOSTS, |at| {
             let job = self.job(at);
             let [alone, shared] = [job.worth.alone, job.if_shared].map(yields::time_saved);
-            self.bidders[at.bidder].demand.weight * (alone - shared) - usual_weight * shared
+            self.bidders[at.bidder].demand.weight * (alone - shared)
+                - usual_weight * shared * self.promptness(at)
         });
         WorkingPeers { donors: donors.into_iter().map(with_loss).collect(), hosts }
     }
@@ -131,7 +142,8 @@ impl Round<'_> {
             let is_changing =
                 matches!(peer.busy[..], [first, second] if first.stream == second.stream);
             let could_widen = window != Window::WHOLE && self.job(at).is_ready();
-            !is_changing && (could_widen || peer.models.usable().len() > 1)
+            let is_late = self.job(at).lateness(self.conditions) > 0.0;
+            !is_changing && !is_late && (could_widen || peer.models.usable().len() > 1)
         };
         let jobs = self.useful_jobs(index).filter(can_change);
         let at = jobs.min_by(|&a, &b| self.margin(a).total_cmp(&self.margin(b)))?;
@@ -205,9 +217,13 @@ impl Round<'_> {
         let (mut kept, mut loss) = (None, 0.0);
         if let Effect::Slows(at) = effect {
             let (job, host) = (self.job(at), &self.bidders[at.bidder]);
-            let in_one_step = at.bidder != index && job.author.slot.drafter == author.slot.drafter;
-            let slowdown = Some(if in_one_step { IN_ONE_STEP } else { IN_TURNS });
-            let tokens = self.pool.worth(job.author, slowdown, self.conditions);
+            let slowdown = match at.bidder == index {
+                // The new job only covers for this one, and ends when this is ready.
+                true if !job.is_ready() => 1.0,
+                false if job.author.slot.drafter == author.slot.drafter => IN_ONE_STEP,
+                _ => IN_TURNS,
+            };
+            let tokens = self.pool.worth(job.author, Some(slowdown), self.conditions);
             let slowed = Offer { ready_in: job.ready_in(self.now) * IN_TURNS, tokens };
             if at.bidder == index {
                 kept = Some(slowed);
@@ -240,3 +256,6 @@ fn least(
     }
     least.into_iter().map(|(_, job)| job).collect()
 }
+
+#[cfg(test)]
+mod tests;
