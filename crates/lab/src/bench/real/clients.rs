@@ -91,10 +91,10 @@ pub(super) async fn run(
         tokio::spawn(clients.clone().keep_asking(first, report.clone()));
     }
     let full = wait("starting clients", &clients.served, count as u64).await?;
-    let warm = clients.tokens.load(Ordering::Relaxed) + tokens / 2;
-    let from = wait("warming up", &clients.tokens, warm).await?;
+    let received = || clients.tokens.load(Ordering::Relaxed);
+    let from = wait("warming up", &clients.tokens, received() + tokens / 2).await?;
     let before = metrics().await;
-    let until = wait("measuring", &clients.tokens, warm + tokens).await?;
+    let until = wait("measuring", &clients.tokens, received() + tokens).await?;
     let after = metrics().await;
 
     drop((stop, report));
