@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# The linters do not install the large libraries that this imports.
+# mypy: disable-error-code="import-not-found"
 """Serves as much of the Chat Completions API as the benchmark needs, with OpenVINO GenAI.
 
 OpenVINO GenAI is a library, so this wraps its continuous batching in a server. One thread takes the

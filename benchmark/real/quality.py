@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
+# The linters do not install the large libraries that this imports.
+# mypy: disable-error-code="import-not-found"
 """Measures how far a rounded model's predictions are from the float model's, as KL divergence.
 
-    quality.py texts CLUSTER.json FOLDER       has a running cluster answer the benchmark's questions
+    quality.py texts FOLDER                    has draftmesh answer the benchmark's questions
     quality.py reference FOLDER                runs the float model over those chats
     quality.py score FOLDER -- COMMAND...      compares a program's logits with the float model's
 
@@ -16,13 +18,9 @@ import json
 import random
 import subprocess
 import tempfile
-import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
 
 import numpy as np
 
@@ -45,36 +43,25 @@ def first_turn(prompts: dict[str, list[str]], number: int) -> list[dict[str, str
     ]
 
 
-def ask(post: Request) -> Any:
-    while True:
-        try:
-            return json.load(urlopen(post))
-        except HTTPError as error:
-            if error.code != 429:
-                raise
-            time.sleep(float(error.headers["Retry-After"]))
-
-
 def write_texts(flags: argparse.Namespace) -> None:
     from transformers import AutoTokenizer
 
     tokenizer = AutoTokenizer.from_pretrained(flags.model)
-    cluster = json.loads(flags.cluster.read_text())
     prompts = tomllib.loads(Path(__file__).with_name("prompts.toml").read_text())
-    headers = {"Authorization": f"Bearer {cluster['api_key']}", "Content-Type": "application/json"}
-
-    def chat(number: int) -> dict[str, list[int]]:
-        messages = first_turn(prompts, number)
-        body = {"model": cluster["model"], "messages": messages, "seed": number, "temperature": 0.7}
-        body |= {"max_tokens": REPLY_TOKENS, "return_token_ids": True}
-        post = Request(f"{cluster['url']}/v1/chat/completions", json.dumps(body).encode(), headers)
-        reply = ask(post)["choices"][0]["token_ids"]
-        prompt = tokenizer.apply_chat_template(messages, add_generation_prompt=True, tokenize=False)
-        return {"prompt": tokenizer.encode(prompt, add_special_tokens=False), "reply": reply}
-
+    questions = [first_turn(prompts, number) for number in range(CHATS)]
+    settings = {"model": "any", "temperature": 0.7, "max_tokens": REPLY_TOKENS}
+    bodies = (settings | {"messages": it, "seed": seed} for seed, it in enumerate(questions))
+    replies = subprocess.check_output(
+        [flags.draftmesh, "generate", "--model", flags.model, "--threads", "8"],
+        input="\n".join(map(json.dumps, bodies)),
+        text=True,
+    )
+    chats = []
+    for messages, reply in zip(questions, replies.split("\n")[:-1], strict=True):
+        text = tokenizer.apply_chat_template(messages, add_generation_prompt=True, tokenize=False)
+        prompt = tokenizer.encode(text, add_special_tokens=False)
+        chats.append({"prompt": prompt, "reply": json.loads(reply)["token_ids"]})
     flags.folder.mkdir(parents=True, exist_ok=True)
-    with ThreadPoolExecutor(16) as clients:
-        chats = list(clients.map(chat, range(CHATS)))
     (flags.folder / "chats.json").write_text(json.dumps(chats))
 
 
@@ -143,7 +130,7 @@ def main() -> None:
     )
     verbs = parser.add_subparsers(required=True)
     texts, reference, scoring = map(verbs.add_parser, ["texts", "reference", "score"])
-    texts.add_argument("cluster", type=Path)
+    texts.add_argument("--draftmesh", default="target/release/draftmesh")
     for verb, run in [(texts, write_texts), (reference, write_reference), (scoring, score)]:
         verb.add_argument("folder", type=Path)
         verb.set_defaults(run=run)

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# The linters do not install the large libraries that this imports.
+# mypy: disable-error-code="import-not-found"
 """Writes a checkpoint with the true shape of Llama 3.1 8B or Llama 3.2 1B, and random weights.
 
     random_llama.py 8B|1B FOLDER
