@@ -32,7 +32,7 @@ pub(crate) async fn run(
     let first_seed = options.seed.unwrap_or_else(rand::random);
     let arms = options.arm.iter().map(|&arm| Side::Ours(arm));
     let mut sides: Vec<_> = arms.chain(options.rival.iter().cloned().map(Side::Rival)).collect();
-    let mut report = Report::default();
+    let mut report = Report { model: options.model.clone(), trials: Vec::new() };
     for seed in (u64::from(first_seed)..).take(options.rounds.get()) {
         for &clients in &options.clients {
             for side in &sides {

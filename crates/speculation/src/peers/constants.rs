@@ -30,7 +30,7 @@ pub(crate) mod assignment {
     pub(crate) const RANKING_REPLY_PASSES: f32 = 12.5;
 }
 
-/// What a peer is expected to yield. `journal/several-drafters.md` says how these were fitted.
+/// What a peer is expected to yield. `journal/choosing-drafters.md` says how these were fitted.
 pub(crate) mod yields {
     /// Measured. The steps that a lone peer spends on wrong branches for each wrong first choice.
     pub(crate) const STEPS_AN_ERROR: f32 = 5.5;
