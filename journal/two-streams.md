@@ -44,6 +44,9 @@ At the fast cost more streams now have a peer, so an anchor's messages rose from
 - A caller's grammar can stall a peer for a second, so a stream that has one never shares.
 - A lane's cache is reused only within a privacy scope, as before.
 
+It did weaken one defence at first. With 150 `dawdler` peers added, the p99 was 1.07 and 1.19 times longer on two seeds, where the limit is 1.05. A stream considers only a few working peers, and
+those were chosen by yield alone, which favours perfect peers that start late. They are now chosen by how soon they start as well. Three seeds then gave 1.04, 1.02 and 0.99.
+
 ## What did not help
 
 | change | result |
