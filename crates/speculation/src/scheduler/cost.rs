@@ -38,6 +38,8 @@ const SETTLED_AFTER: u32 = 8;
 const OUTLIER: f32 = 1.5;
 /// This many outliers in a row, all on one side, show that the machine's speed has changed.
 const LASTING_PASSES: usize = 8;
+/// If they are further out than this many times, the fit is wrong and the machine is not to blame.
+const GREATEST_CHANGE: f32 = 20.0;
 /// No token is taken to cost less.
 const CHEAPEST_TOKEN: Seconds = Seconds(1e-7);
 
@@ -170,10 +172,13 @@ impl CostModel {
         }
         self.outliers.sort_by(f32::total_cmp);
         let median = std::mem::take(&mut self.outliers)[LASTING_PASSES / 2];
-        // The bound matters only where the fit expected a pass to take next to no time.
-        let scale = f64::from(median.clamp(0.1, 10.0));
+        // An early fit can expect a pass to take no time at all. No factor mends that, and trying one after
+        // another would make every other price infinite.
+        if !(GREATEST_CHANGE.recip()..=GREATEST_CHANGE).contains(&median) {
+            return;
+        }
         for value in self.targets.iter_mut().chain(&mut self.terms).chain(&mut self.prior) {
-            *value *= scale;
+            *value *= f64::from(median);
         }
     }
 
@@ -241,6 +246,15 @@ mod tests {
             let error = cost.time(shape(4)).0 / (believed * truth(shape(4)));
             assert!((0.9..1.1).contains(&error), "{error} after {passes} passes at {slowdown}");
         }
+    }
+
+    #[test]
+    fn a_fit_that_expects_passes_to_take_no_time_is_not_taken_for_a_slower_machine() {
+        let shape = |pass| PassShape { tokens: 300 + pass % 100, ..PassShape::ONE_TOKEN };
+        let mut cost = fitted(shape, |it| 1e-3 * (it.tokens - 250) as f32);
+        assert_eq!(cost.time(PassShape::ONE_TOKEN), Seconds::ZERO);
+        (0..100).for_each(|_| cost.follow_change_of_speed(1e7));
+        assert_near(cost.prefill_token().0, 1e-3);
     }
 
     #[test]
