@@ -21,6 +21,9 @@ Multiplying the estimate by the slowness was not enough. These four were found b
 - **Peers were spread evenly.** A third of them would have idled on the slow anchor, or drawn streams to it. They now follow the work that each anchor would get by water-filling.
 - **An anchor with no streams measures nothing.** Letting its slowness fade would send it victims every few seconds, and they would set the p99. It times an empty pass instead. Every anchor does that as it starts, so a slow one is known before it joins.
 
+An independent reading found a fifth. A real model's cost bends, and by the 1.7B's measured passes an idle anchor would seem 1.29 times as slow as an equal one with 32 tokens a pass.
+It could then be left idle. So the difference that is ignored grows from 0.1 to 0.3 as the two passes differ in size. The results below are from before that change.
+
 ## Results
 `draftmesh bench slow-anchor --arm mesh`, at 5f7ac366, with three fresh seeds. The three settings ran side by side, each on 6 or 7 cores of an AMD EPYC (Zen 3). No output differed, and nothing was refused.
 

@@ -209,9 +209,11 @@ impl MainLoop {
         stalls: &mut StallDetector<impl Fn(bool)>,
     ) -> Result<(), Error> {
         let pass = self.runner.time_empty_pass(self.engine.kv_cache().capacity());
-        let time = self.attend_until(watchdog.limit(1, stalls.watch(pass))).await?.outcome;
-        self.speed.record_empty(time, now());
-        self.report_load();
+        let timed = self.attend_until(watchdog.limit(1, stalls.watch(pass))).await?;
+        if !timed.was_disturbed {
+            self.speed.record_empty(timed.outcome, now());
+            self.report_load();
+        }
         Ok(())
     }
 

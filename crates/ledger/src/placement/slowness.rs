@@ -13,6 +13,9 @@ use super::loads::{AnchorLoad, Loads, Speeds};
 /// next. A smaller difference is ignored, and one of twice this size counts in full.
 const NOISE_SHARE: f64 = 0.1;
 const NOISE_S: f64 = 0.003;
+/// The cost model is a straight line, and a real model's cost bends. So equal machines can differ by this
+/// further share, if one is idle and the other is busy.
+const BEND_SHARE: f64 = 0.2;
 /// Anchors whose speeds are within this ratio of each other can be given the same work.
 const ALIKE: f64 = 1.2;
 
@@ -20,12 +23,17 @@ impl Loads {
     /// Sets every anchor's [`AnchorLoad::slowness`]. One that has timed no pass counts as fast.
     pub(super) fn compare_speeds(&mut self) {
         let speeds = self.speeds;
-        let measured = |anchor: &AnchorLoad| speeds.seconds_per_token(anchor.report.recent_pass);
-        let fastest = self.available().filter_map(|it| measured(it.1)).reduce(f64::min);
+        let measured = |anchor: &AnchorLoad| {
+            let pass = anchor.report.recent_pass;
+            Some((speeds.seconds_per_token(pass)?, pass))
+        };
+        let all = self.available().filter_map(|(_, anchor)| measured(anchor));
+        let fastest = all.min_by(|one, other| one.0.total_cmp(&other.0));
         for anchor in self.anchors.values_mut() {
-            anchor.slowness = measured(anchor).zip(fastest).map_or(1.0, |(own, fastest)| {
-                without_noise(own / fastest, anchor.report.recent_pass.seconds.into())
-            });
+            anchor.slowness = match measured(anchor).zip(fastest) {
+                Some(((own, pass), (least, other))) => without_noise(own / least, pass, other),
+                None => 1.0,
+            };
         }
     }
 
@@ -54,8 +62,10 @@ pub(super) fn are_alike(slowness: f64, other: f64) -> bool {
     slowness.max(other) < ALIKE * slowness.min(other)
 }
 
-/// The slowness of an anchor whose passes take `seconds`, which is `ratio` times what the fastest needs.
-fn without_noise(ratio: f64, seconds: f64) -> f64 {
-    let (excess, noise) = (ratio - 1.0, NOISE_SHARE.max(NOISE_S * ratio / seconds));
+/// The slowness of an anchor whose `pass` took `ratio` times what the `fastest` anchor's suggests.
+fn without_noise(ratio: f64, pass: MeanPass, fastest: MeanPass) -> f64 {
+    let likeness = pass.tokens.min(fastest.tokens) / pass.tokens.max(fastest.tokens).max(1.0);
+    let share = NOISE_SHARE + BEND_SHARE * f64::from(1.0 - likeness);
+    let (excess, noise) = (ratio - 1.0, share.max(NOISE_S * ratio / f64::from(pass.seconds)));
     1.0 + excess * (excess / noise - 1.0).clamp(0.0, 1.0)
 }

@@ -44,6 +44,9 @@ fn neither_more_work_nor_a_little_noise_makes_an_anchor_count_as_slow() {
     let mut cluster = Cluster::measured();
     cluster.report_passes([(1.0, 1.0), (900.0, 1.09), (1.0, 3.0)]);
     assert_eq!(cluster.slowness(), [1.0, 1.0, 3.0]);
+    // A real model's first few tokens cost less than the line says.
+    cluster.report_passes([(32.0, 1.0), (32.0, 1.0), (1.0, 1.28)]);
+    assert_eq!(cluster.slowness(), [1.0; 3]);
     // Passes of a few microseconds can differ by any factor.
     cluster.report_passes([(1.0, 0.001), (1.0, 0.01), (1.0, 0.1)]);
     assert_eq!(cluster.slowness(), [1.0; 3]);
