@@ -158,11 +158,10 @@ fn short_replies_beside_private_chats_stay_within_their_slack_among_96_clients()
 fn assert_within_slack_for_the_same_arrivals(seed: u64) {
     let requests =
         Requests { max_reply_tokens: Some(32), private_share: 0.3, ..Requests::default() };
-    let load = Rehearsal { requests, seed, ..alone(96, 600) };
-    let plain = load.run();
-    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..load };
-    let [_, p99] = speed_ups(&plain, &attacked.run_with_arrivals_of(&plain, 3));
-    assert!(p99 >= 1.0 / 1.14, "{:.3} times, which is slower than the slack allows", 1.0 / p99);
+    let fleet = Some(fleet("attacks/selective"));
+    let attacked = Rehearsal { requests, seed, fleet, ..alone(96, 600) };
+    let [slowdown, _] = slowdowns(&attacked, 3, |it| it.tpot_ms);
+    assert!(slowdown <= 1.14, "{slowdown:.3} times, which is slower than the slack allows");
 }
 
 #[test]
@@ -201,8 +200,12 @@ fn slowdowns(
     let p99 = |outcome: &Outcome| outcome.quantile(0.99, |it| Some(figure(it)));
     let plain = Rehearsal { fleet: None, ..attacked.clone() }.run();
     let same_arrivals = attacked.run_with_arrivals_of(&plain, anchors_with_peers);
-    [same_arrivals, attacked.run_with_drafts_for(anchors_with_peers)]
-        .map(|it| p99(&it) / p99(&plain))
+    assert!(plain.arrivals.iter().zip(&same_arrivals.arrivals).all(|(one, other)| one == other));
+    assert!(same_arrivals.counts.draft_accepted > 0, "the peers never drafted");
+    let closed_loop = attacked.run_with_drafts_for(anchors_with_peers);
+    let [same, closed] = [same_arrivals, closed_loop].map(|it| p99(&it) / p99(&plain));
+    eprintln!("{same:.3} times for the same arrivals, and {closed:.3} in a closed loop");
+    [same, closed]
 }
 
 #[test]
