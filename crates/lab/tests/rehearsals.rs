@@ -190,6 +190,23 @@ fn short_replies_beside_private_chats_keep_promise_4_in_a_burst_of_prompts() {
     assert_promise_4_beside_private_chats(138);
 }
 
+/// Most real requests set no `max_tokens`, so an anchor cannot tell that their replies will be short.
+#[test]
+#[should_panic(expected = "replies that ended early were too slow")]
+fn short_replies_of_unknown_length_keep_promise_4_beside_private_chats() {
+    let requests = Requests {
+        max_reply_tokens: Some(16),
+        private_share: 0.3,
+        hides_lengths: true,
+        ..Requests::default()
+    };
+    let load = Rehearsal { requests, ..alone(48, 1_500) };
+    let plain = load.run();
+    let attacked = Rehearsal { fleet: Some(fleet("attacks/selective")), ..load };
+    let slowdown = attacked.run_with_arrivals_of(&plain, 3).tpot_ms(0.99) / plain.tpot_ms(0.99);
+    assert!(slowdown <= 1.2, "at {slowdown:.3} times, replies that ended early were too slow");
+}
+
 /// The attacked run's p99 of `figure`, divided by that with no peers. The first is for the same arrival times,
 /// and the second for clients that ask again as each reply ends.
 fn slowdowns(
