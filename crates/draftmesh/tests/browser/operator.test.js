@@ -179,9 +179,10 @@ test("every metric that an alert rule or the Grafana dashboard names is one that
   };
   const body = JSON.stringify({ model: "default", messages, stream: true });
   await fetch(`${cluster.url}/v1/chat/completions`, { method: "POST", headers, body });
-  const pages = await Promise.all(
-    cluster.nodes.map(async (node) => (await fetch(node.metrics)).text()),
-  );
+  const witnessed = await Cluster.start("--witness", "--fleet=none");
+  const nodes = [...cluster.nodes, ...witnessed.nodes];
+  const scrape = async (node) => (await fetch(node.metrics)).text();
+  const pages = await Promise.all(nodes.map(scrape)).finally(() => witnessed.stop());
   const names = rules.match(/\b(draftmesh_|vllm:)[\w:]+/g);
   const isExported = (name) => new RegExp(`^${name}[ {]`, "m").test(pages.join("\n"));
   assert(names.length > 10);
