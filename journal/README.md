@@ -19,6 +19,7 @@ since changed; [a table below](#old-words) translates them.
   change it.
 - [scheduler.md](scheduler.md): how a weight for each stream replaced the scheduler's separate rules for each case.
 - [own-drafts.md](own-drafts.md): the anchor's own draft model, as one more source of drafts for the same scheduler.
+- [one-rule.md](one-rule.md): how one price for each draft token replaced the scheduler's guards, and what each change gained.
 - [windows.md](windows.md): letting a peer start from only part of a long prompt, and choosing which peers draft for
   which stream.
 - [peer-worth.md](peer-worth.md): judging peers by the accepted tokens that they deliver, and why a bad peer gains

@@ -106,7 +106,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [97](bug-97-sdk-test-races-the-grace.md): a test of the resuming transports failed on a busy machine.
 - [101](bug-101-tokens-swamp-a-gateway.md): one key's log probabilities swamped a gateway's links.
 - [110](bug-110-cancelled-response-goes-on.md): a response that was read as cancelled went on.
-- [111](bug-111-slack-beside-private-chats.md) (open): beside private chats, short replies took over 1.14 times as long as with no drafts.
+- [111](bug-111-slack-beside-private-chats.md): beside private chats, short replies took over 1.14 times as long as with no drafts.
 - [112](bug-112-bound-read-one-double-off.md): a reply ended with `stop` outside its schema's bounds.
 - [113](bug-113-short-replies-slower-with-peers.md): at peak, the shortest replies were slower with peers than with none.
 - [120](bug-120-drafts-in-the-prefill-pass.md): drafts in the pass that ended a prefill were outside every stream's slack.
@@ -271,7 +271,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [471](bug-471-vanished-client-erases-a-response.md) (closed since): a late request whose client has vanished erases the response under its repeat.
 - [472](bug-472-repeat-unknown-to-the-ledger.md) (closed since): an unstored response is erased while a repeat that the ledger does not expect waits on a paused gateway.
 - [477](bug-477-clock-set-back-puts-off-compaction.md): after its clock was set back, an anchor that kept restarting still never compacted its log.
-- [495](bug-495-rushed-replies-queue-for-prefill.md) (open): beside peers that rush short replies, requests queue for prefill.
+- [495](bug-495-rushed-replies-queue-for-prefill.md): beside peers that rush short replies, requests queue for prefill.
 - [500](bug-500-full-shared-memory-loses-the-count.md): a gateway that ran while shared memory was full left its responses in progress.
 - [501](bug-501-compose-file-outside-the-specification.md): `compose.yml` had a mount option that the specification does not allow there.
 - [510](bug-510-count-outgrows-a-limit-on-files.md): a limit on the size of files stopped a gateway that had run for long.
@@ -312,7 +312,7 @@ Each file describes its bug as it stood at 5c974819 or earlier, and many of the 
 - [565](bug-565-slow-client-outlasts-a-change.md) (closed since): a client that is far behind cannot resume after a change to another vocabulary.
 - [567](bug-567-start-needs-room-for-a-second-log.md): on a copy-on-write disk, a start needed room for a second log.
 - [568](bug-568-evicted-pages-need-a-reboot.md) (outside the promises): after a failed sync, an anchor may not start until its machine is rebooted.
-- [569](bug-569-selective-peers-slow-short-replies.md) (open): peers that fail one chat in four slow short replies to long prompts.
+- [569](bug-569-selective-peers-slow-short-replies.md): peers that fail one chat in four slow short replies to long prompts.
 - [570](bug-570-first-request-gets-410.md): a first request with several choices could get 410.
 - [571](bug-571-refused-repeat-starts-its-choices-later.md): a repeat that had been refused started its choices long afterwards.
 - [572](bug-572-edited-setting-keeps-the-old-model-out.md): if a setting had been edited too, a new model that would not start was never changed back.

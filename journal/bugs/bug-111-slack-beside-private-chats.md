@@ -1,4 +1,6 @@
-# Bug 111 (open): beside private chats, short replies can take over 1.14 times as long as with no drafts
+# Bug 111: beside private chats, short replies can take over 1.14 times as long as with no drafts
+
+This was fixed by [charging each draft token for the prefill that it brings](../one-rule.md#promise-4). Its tests pass, and now also compare runs with the same arrival times. What follows was written while it was open.
 
 It is what was left of [bug 70](bug-70-private-chats-and-selective-peers.md). With 96 clients it can pass the 1.2 of promise 4 too.
 

@@ -1,5 +1,8 @@
 # Bug 245 (open): an anchor's own drafts keep too small a reserve against wrong costs
 
+Since [the scheduler has one rule](../one-rule.md), the smaller reserve is gone, and both tests below pass. The second passes only since the tolerance was lowered and the peers' side changed, and the tables were not measured again, so the bug stays open.
+The anchor's own drafts must now fit in the median stream's slack, so a younger stream can still lose more. What follows was written before that.
+
 No token is wrong. It needs a pass whose drafts suddenly cost far more than the anchor expected, as [bug 71](bug-71-short-replies.md) does.
 
 ## How it showed

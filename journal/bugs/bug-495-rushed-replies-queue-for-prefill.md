@@ -1,4 +1,6 @@
-# Bug 495 (open): beside peers that rush short replies, requests queue for prefill
+# Bug 495: beside peers that rush short replies, requests queue for prefill
+
+This was fixed by [charging each draft token for the prefill that it brings](../one-rule.md#promise-4). Its tests pass, and now also compare runs with the same arrival times. What follows was written while it was open.
 
 No token is wrong. Timed from the request, the slowest replies took up to twice as long as with no peers, which breaks promise 4. Since the fix, they take up to 1.3 times as long, and pass the limit under the heaviest loads, or [those of a later check](#independent-check). TPOT leaves out the wait for the first token, so it does not show this.
 

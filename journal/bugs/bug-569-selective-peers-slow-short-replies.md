@@ -1,4 +1,6 @@
-# Bug 569 (open): peers that fail one chat in four slow short replies to long prompts
+# Bug 569: peers that fail one chat in four slow short replies to long prompts
+
+This was fixed by [charging each draft token for the prefill that it brings](../one-rule.md#promise-4). Its tests pass, and now also compare runs with the same arrival times. What follows was written while it was open.
 
 No token is wrong. The slowest replies take over 1.2 times as long as with no peers, which breaks promise 4. Unlike [bug 495](bug-495-rushed-replies-queue-for-prefill.md), this shows in TPOT, and with as few as 12 clients.
 

@@ -43,7 +43,7 @@ impl SamplingQueue {
             let has_turn = left > Seconds::ZERO;
             stream.sampling.allowed_tokens = Some(if has_turn { tokens } else { 0 });
             if has_turn {
-                left = left - *excess;
+                left -= *excess;
                 *self.recent.entry(stream.account).or_default() += *excess;
             }
         }
