@@ -24,7 +24,7 @@ since changed; [a table below](#old-words) translates them.
   which stream.
 - [peer-worth.md](peer-worth.md): judging peers by the accepted tokens that they deliver, and why a bad peer gains
   nothing by reconnecting.
-- [several-drafters.md](several-drafters.md): choosing among a peer's drafters for each job, and what real peers showed.
+- [choosing-drafters.md](choosing-drafters.md): choosing among a peer's drafters for each job, and what real peers showed.
 - [two-streams.md](two-streams.md): letting a fast peer draft for two streams.
 - [trees.md](trees.md): drafting chains, trees, or with teams of peers, and why the speed-up on a quiet anchor stays
   under three.
@@ -41,6 +41,11 @@ since changed; [a table below](#old-words) translates them.
   CPU.
 - [cpu-backend.md](cpu-backend.md): why we wrote CPU kernels whose results do not depend on the batch, and how existing
   libraries compared.
+- [int8-kv-cache.md](int8-kv-cache.md): how keys and values are rounded to 8 bits, and read at the speed of memory.
+- [accepted-tokens.md](accepted-tokens.md): what sampling and keeping a draft token cost, and how low that can go.
+- [rotated-weights.md](rotated-weights.md): the 8-bit format of converted models, its kernels, and how near they come to the processor's limit.
+- [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
+- [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits.
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 
@@ -71,8 +76,10 @@ since changed; [a table below](#old-words) translates them.
 - [rejoining.md](rejoining.md): how a replica whose disk may be empty or old can safely vote again.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.
 - [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
+- [witness.md](witness.md): a fourth voter with no model, with which any three machines serve.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
+- [stalls.md](stalls.md): timeouts that follow stalls, overbooked hosts and long round trips.
 - [health.md](health.md): detecting anchors that have only partly failed, replacing a dead leader quickly, and detecting
   replicas whose states differ.
 - [failover.md](failover.md): after a failover, prefilling streams again compared with having a standby compute them in

@@ -1,67 +1,79 @@
-# Choosing among a peer's drafters
+# Several drafters for each terminal
 
-**The problem.** A busy CPU anchor's pass takes a third of a second, and verifying a token costs so much that only likely ones pay. A 135M drafter
-then has time for forty steps and is right too seldom. A copy of the target is right nine times in ten, but needs seconds for a prompt, and is of no use to a quiet anchor.
+## The problem
+A terminal ran the one draft model that the anchor also ran, so that model had to be tiny. A terminal's time is free, and on a busy anchor it needs only
+to outrun one slow stream. It could afford a drafter that is right far more often, up to the target's own file. That means gigabytes on each terminal,
+where there had been 100 MB, and it means giving out the target's weights.
 
-## The choice
-The assignment already chose a window for each job by its value. It now chooses the drafter in the same way. These are rehearsed TPOTs at p50, in ms, on one anchor with
-`cost-cpu-1.7b.json` and 1.5 peers of `fleet-drafters-slow.json` for each stream, or one peer for one stream. The seed was not used in tuning.
+All figures are from a Zen 5 virtual machine whose memory bus was shared with builds. Each is from one run unless it says otherwise.
 
-| streams | no drafts | 135M only | 360M only | 4-bit target only | all three |
-|---|---|---|---|---|---|
-| 1 | 23.7 | 17.1 | 23.7 | 23.7 | 18.2 |
-| 8 | 36.3 | 24.4 | 29.7 | 36.3 | 24.1 |
-| 32 | 81.1 | 59.5 | 57.8 | 78.5 | 58.4 |
-| 128 | 264.7 | 205.2 | 199.6 | 192.8 | 188.2 |
+## Who decides that the weights leave the servers
+Any user of a terminal can read its join token, and so can fetch what it is offered. That cannot be undone.
 
-At 128 streams, turning one thing off at a time gave:
-
-| without | p50 | p99 |
-|---|---|---|
-| nothing | 188.2 | 201.4 |
-| a second stream on a peer | 188.1 | 201.1 |
-| a small drafter that covers on the same peer | 189.2 | 203.7 |
-| learning what a window costs | 188.6 | 201.7 |
-
-So nearly all the gain is from the choice itself. A reply lasts a minute there, and a prefill two seconds. With the long prompts of `trace` at 32 streams, covering on the same
-peer was no better either: 146 ms with it and 142 without.
-
-## Learning about a drafter
-**Pooling what all peers have shown under one file's digest** was not built. It would make estimates quicker, but a peer could then borrow a good model's record by naming it, or spoil that record.
-So each drafter of each peer is measured alone, and the evidence of failure belongs to the peer.
-
-That leaves a trap. A probe's questions are harder than real text, so the first drafter to be used looks better than all the others. An untried drafter is therefore expected to beat its
-probe by as much as the peer's most used one did. It also starts from that one's record of delivery, so a new label is no fresh start.
-
-**A window's cost** is learnt for the whole anchor, since one peer sees too few windows. It is measured against a drafter's accuracy on whole texts alone. Against an accuracy that had itself been
-corrected for windows, only the product of the two would be known. An estimate never rises above its starting value, because peers with the anchor's own model could make windows look free.
-That is too gloomy for short prompts, on which real small drafters lost only 5%.
-
-## The formula for a peer's yield
-The old formula wasted half of any drafter's steps, so it undervalued a slow and nearly perfect one. A real tree was grown against a fixed threshold for 288 combinations of agreement,
-steps a pass and threshold. The error below is the root mean square of the logarithm of tokens a pass.
-
-| formula | error in the tokens that are ready for a pass |
+| option | why not |
 |---|---|
-| the old one | 0.20 |
-| the same, with wasted steps in proportion to errors | 0.18 |
-| a limit in proportion to the odds, approached exponentially, with four fitted constants | 0.05 |
+| share by default everywhere, and warn in the changelog | an upgrade would give out a private fine-tune of whoever missed the warning |
+| share only when asked | few would ask, and the best drafters would go unused |
+| refuse to start after an upgrade until it is set | an upgrade would become an outage |
+| **`init` writes the setting; a server that has `init`'s folder and no setting shares nothing** | chosen |
 
-The product uses a rounded form of the last. The tokens that a peer has ready hardly depend on the threshold, which I had not expected: what one pass leaves unverified is there for the next.
-The fit put the ceiling on accepted tokens near 0.45 of the odds. At 0.6 teams form sooner, which was 1% faster at 8 and 32 streams.
+An anchor that is started by hand has no such mark, and shares by default. That is the one case that needs an upgrade step.
 
-## What real peers showed
-Simulated peers had hidden three faults.
+Each anchor makes the smaller copy itself, in the background, since the bytes are the same everywhere. Sending it with `init`, `invite` and `model` would have
+added a file to three transfers, and would not have helped an upgraded cluster. While it is being made, the catalog says that it is incomplete, so that a
+restart of an anchor does not make thousands of terminals delete a gigabyte.
 
-- **An honest 135M failed 5 probes of 12** against the 1.7B. It averages 0.42 on the probe's questions, and the pass mark was 0.4. The mark is now 0.2.
-- **A step was timed once.** Probes that overlapped the loading of a model were three times too slow, and those drafters were never used. Free peers are now timed again.
-- **A second leaf is almost free**, since a step waits for memory. A peer now times its steps, and widens its tree to suit. Where a leaf costs 0.12 of a step, that gave 2 to 9% more net tokens.
+## When a terminal deletes a model
+The old rule was to change only to a model that was installed later. It cannot express the removal of one model of several. Now a terminal that holds something
+unlisted asks every anchor that it knows, and deletes the file only if none offers it. That needs no clocks and no state.
 
-A peer also used to hold its steps until 14 ms before the pass was expected to end. A pass of 300 ms can end more than that too soon, so it now holds them for four fifths of the pass.
+## Downloads and a branch's link
+The anchor's rate protects the anchor, but TCP still fills a branch's buffer. For 100 MB that lasted minutes, and for 3.3 GB it would last hours.
+A rate for each join token would need every link's speed from the operator. So the anchor sends one 64 KiB chunk, waits for a pong, and rests three times as long as
+the round trip exceeded an idle one. That works with old terminals too. These are from a relay that simulates a link with a 10 ms round trip and a 400 ms buffer:
 
-With real peers on other machines, honest ones were quarantined as unresponsive 176 times in four minutes. Two ways for that to happen were then closed. A peer whose held steps miss a pass now holds
-none for the next, and a peer that is far ahead still answers each order. That run has not been repeated, and a large drafter's slow prefill may be a third cause.
+| link, Mbit/s | downloads | before: Mbit/s | before: median queue, ms | now: Mbit/s | now: median queue, ms | now: longest, ms |
+|---|---|---|---|---|---|---|
+| 20 | 1 | 16 | 399 | 4.3 | 0 | 25 |
+| 20 | 8 | 20 | 400 | 17 | 36 | 153 |
+| 100 | 8 | 99 | 398 | 82 | 5 | 21 |
 
-## A wrong turn
-At first every figure was 5% worse than before, and I searched the assignment for the cause. An edit had dropped the line by which the stand-in counts a window's skipped tokens.
-Printing the tokens delivered for each kind of job showed it at once. A test now checks that a drafter with a window is mostly right.
+The price is that a lone download is four times slower, and gets at most 64 KiB a round trip. With 2,000 connections asking for a 1 GiB file, eight streams of the stand-in took
+22.3 ms a token in both of two runs, against 22.8 and 22.5 with none. Each file has its own queue, so a new terminal's first model does not wait behind them.
+
+## Giving the machine back
+A pause unloads every model. A pass stops between layers, and loading stops between tensors. With the 1.7B on one thread, in its probe's prefill, the peer went from 1,680 MiB to 5 MiB
+within 0.11 s of the pause file appearing, in each of three tries. During loading it took 0.09 s. An idle peer takes 0.4% of a core.
+
+Dropping the models was not enough at first. glibc raises its thresholds when a large block is freed, and then kept 41 MB at the end of the model thread's arena, where
+`malloc_trim` does not reach. The peer now fixes both thresholds.
+
+## How fast each drafter is
+From `crates/cpu/examples/draft_speed.rs`, with AVX2 and 192 tokens of context. Repeats differed by up to a third.
+
+| SmolLM2 | threads | prefill, tokens/s | step at 1 leaf, ms | at 2 | at 4 | at 8 |
+|---|---|---|---|---|---|---|
+| 135M | 2 | 1,324 | 3.3 | 4.5 | 6.7 | 12 |
+| | 4 | 2,283 | 2.3 | 2.8 | 4.2 | 6.7 |
+| 360M | 2 | 490 | 9.9 | 10.5 | 15 | 26 |
+| | 4 | 990 | 7.5 | 6.8 | 8.4 | 12.5 |
+| the 1.7B's copy | 2 | 139 | 31 | 38 | 55 | 83 |
+| | 4 | 291 | 18 | 22 | 24 | 38 |
+| 1.7B | 2 | 118 | 36 | 36 | 55 | 88 |
+| | 4 | 226 | 27 | 25 | 28 | 44 |
+
+A step of the 1.7B reads its weights at 48 to 64 GB/s, which is all that this machine's memory gives, so a second leaf is free. The copy is bound by the arithmetic of unpacking
+its weights, and on two threads is hardly faster than the target. A desktop has less bandwidth, and should gain more from it; that was not measured.
+
+## Wrong guesses
+- **Announcing each model as soon as it was loaded.** The anchor probed it while the next was loading on the same two cores, and measured steps of 15, 42 and 101 ms where a later probe found 5.7, 10 and 29.
+  It then used nothing but the 135M. A peer now loads all that it has on disk first.
+- **Giving a peer of version 2 the smallest draft model.** A real one of that release ended with an error, since it cannot read a converted model. It gets the one that was named first,
+  which an upgrade leaves as it was.
+- **A chunk of prefill had to be large.** Chunks of 32 tokens are within about 15% of chunks of 96, and chunks of 12 lose up to a quarter more.
+
+## A first look with a real anchor
+The 1.7B ran on one or two cores with no drafts of its own, beside three peers that had two threads of AVX2 and all four drafters. This was before the anchor's choice was tuned.
+At 3 streams and 53 ms a pass, it used the 135M and the 360M, and made 98 tokens a second against 66 with no peers. At 16 streams and 167 ms a pass it used the target's own file,
+and accepted 420 draft tokens of 421. But it moved peers between streams every two seconds, so they spent most of their time in prefill. The honest 135M also failed
+about half of its probes, whose questions are harder than real text.

@@ -1,14 +1,15 @@
 //! The [`Machine`] trait, which the replicated state implements.
 
 use std::any::Any;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use postcard::de_flavors::io::io::IOReader;
 use protocol::{AnchorId, Malformed, decode, encode};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The digest of a machine's encoded state.
 pub(crate) type Digest = [u8; 32];
@@ -59,6 +60,10 @@ pub trait Machine: Send + 'static {
     /// memory with the machine.
     fn snapshot(&self) -> Self::Snapshot;
 
+    /// Frees as much of the state as it can, so that two are never in memory together. No command comes
+    /// between this and the next [`restore`](Self::restore), which may be seconds later.
+    fn make_room(&mut self) {}
+
     /// Replaces the whole state with a later one.
     fn restore(&mut self, snapshot: Self::Snapshot);
 
@@ -72,8 +77,11 @@ pub trait Machine: Send + 'static {
     }
 
     /// Decodes what [`write_snapshot`](Self::write_snapshot) wrote under `version`.
-    fn read_snapshot(bytes: &[u8], _version: u32) -> Result<Self::Snapshot, Malformed> {
-        decode(bytes)
+    fn read_snapshot<'de, D: Deserializer<'de>>(
+        source: D,
+        _version: u32,
+    ) -> Result<Self::Snapshot, D::Error> {
+        Deserialize::deserialize(source)
     }
 
     /// A machine in the first state, which shares nothing with this one and has no effect outside
@@ -91,6 +99,15 @@ pub(crate) struct FrozenState {
 }
 
 impl FrozenState {
+    fn new<M: Machine>(snapshot: M::Snapshot, version: u32) -> Self {
+        let write = |state: &Self, sink: &mut dyn Write| {
+            let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
+            M::write_snapshot(state.snapshot::<M>(), state.version, &mut buffered)?;
+            buffered.flush()
+        };
+        Self { snapshot: Arc::new(snapshot), version, write }
+    }
+
     pub(crate) fn write(&self, sink: &mut dyn Write) -> io::Result<()> {
         (self.write)(self, sink)
     }
@@ -105,10 +122,20 @@ impl FrozenState {
         Self { write: original.write, ..self }
     }
 
-    fn snapshot<M: Machine>(&self) -> &M::Snapshot {
+    pub(crate) fn snapshot<M: Machine>(&self) -> &M::Snapshot {
         self.snapshot.downcast_ref().expect("a twin has the same type of state")
     }
 }
+
+/// The bytes of a snapshot.
+pub(crate) enum Encoded<'a> {
+    InMemory(&'a [u8]),
+    /// With their length. This is slower to decode, but they need not fit in memory beside the state.
+    Streamed(&'a mut dyn Read, usize),
+}
+
+/// Decodes a snapshot that was written under a version. It needs no machine, so it holds up none.
+pub(crate) type Decoder = fn(Encoded, u32) -> Result<FrozenState, Malformed>;
 
 /// A [`Machine`] whose commands and snapshots are plain bytes, so that the rest of this crate need
 /// not be generic.
@@ -120,7 +147,8 @@ pub(crate) trait ErasedMachine: Send {
     fn has_own_model(&self) -> bool;
     fn freeze(&self, version: u32) -> FrozenState;
     fn thaw(&mut self, state: &FrozenState);
-    fn restore(&mut self, snapshot: &[u8], version: u32) -> Result<(), Malformed>;
+    fn make_room(&mut self);
+    fn decoder(&self) -> Decoder;
     fn twin(&self) -> Box<dyn ErasedMachine>;
 }
 
@@ -146,12 +174,7 @@ impl<M: Machine> ErasedMachine for M {
     }
 
     fn freeze(&self, version: u32) -> FrozenState {
-        let write = |state: &FrozenState, sink: &mut dyn Write| {
-            let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, sink);
-            M::write_snapshot(state.snapshot::<M>(), state.version, &mut buffered)?;
-            buffered.flush()
-        };
-        FrozenState { snapshot: Arc::new(self.snapshot()), version, write }
+        FrozenState::new::<M>(self.snapshot(), version)
     }
 
     fn thaw(&mut self, state: &FrozenState) {
@@ -159,10 +182,26 @@ impl<M: Machine> ErasedMachine for M {
         Machine::set_version(self, state.version);
     }
 
-    fn restore(&mut self, snapshot: &[u8], version: u32) -> Result<(), Malformed> {
-        Machine::restore(self, M::read_snapshot(snapshot, version)?);
-        Machine::set_version(self, version);
-        Ok(())
+    fn make_room(&mut self) {
+        Machine::make_room(self);
+    }
+
+    fn decoder(&self) -> Decoder {
+        |encoded, version| {
+            let snapshot = match encoded {
+                Encoded::InMemory(bytes) => {
+                    M::read_snapshot(&mut postcard::Deserializer::from_bytes(bytes), version)
+                }
+                Encoded::Streamed(source, length) => {
+                    // This has room for the longest string that there could be. Only what is used takes memory.
+                    let mut scratch = vec![0; length];
+                    let source =
+                        IOReader::new(BufReader::with_capacity(CHUNK_BYTES, source), &mut scratch);
+                    M::read_snapshot(&mut postcard::Deserializer::from_flavor(source), version)
+                }
+            };
+            Ok(FrozenState::new::<M>(snapshot?, version))
+        }
     }
 
     fn twin(&self) -> Box<dyn ErasedMachine> {

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 pub(crate) use crate::command::Command;
 use crate::machine::{Digest, FrozenState};
 use crate::membership::policy::Member;
+use crate::storage::Written;
 
 /// How long a follower waits for a silent leader, and how long a leader goes on without hearing
 /// from a quorum. Like every timeout, it is stretched by the node's recent [`link::Delays`].
@@ -50,7 +51,7 @@ pub(crate) enum SnapshotData {
     /// This replica's, which is encoded once a follower is ready to receive it.
     Own(FrozenState, Digest),
     /// Sent by the leader.
-    Received(Bytes, Digest),
+    Received(Written, Digest),
 }
 
 /// A moment in Raft's metrics, which openraft offers no way to unwrap.

@@ -15,15 +15,14 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::applier::Raft;
+use crate::membership::policy::is_locked;
 use crate::membership::silence;
 use crate::node::Node;
 use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Removal, Reply, Request};
 use crate::rpc::server;
-use crate::{
-    Disk, Error, Listing, Machine, Preview, Settings, Status, Unavailable, lifecycle, lock,
-};
+use crate::{Disk, Error, Listing, Machine, Preview, Settings, Status, Unavailable, lifecycle};
 
 /// The longest command. A longer one might be logged and then not fit in any message, which would
 /// stop all replication.
@@ -83,12 +82,12 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Gives what the disk held at the start to `read`, on a thread that may block. Does nothing once the
-    /// replica has rejoined, or if it has been called before.
+    /// replica has rejoined.
     pub async fn preview<T: Send + 'static>(
         &self,
         read: impl FnOnce(Preview<M>) -> T + Send + 'static,
     ) -> Option<T> {
-        let stored = lock(&self.node.stored).take()?;
+        let stored = self.node.stored.clone().wait_for(Option::is_some).await.ok()?.clone()?;
         self.node.disk.io_mode().without_delay().run(move || stored.decode().map(read)).await
     }
 
@@ -143,6 +142,11 @@ impl<M: Machine> Replica<M> {
         self.node.crashed.subscribe()
     }
 
+    /// Whether a witness has answered this replica in the last few seconds, as a member of its ledger.
+    pub fn hears(&self, witness: AnchorId) -> bool {
+        silence::hears(&self.node, witness)
+    }
+
     /// If this replica leads, how many entries each replica that follows it has on disk. A count
     /// that goes on rising shows that the replica, its disk and the link to it all work.
     pub fn stored_entries(&self) -> BTreeMap<AnchorId, u64> {
@@ -161,7 +165,9 @@ impl<M: Machine> Replica<M> {
         let mut consulted = metrics.membership_config.nodes().filter(|(_, it)| it.consulted);
         let is_present = |id| id == settings.id || is_following(&metrics, id);
         metrics.state.is_leader()
-            && (settings.trust_disk || consulted.all(|(id, _)| is_present(*id)))
+            && (settings.trust_disk
+                || is_locked(metrics.membership_config.membership())
+                || consulted.all(|(id, _)| is_present(*id)))
     }
 
     /// Tells the others that this replica is about to be stopped, so that its restart need not wait

@@ -13,7 +13,7 @@ use super::rotation::{BLOCK_GROUPS, Rounded};
 use super::{Floats, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block, GROUP_LINES};
 
-/// See [`multiply_rotated`](super::multiply_rotated).
+/// See [`multiply_rotated`](super::rotated_product::multiply_rotated).
 pub(super) fn multiply<S: Instructions>(
     simd: S,
     strip: &[Line],
@@ -142,7 +142,8 @@ impl<'a> Sweep<'a> {
 
     #[inline(always)]
     pub(super) fn prefetch<S: Instructions>(&mut self, simd: S) {
-        let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch);
+        let next_block_end = self.block.header.as_ptr().wrapping_add(2 * BLOCK_LINES);
+        let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch).min(next_block_end);
         while self.next_prefetch < end {
             simd.prefetch_near(self.next_prefetch);
             self.next_prefetch = self.next_prefetch.wrapping_add(1);

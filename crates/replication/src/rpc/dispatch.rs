@@ -10,9 +10,8 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::{requests, silence};
+use crate::membership::{requests, silence, witness};
 use crate::node::Node;
-use crate::raft::{Snapshot, SnapshotData};
 use crate::rpc::messages::{Reply, Request};
 use crate::{Status, Unavailable, elections};
 
@@ -54,7 +53,7 @@ pub(crate) async fn through_leader(node: &Node, request: Request) -> Result<Byte
 /// Takes a request to any member, which may be this replica.
 pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> Option<Reply> {
     if id == node.settings.id {
-        return ask_raft(node, request, None).await;
+        return ask_raft(node, request).await;
     }
     let members = node.raft.get()?.server_metrics().borrow_watched().membership_config.clone();
     let connection = node.connections.get(id, members.get_node(&id)?);
@@ -64,14 +63,14 @@ pub(crate) async fn ask_member(node: &Node, id: AnchorId, request: Request) -> O
 
 /// Answers a request that needs Raft, from another replica or from this one. The rare requests are
 /// boxed, since every proposal holds this future.
-pub(crate) async fn ask_raft(
-    node: &Node,
-    request: Request,
-    data: Option<Vec<u8>>,
-) -> Option<Reply> {
+pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
     let raft = node.raft.get()?;
     let reply = match request {
-        Request::Report | Request::Introduction | Request::Order(..) | Request::Chunk(_) => {
+        Request::Report
+        | Request::Introduction
+        | Request::Order(..)
+        | Request::Chunk(_)
+        | Request::Install(..) => {
             return None;
         }
         Request::Digest(index) => Reply::Digest(node.applier.checkpoints.digest_at(index).await?),
@@ -93,6 +92,10 @@ pub(crate) async fn ask_raft(
             Reply::Removing(requests::remove(node, raft, id, as_of).boxed().await?)
         }
         Request::Keep(id) => Reply::Kept(requests::keep(node, raft, id).boxed().await?),
+        Request::SetWitness(id, witness) => requests::set_witness(node, raft, id, witness)
+            .boxed()
+            .await
+            .map(|()| Reply::Received)?,
         Request::Probe => node.log.ballot_durable().await.map(|()| Reply::Received).ok()?,
         Request::Silence(id) => Reply::Silence(silence::testify(node, id).boxed().await),
         Request::PreVote(_) if node.log.is_saving_ballot() => return None,
@@ -109,13 +112,11 @@ pub(crate) async fn ask_raft(
         Request::Append(append) => {
             Reply::Appended(raft.append_entries(append).await.ok()?.map_err(Into::into))
         }
-        Request::Install(vote, meta, digest) => {
-            let snapshot =
-                Snapshot { meta, snapshot: SnapshotData::Received(data?.into(), digest) };
-            let raft = raft.clone();
-            let install = async move { raft.install_full_snapshot(vote, snapshot).await };
-            Reply::Installed(tokio::spawn(node.log.clone().installing(install)).await.ok()?.ok()?)
+        Request::ProposeBlank => {
+            let written = raft.write_blank().boxed().await.ok()?;
+            Reply::Committed { index: written.log_id.index, outcome: Bytes::new() }
         }
+        Request::Propose(_) if witness::must_hand_over(node) => return None,
         Request::Propose(command) => {
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }
@@ -125,7 +126,7 @@ pub(crate) async fn ask_raft(
             Reply::Committed { index: read.read_log_id().index(), outcome: Bytes::new() }
         }
     };
-    if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_))) | Reply::Installed(_)) {
+    if matches!(reply, Reply::Voted(_) | Reply::Appended(Ok(Some(_)))) {
         node.log.ballot_durable().await.ok()?;
     }
     Some(reply)

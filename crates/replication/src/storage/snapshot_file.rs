@@ -1,6 +1,6 @@
 //! A snapshot's file on disk. The log's file holds its digest.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 
 use openraft::LogIdOptionExt;
 use redb::StorageBackend;
@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::disk::Disk;
 use super::secure::secure;
 use super::unread::Unread;
-use crate::machine::Digest;
+use crate::Error;
+use crate::machine::{Decoder, Digest, Encoded, FrozenState};
 use crate::raft::SnapshotMeta;
 
 pub(super) const PREFIX: &str = "snapshot-";
@@ -35,11 +36,16 @@ impl SnapshotFile {
         meta: SnapshotMeta,
         encode: impl FnOnce(&mut dyn Write) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let file = disk.open(&name(&meta))?;
-        let mut sink = Sink { file, hasher: blake3::Hasher::new(), synced: 0, error: None };
+        let mut sink = Sink::create(disk, name(&meta))?;
         encode(&mut sink).map_err(|error| sink.error.take().unwrap_or(error))?;
-        sink.file.sync_data()?;
-        Ok(Self { meta, length: sink.hasher.count(), digest: sink.hasher.finalize().into() })
+        let Written { length, digest, .. } = sink.finish()?;
+        Ok(Self { meta, length, digest })
+    }
+
+    /// Gives a snapshot's name to a file that was written under another.
+    pub(super) fn rename(disk: &dyn Disk, meta: SnapshotMeta, file: Written) -> io::Result<Self> {
+        disk.rename(&file.name, &name(&meta))?;
+        Ok(Self { meta, length: file.length, digest: file.digest })
     }
 
     /// What [`Self::write`] would return for `data`.
@@ -63,7 +69,50 @@ fn name(meta: &SnapshotMeta) -> String {
     format!("{PREFIX}{}", meta.last_log_id.next_index())
 }
 
-struct Sink {
+/// A file that has been written and synced.
+#[derive(Clone)]
+pub(crate) struct Written {
+    name: String,
+    length: u64,
+    pub(crate) digest: Digest,
+}
+
+impl Written {
+    /// `None` if the file no longer has its digest.
+    pub(super) fn decode(
+        &self,
+        disk: &dyn Disk,
+        decode: Decoder,
+        version: u32,
+    ) -> Result<Option<FrozenState>, Error> {
+        let (file, hasher) = (disk.open(&self.name)?, blake3::Hasher::new());
+        let mut source = Source { file, length: self.length, hasher };
+        let state = decode(Encoded::Streamed(&mut source, self.length as usize), version);
+        // If decoding has stopped early, the rest shows whether the disk is to blame.
+        io::copy(&mut source, &mut io::sink())?;
+        Ok((source.hasher.finalize() == self.digest).then_some(state).transpose()?)
+    }
+}
+
+/// Reads a file from its start, and digests what it has read.
+struct Source {
+    file: Box<dyn StorageBackend>,
+    length: u64,
+    hasher: blake3::Hasher,
+}
+
+impl Read for Source {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let start = self.hasher.count();
+        let length = buffer.len().min((self.length - start) as usize);
+        self.file.read(start, &mut buffer[..length])?;
+        self.hasher.update(&buffer[..length]);
+        Ok(length)
+    }
+}
+
+pub(super) struct Sink {
+    name: String,
     file: Box<dyn StorageBackend>,
     hasher: blake3::Hasher,
     synced: u64,
@@ -73,7 +122,18 @@ struct Sink {
 }
 
 impl Sink {
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+    pub(super) fn create(disk: &dyn Disk, name: String) -> io::Result<Self> {
+        let (file, hasher) = (disk.open(&name)?, blake3::Hasher::new());
+        Ok(Self { name, file, hasher, synced: 0, error: None })
+    }
+
+    pub(super) fn finish(&mut self) -> io::Result<Written> {
+        self.file.sync_data()?;
+        let (length, digest) = (self.hasher.count(), self.hasher.finalize().into());
+        Ok(Written { name: self.name.clone(), length, digest })
+    }
+
+    pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let start = self.hasher.count();
         let end = start + bytes.len() as u64;
         self.file.set_len(end)?;

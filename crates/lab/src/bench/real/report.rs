@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,9 @@ const BASE: Side = Side::Ours(Arm::NoPeers);
 /// Every trial of a run.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// The target model's file, if one of our arms ran.
+    #[serde(default)]
+    pub(super) model: PathBuf,
     pub(super) trials: Vec<Trial>,
 }
 
@@ -162,7 +166,7 @@ mod tests {
         let base = [40.0, 44.0, 80.0].map(|ms| trial(Arm::NoPeers, ms));
         let mut mesh = [22.0, 30.0, 20.0].map(|ms| trial(Arm::Mesh, ms));
         change(&mut mesh[2]);
-        Report { trials: [base, mesh].concat() }.to_string()
+        Report { trials: [base, mesh].concat(), ..Report::default() }.to_string()
     }
 
     #[test]
