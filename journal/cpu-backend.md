@@ -86,4 +86,4 @@ nearly the target itself, with an agreement of 0.80. A drafter that was trained 
 3. *Peers on their own cores cost nothing.* At 16 streams they ran 11,000 steps a wave for 130 to 340 accepted tokens, and the
    anchor was 5 to 10% slower than with none. Each step reads 100 MB over the anchor's memory bus, which is the likely cause.
 
-[The documentation](../docs/real-models.md#speed) has the figures against the server, and those of a whole cluster.
+[gguf-speed.md](gguf-speed.md) has the figures against the server, and those of a whole cluster.

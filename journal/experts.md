@@ -2,7 +2,7 @@
 
 **The problem.** On a dense 8B model, peers added nothing from eight streams up, because the arithmetic of a pass was then the limit. A
 mixture of experts reads nearly all its weights in a busy pass and does little arithmetic with each, so further tokens should be cheap.
-[The documentation](../docs/real-models.md#speed) has the summary of what was measured. All times here are from VMs with 8 cores of a Zen 5.
+[gguf-speed.md](gguf-speed.md) has the summary of what was measured. All times here are from VMs with 8 cores of a Zen 5.
 
 ## Running experts
 The router's scores are computed in floats, one SIMD lane for each expert. A token takes the best scores, and a tie goes to the lower
