@@ -177,7 +177,8 @@ impl CostModel {
         if !(GREATEST_CHANGE.recip()..=GREATEST_CHANGE).contains(&median) {
             return;
         }
-        for value in self.targets.iter_mut().chain(&mut self.terms).chain(&mut self.prior) {
+        // The prior is not scaled, since a gradual recovery would never scale it back.
+        for value in self.targets.iter_mut().chain(&mut self.terms) {
             *value *= f64::from(median);
         }
     }
