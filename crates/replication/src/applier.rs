@@ -15,8 +15,8 @@ use tokio::sync::watch;
 use crate::checkpoints::{Checkpoint, Checkpoints, Digested};
 use crate::error::FatalError;
 use crate::machine::{Decoder, Digest, ErasedMachine};
-use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types};
-use crate::storage::{Log, Snapshots, Written};
+use crate::raft::{Entry, LogId, Members, Snapshot, SnapshotData, SnapshotMeta, Types, Written};
+use crate::storage::{Log, Snapshots};
 use crate::{Error, IoMode, lock, versions};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;

@@ -165,6 +165,14 @@ impl Node {
         _ = timeout(TRANSFER_TIMEOUT, self.status.subscribe().wait_for(succeeded)).await;
     }
 
+    /// Whether this replica is a witness, and another voter could lead instead. It then takes no
+    /// proposals, since it cannot tell whether their senders have the same model.
+    pub(crate) fn must_hand_over(&self) -> bool {
+        let members = self.members.borrow();
+        let has_model = |id| members.get_node(&id).is_some_and(|it| !it.witness);
+        self.settings.is_witness() && members.voter_ids().any(has_model)
+    }
+
     /// The best voter to hand the leadership to: of those that have a model, answer and are not leaving,
     /// the one with the most entries.
     pub(crate) fn successor(&self) -> Option<AnchorId> {

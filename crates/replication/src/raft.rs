@@ -15,7 +15,6 @@ use tokio::time::Instant;
 pub(crate) use crate::command::Command;
 use crate::machine::{Digest, FrozenState};
 use crate::membership::policy::Member;
-use crate::storage::Written;
 
 /// How long a follower waits for a silent leader, and how long a leader goes on without hearing
 /// from a quorum. Like every timeout, it is stretched by the node's recent [`link::Delays`].
@@ -52,6 +51,14 @@ pub(crate) enum SnapshotData {
     Own(FrozenState, Digest),
     /// Sent by the leader.
     Received(Written, Digest),
+}
+
+/// A snapshot's file that has been written and synced.
+#[derive(Clone)]
+pub(crate) struct Written {
+    pub(crate) name: String,
+    pub(crate) length: u64,
+    pub(crate) digest: Digest,
 }
 
 /// A moment in Raft's metrics, which openraft offers no way to unwrap.

@@ -33,7 +33,6 @@ pub(crate) use self::log::Log;
 pub(crate) use self::log::writer::Writer;
 pub(crate) use self::log_file::FORMAT;
 use self::log_file::{Contents, Header, LogFile};
-pub(crate) use self::snapshot_file::Written;
 pub(crate) use self::snapshots::Snapshots;
 use self::snapshots::remove_all_but;
 use self::unread::Unread;

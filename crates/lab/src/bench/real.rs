@@ -7,6 +7,7 @@
 mod clients;
 mod cores;
 mod figures;
+mod memory;
 mod options;
 mod ours;
 mod report;

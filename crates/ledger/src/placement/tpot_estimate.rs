@@ -26,8 +26,8 @@ const GREATEST_GAIN: f64 = 2.0;
 /// away crowd the other anchors, and there a stream whose peers fail it must still keep promise 4.
 const GREATEST_HANDICAP: f64 = 1.2;
 /// The share by which an anchor's passes may be longer than the mean, for prompts that its peers have drawn
-/// there. A stream's slack does not see that, since it compares with the same anchor. This is what
-/// promise 4 leaves beyond the default slack.
+/// there. A stream's slack does not see that, since it compares with the same anchor. This and
+/// a slack of up to 14% are together within promise 4.
 const GREATEST_EXTRA_PREFILL: f64 = 1.2 / 1.14 - 1.0;
 /// An anchor has fallen behind if it runs more than the mean number of streams, while its measured speed-up
 /// is under this share of the mean. The margin keeps anchors that gain alike from being told apart by noise.

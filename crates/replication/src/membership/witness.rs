@@ -43,14 +43,6 @@ pub(crate) async fn announce(node: &Node) -> Infallible {
     }
 }
 
-/// Whether this replica is a witness, and another voter could lead instead. It then takes no proposals,
-/// since it cannot tell whether their senders have the same model.
-pub(crate) fn must_hand_over(node: &Node) -> bool {
-    let members = node.members.borrow();
-    let has_model = |id| members.get_node(&id).is_some_and(|it| !it.witness);
-    node.settings.is_witness() && members.voter_ids().any(has_model)
-}
-
 /// Hands the leadership on whenever a witness has it. A successor that lacked some of the log would
 /// lose the election, so it is first sent all of it.
 pub(crate) async fn hand_over(node: &Node, raft: &Raft) -> Infallible {

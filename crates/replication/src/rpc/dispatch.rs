@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use protocol::AnchorId;
 use tokio::time::{sleep, timeout};
 
-use crate::membership::{requests, silence, witness};
+use crate::membership::{requests, silence};
 use crate::node::Node;
 use crate::rpc::messages::{Reply, Request};
 use crate::{Status, Unavailable, elections};
@@ -116,7 +116,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
             let written = raft.write_blank().boxed().await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: Bytes::new() }
         }
-        Request::Propose(_) if witness::must_hand_over(node) => return None,
+        Request::Propose(_) if node.must_hand_over() => return None,
         Request::Propose(command) => {
             let written = raft.client_write(command).await.ok()?;
             Reply::Committed { index: written.log_id.index, outcome: written.data }

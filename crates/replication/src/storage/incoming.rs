@@ -9,7 +9,8 @@ use bytes::Bytes;
 use tokio::sync::Mutex;
 
 use super::disk::{Disk, on_disk};
-use super::snapshot_file::{Sink, Written};
+use super::snapshot_file::Sink;
+use crate::raft::Written;
 
 const PREFIX: &str = "incoming-";
 

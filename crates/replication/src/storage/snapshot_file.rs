@@ -11,7 +11,7 @@ use super::secure::secure;
 use super::unread::Unread;
 use crate::Error;
 use crate::machine::{Decoder, Digest, Encoded, FrozenState};
-use crate::raft::SnapshotMeta;
+use crate::raft::{SnapshotMeta, Written};
 
 pub(super) const PREFIX: &str = "snapshot-";
 
@@ -67,14 +67,6 @@ impl SnapshotFile {
 
 fn name(meta: &SnapshotMeta) -> String {
     format!("{PREFIX}{}", meta.last_log_id.next_index())
-}
-
-/// A file that has been written and synced.
-#[derive(Clone)]
-pub(crate) struct Written {
-    name: String,
-    length: u64,
-    pub(crate) digest: Digest,
 }
 
 impl Written {

@@ -8,10 +8,10 @@ use tokio::sync::Mutex;
 use super::disk::{Disk, on_disk};
 use super::log::Log;
 use super::log_file::{self, LogFile};
-use super::snapshot_file::{self, SnapshotFile, Written};
+use super::snapshot_file::{self, SnapshotFile};
 use crate::Error;
 use crate::machine::{Decoder, Digest, FrozenState};
-use crate::raft::SnapshotMeta;
+use crate::raft::{SnapshotMeta, Written};
 
 /// Stores snapshots, one at a time, while the log goes on being written.
 #[derive(Clone)]

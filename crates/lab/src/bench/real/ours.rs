@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Options;
 use super::cores::Cores;
-use super::figures::peak_memory_mib;
+use super::memory::peak_memory_mib;
 use crate::bench::Arm;
 use crate::bench::run::POLL;
 use crate::client::{Client, Exchange};

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Options;
 use super::cores::Cores;
-use super::figures::peak_memory_mib;
+use super::memory::peak_memory_mib;
 use crate::bench::run::POLL;
 use crate::client::{Client, Http};
 
