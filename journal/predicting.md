@@ -49,3 +49,35 @@ The VMs were noisy. Three runs of `predict` on A gave 23.9, 32.1 and 26.2 ms for
 | four peers on one VM, at the speed measured for one | peers alone at one stream: 9.0 predicted, 13.3 real | Together they drafted 125 tokens a second each, and not 235. Given 140, it predicted 11.0. |
 | two or three peers on the anchor's VM | peers alone at one stream: 15.2 and 16.0 predicted, 24.5 and 22.7 real | The peers slowed the anchor's passes to 60 ms, from about 40. `predict` still assumes that they do not. |
 | a rehearsal of three anchors | both at one stream: 15.2 predicted, 10.4 real | The real run had one anchor. With one in the rehearsal too the gap closed. Why three anchors did worse, with one stream and one peer for each, was not investigated. |
+
+## With a real family
+
+One figure for agreement cannot say how misses cluster, or which of them two drafters share, and the choice among drafters depends on both. So `predict` now records, at each token of real replies,
+where the target's token ranked among a drafter's candidates and how sure the drafter was. The stand-in replays that over its own text. The first replay offered no candidate where the
+stand-in allows only one token, so a lone peer's probe never ended. We took that for a fault of the anchor at first.
+
+| drafter for SmolLM2-1.7B | first choice right | with a window of 64 tokens |
+|---|---|---|
+| 135M | 0.63 | 0.58 |
+| 360M | 0.69 | 0.64 |
+| the smaller copy | 0.91 | 0.79 |
+| the target | 1.00 | 0.82 |
+
+**The aim was to agree with [the real benchmark](real-benchmark.md) to within 15%, and that was missed.** The times are in ms a token.
+
+| target | streams | drafts | predicted | real | error | predicted speed-up | real speed-up |
+|---|---|---|---|---|---|---|---|
+| 1.7B | 1 | none | 20.0 | 25.3 | -21% | | |
+| | 1 | the anchor's own | 11.3 | 15.9 | -29% | 1.78 | 1.59 |
+| | 32 | none | 63 | 76 | -17% | | |
+| | 128 | none | 222 | 255 | -13% | | |
+| 360M | 1 | none | 6.2 | 9.4 | -34% | | |
+| | 1 | peers alone | 6.2 | 7.1 | -13% | 1.00 | 1.32 |
+| | 1 | both | 7.2 | 6.7 | +7% | 0.86 | 1.40 |
+| | 32 | none | 17.4 | 29.9 | -42% | | |
+| | 32 | both | 15.4 | 28.2 | -45% | 1.13 | 1.06 |
+| | 128 | none | 56 | 125 | -55% | | |
+| | 128 | both | 53 | 147 | -64% | 1.05 | 0.85 |
+
+The 360M was timed on the VM that served one stream, and for a peer of two threads where the real one had four. But on one machine, in the same minute, it was predicted at 18.5 ms for 32 streams and took 29.8.
+So a real anchor's passes are slower than the same passes run back to back. A profile of that anchor had 32% of its time in the kernel. Leaving one of the eight cores free changed nothing. The cause was not found.
