@@ -1,5 +1,6 @@
 //! Serves gateways: opens their streams, and delivers what has been committed.
 
+pub(crate) mod announcements;
 mod fair_queue;
 mod request_tokenizer;
 mod window;
@@ -12,29 +13,23 @@ use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
 use protocol::AnchorId;
-use protocol::cluster::Membership;
-use protocol::integrity::Checked;
-use protocol::keys::Grants;
-use protocol::page::Page;
 use protocol::report::Report;
 use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::announcements::Announcements;
 pub use self::request_tokenizer::{RequestTokenizer, Tokenizing};
 use self::window::Window;
 use crate::main_loop::StatusClient;
 
 /// A gateway that reads nothing for this long is disconnected, and can follow its streams afresh.
-const SEND_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a gateway is told that its request is still in the tokenizer. It is well within the
 /// time after which a gateway would ask a second anchor.
 const SAY_WORKING_EVERY: Duration = Duration::from_millis(100);
-/// How often a lone anchor looks for a change of its membership.
-const REVIEW_MEMBERSHIP_EVERY: Duration = Duration::from_millis(250);
 /// The most requests of one gateway that may await their answers.
-const MAX_UNANSWERED: usize = 2048;
+pub(crate) const MAX_UNANSWERED: usize = 2048;
 /// The most streams that one gateway may follow. It is far more than can run at once.
 const MAX_FOLLOWS: usize = 65_536;
 /// The answer when too many of a gateway's requests are waiting. It is not `Full`, which the client
@@ -77,11 +72,14 @@ enum CloseReason {
 pub async fn serve(service: Arc<GatewayService>, link: Link) {
     let (sender, receiver) = link.split();
     let (follower, backups) = (service.ledger.follower(), service.ledger.follower());
+    let GatewayService { anchor, context_tokens, cache_tokens, .. } = *service;
+    let model = service.model_name.clone();
+    let status = Status { anchor, model, context_tokens, cache_tokens, ..Status::default() };
+    let announcements = Announcements::new(service.ledger.clone(), status);
     let mut connection = Connection {
         service,
         sender,
-        review_membership: Instant::now(),
-        said_membership: None,
+        announcements,
         follower,
         backups,
         window: Window::new(),
@@ -100,9 +98,7 @@ pub async fn serve(service: Arc<GatewayService>, link: Link) {
 struct Connection {
     service: Arc<GatewayService>,
     sender: Sender<ToGateway>,
-    review_membership: Instant,
-    /// As in the last status.
-    said_membership: Option<Membership>,
+    announcements: Announcements,
     follower: Follower,
     /// The streams that the gateway follows on another anchor.
     backups: Follower,
@@ -121,88 +117,53 @@ impl Connection {
         &mut self,
         mut receiver: link::Receiver<FromGateway>,
     ) -> Result<std::convert::Infallible, CloseReason> {
-        let mut serving = self.service.ledger.serving();
-        serving.mark_changed();
-        let mut listings = self.service.ledger.listings();
-        listings.mark_changed();
-        let mut grants = self.service.ledger.grants();
-        grants.mark_changed();
-        let mut page = self.service.ledger.page();
-        if page.borrow().revision > 0 {
-            page.mark_changed();
-        }
-        let (mut awaited, mut is_serving) = (self.service.ledger.awaited(), false);
-        let mut full = self.service.ledger.full();
         loop {
             let (is_open, next_probe) = (self.window.is_open(), self.window.next_probe());
             let deadline = next_probe.unwrap_or(self.window.last_change() + SEND_TIMEOUT);
             tokio::select! {
-                            biased;
-                            Ok(()) = grants.changed() => self.send_grants(&mut grants).await?,
-                            Ok(()) = page.changed() => self.send_page(&mut page).await?,
-                            Ok(()) = serving.changed() => {
-                                is_serving = *serving.borrow_and_update();
-                                self.send_status(is_serving).await?;
-                            }
-                            Ok(()) = awaited.changed() => self.send_status(is_serving).await?,
-                            Ok(()) = full.changed() => self.send_status(is_serving).await?,
-                            // Pass on the list of anchors only while serving. Otherwise this replica's list may
-                            // be out of date.
-                            Ok(()) = listings.changed(), if is_serving => {
-                                let mut listings = listings.borrow_and_update().clone();
-                                listings.retain(|_, listing| !listing.witness);
-                                self.correct_membership().await?;
-                                let anchors = listings.into_iter().map(|(id, it)| (id, it.address));
-                                self.send(ToGateway::Anchors(anchors.collect())).await?;
-                            }
-                            () = sleep_until(self.review_membership), if is_serving => {
-            self.review_membership = Instant::now() + REVIEW_MEMBERSHIP_EVERY;
-            self.correct_membership().await?;
-                            }
-                            Some(answer) = next_result(&mut self.answers) => {
-                                if let ToGateway::Tokenized { request_id, .. } = &answer {
-                                    self.working.remove(request_id);
-                                }
-                                // An answer never overtakes a change that was applied before it was made.
-                                if grants.has_changed().unwrap_or(false) {
-                                    self.send_grants(&mut grants).await?;
-                                }
-                                if page.has_changed().unwrap_or(false) {
-                                    self.send_page(&mut page).await?;
-                                }
-                                // Tokens go first, or a flood of answers would pause every reply on this link.
-                                if is_open && let Some(updates) = self.follower.next().now_or_never()
-                                {
-                                    self.deliver(updates).await?;
-                                }
-                                self.send(answer).await?;
-                            }
-                            Some((request_id, lookup, request)) = next_result(&mut self.preparing) => {
-                                self.working.remove(&request_id);
-                                self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
-                            }
-                            () = sleep_until(self.say_working), if !self.working.is_empty() => {
-                                self.say_working = Instant::now() + SAY_WORKING_EVERY;
-                                self.send(ToGateway::Working(self.working.iter().copied().collect())).await?;
-                            }
-                            Some(report) = next_result(&mut self.reports) => {
-                                if let Some(report) = report {
-                                    self.send(report).await?;
-                                }
-                            }
-                            message = receiver.recv() => self.on_message(message?).await?,
-                            updates = self.follower.next(), if is_open => {
-                                self.deliver(updates).await?;
-                                // Otherwise one account that fills the window would stop everyone's backups.
-                                if let Some(Updates { committed, .. }) = self.backups.next().now_or_never() {
-                                    self.send_tokens(&committed).await?;
-                                }
-                            }
-                            updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
-                            () = sleep_until(deadline), if !is_open => {
-                                next_probe.ok_or(CloseReason::NotReading)?;
-                            }
-                        }
+                biased;
+                news = self.announcements.next() => self.send(news).await?,
+                Some(answer) = next_result(&mut self.answers) => {
+                    if let ToGateway::Tokenized { request_id, .. } = &answer {
+                        self.working.remove(request_id);
+                    }
+                    // An answer never overtakes a change that was applied before it was made.
+                    while let Some(news) = self.announcements.next_change() {
+                        self.send(news).await?;
+                    }
+                    // Tokens go first, or a flood of answers would pause every reply on this link.
+                    if is_open && let Some(updates) = self.follower.next().now_or_never()
+                    {
+                        self.deliver(updates).await?;
+                    }
+                    self.send(answer).await?;
+                }
+                Some((request_id, lookup, request)) = next_result(&mut self.preparing) => {
+                    self.working.remove(&request_id);
+                    self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
+                }
+                () = sleep_until(self.say_working), if !self.working.is_empty() => {
+                    self.say_working = Instant::now() + SAY_WORKING_EVERY;
+                    self.send(ToGateway::Working(self.working.iter().copied().collect())).await?;
+                }
+                Some(report) = next_result(&mut self.reports) => {
+                    if let Some(report) = report {
+                        self.send(report).await?;
+                    }
+                }
+                message = receiver.recv() => self.on_message(message?).await?,
+                updates = self.follower.next(), if is_open => {
+                    self.deliver(updates).await?;
+                    // Otherwise one account that fills the window would stop everyone's backups.
+                    if let Some(Updates { committed, .. }) = self.backups.next().now_or_never() {
+                        self.send_tokens(&committed).await?;
+                    }
+                }
+                updates = self.backups.next(), if is_open => self.send_tokens(&updates.committed).await?,
+                () = sleep_until(deadline), if !is_open => {
+                    next_probe.ok_or(CloseReason::NotReading)?;
+                }
+            }
         }
     }
 
@@ -238,10 +199,10 @@ impl Connection {
                     (request_id, lookup, service.tokenizer.prepare(opening).await)
                 });
             }
-            FromGateway::Act { request_id, stream, action, caller, seal } => {
+            FromGateway::Act { request_id, stream, action, caller, seal, routing } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    let outcome = ledger.act(stream, action, caller.into(), seal).await;
+                    let outcome = ledger.act(stream, action, caller.into(), seal, routing).await;
                     ToGateway::Answer { request_id, outcome }
                 });
             }
@@ -282,6 +243,11 @@ impl Connection {
                     ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
                 });
             }
+            // This anchor has taken over the address of a directory's node.
+            FromGateway::Route { request_id, .. } => {
+                let outcome = Err(Refusal::Unavailable);
+                self.send(ToGateway::Routed { request_id, outcome }).await?;
+            }
             FromGateway::Unfollow(stream) => self.follower.unfollow(stream),
             FromGateway::Backup { stream, from, key } => self.backups.follow(stream, from, key),
             FromGateway::EndBackup(stream) => self.backups.unfollow(stream),
@@ -320,61 +286,6 @@ impl Connection {
         self.send(ToGateway::Deliveries(deliveries.collect())).await
     }
 
-    async fn send_grants(
-        &mut self,
-        grants: &mut watch::Receiver<Arc<Grants>>,
-    ) -> Result<(), CloseReason> {
-        let grants = grants.borrow_and_update().iter().cloned().collect();
-        self.send(ToGateway::Grants(grants)).await
-    }
-
-    async fn send_page(
-        &mut self,
-        page: &mut watch::Receiver<Arc<Checked<Page>>>,
-    ) -> Result<(), CloseReason> {
-        let page = page.borrow_and_update().verified().clone();
-        self.send(ToGateway::Page(page)).await
-    }
-
-    fn membership(&self) -> Option<Membership> {
-        let ledger = &self.service.ledger;
-        ledger.membership().map(|id| Membership { id, is_lone: ledger.is_lone() })
-    }
-
-    /// A gateway ignores a lone anchor whose membership seems old. So one that serves, and has said
-    /// that it is alone, must report every change.
-    async fn correct_membership(&mut self) -> Result<(), CloseReason> {
-        let is_outdated = |(said, now): (Membership, Membership)| said.is_lone && said != now;
-        if self.said_membership.clone().zip(self.membership()).is_some_and(is_outdated) {
-            self.send_status(true).await?;
-        }
-        Ok(())
-    }
-
-    async fn send_status(&mut self, serving: bool) -> Result<(), CloseReason> {
-        let (anchor, model) = (self.service.anchor, self.service.model_name.clone());
-        let (ledger, awaited) =
-            (self.service.ledger.id(), self.service.ledger.awaited().borrow().clone());
-        let full = *self.service.ledger.full().borrow();
-        let membership = self.membership();
-        self.said_membership = membership.clone();
-        let (boot_id, context_tokens) =
-            (self.service.ledger.boot_id(), self.service.context_tokens);
-        let status = Status {
-            anchor,
-            boot_id,
-            model,
-            context_tokens,
-            cache_tokens: self.service.cache_tokens,
-            serving,
-            full,
-            ledger,
-            membership,
-            awaited,
-        };
-        self.send(ToGateway::Status(status)).await
-    }
-
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
         let sent = timeout(SEND_TIMEOUT, self.sender.send(&message)).await;
         Ok(sent.map_err(|_| CloseReason::NotReading)??)
@@ -398,7 +309,7 @@ async fn open(
 
 /// Never returns if a task has been cancelled, since only the end of the runtime does that. The
 /// caller's own task is then about to be cancelled too.
-async fn next_result<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T> {
+pub(crate) async fn next_result<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T> {
     match tasks.join_next().await? {
         Err(error) if error.is_cancelled() => std::future::pending().await,
         ended => Some(ended.expect("no gateway's request causes a panic")),

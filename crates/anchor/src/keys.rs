@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
+use directory::Directory;
 use ledger::Ledger;
 use link::Link;
 use protocol::cluster::MembershipId;
@@ -57,10 +58,15 @@ pub(crate) async fn export(folder: Folder, ledger: Ledger) {
 }
 
 /// Answers each request, until the link ends.
-pub(crate) async fn serve(folder: Option<Folder>, ledger: Ledger, link: Link) {
+pub(crate) async fn serve(
+    folder: Option<Folder>,
+    ledger: Ledger,
+    directory: Option<Directory>,
+    link: Link,
+) {
     let (mut replies, mut requests) = link.split::<Reply, Request>();
     while let Ok(request) = requests.recv().await {
-        let reply = answer(request, folder.clone(), &ledger).await;
+        let reply = answer(request, folder.clone(), &ledger, directory.as_ref()).await;
         let reply = reply.unwrap_or_else(|error| Reply::Failed(error.to_string()));
         if replies.send(&reply).await.is_err() {
             return;
@@ -72,6 +78,7 @@ async fn answer(
     request: Request,
     folder: Option<Folder>,
     ledger: &Ledger,
+    directory: Option<&Directory>,
 ) -> Result<Reply, Box<dyn Error + Send + Sync>> {
     let unavailable = || match &*ledger.awaited().borrow() {
         Some(awaited) => awaited.to_string(),
@@ -100,8 +107,12 @@ async fn answer(
             Ok(Reply::Ledger(ledger.export(), changes))
         }
         Request::Change(change) => {
-            let outcome = ledger.change_keys_as_server(change).await;
-            Ok(Reply::Changed(outcome.map_err(|_| unavailable())?))
+            let outcome = ledger.change_keys_as_server(change.clone()).await;
+            let outcome = outcome.map_err(|_| unavailable())?;
+            Ok(Reply::Changed(match directory {
+                Some(directory) => directory.confirm(&change.action, outcome).await,
+                None => outcome,
+            }))
         }
     }
 }

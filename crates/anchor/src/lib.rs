@@ -5,6 +5,7 @@
 //! committed, [`gateways`] delivers it. This file only wires those parts together.
 
 mod addresses;
+mod directory_gateways;
 mod draft_models;
 mod error;
 pub mod gateways;
@@ -18,7 +19,7 @@ mod models;
 mod operators;
 pub mod peers;
 mod pins;
-mod witness;
+mod voter;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -48,7 +49,7 @@ pub use self::maintenance::ModelChanges;
 pub use self::model_folder::{DRAFT_MODELS, ModelFolder, ModelSettings};
 pub use self::models::Models;
 use self::peers::{JoinRules, TerminalLimits};
-pub use self::witness::{Witness, WitnessSettings};
+pub use self::voter::{Voter, VoterSettings};
 
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
 const PEER_EVENTS: usize = 4096;
@@ -321,6 +322,9 @@ async fn take_links(
         match incoming.next().await {
             (Purpose::KvTransfer, link) => connections.spawn(receiving.clone().serve(link)),
             (Purpose::Gateway, link) => connections.spawn(gateways::serve(service.clone(), link)),
+            (Purpose::Cell, link) => {
+                connections.spawn(directory::cell::serve(service.ledger.clone(), link))
+            }
             (purpose, link) => connections.spawn(member::serve(maintenance.clone(), purpose, link)),
         };
         while connections.try_join_next().is_some() {}

@@ -9,7 +9,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use ledger::Ledger;
+use ledger::{Ledger, Role};
 use link::{Generation, Link};
 use model::Fingerprint;
 use protocol::AnchorId;
@@ -160,7 +160,7 @@ impl Maintenance {
             serving: *self.ledger.serving().borrow(),
             anchors: listings.into_iter().map(|(id, listing)| (id, listing.address)).collect(),
             witnesses: self.ledger.witnesses().iter().map(|witness| witness.id).collect(),
-            is_witness: self.ledger.is_witness(),
+            is_witness: self.ledger.role() != Role::Anchor,
             survivors,
             survivors_in_folder,
             peer_address: own.map(|member| member.peer_address),

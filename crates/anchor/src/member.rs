@@ -32,7 +32,7 @@ pub(crate) fn challenge_key(settings: &ledger::Settings) -> [u8; 32] {
     blake3::derive_key("draftmesh challenges", &settings.secret)
 }
 
-/// Serves a link from another replica or from an operator's command. Any other is left open and
+/// Serves a link from another replica or from an operator's command. A gateway's is left open and
 /// unanswered, since a gateway that has a witness's address would dial again at once.
 pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link: Link) {
     let ledger = maintenance.ledger.clone();
@@ -40,7 +40,8 @@ pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link:
         Purpose::Replication => ledger.accept(link),
         Purpose::Operator => operators::serve(ledger, link).await,
         Purpose::Maintenance => maintenance.serve(link).await,
-        Purpose::Keys => keys::serve(maintenance.secrets.clone(), ledger, link).await,
+        Purpose::Keys => keys::serve(maintenance.secrets.clone(), ledger, None, link).await,
+        Purpose::Cell | Purpose::Directory => {}
         Purpose::KvTransfer | Purpose::Gateway => {
             let (_answers, mut requests) = link.split::<ToGateway, FromGateway>();
             while requests.recv().await.is_ok() {}

@@ -344,7 +344,14 @@ impl Upstream {
         caller: CallerId,
         seal: Option<SealKey>,
     ) -> Result<Opened, Refusal> {
-        let request = |request_id| FromGateway::Act { request_id, stream, action, caller, seal };
+        let request = |request_id| FromGateway::Act {
+            request_id,
+            stream,
+            action,
+            caller,
+            seal,
+            routing: None,
+        };
         self.ask(request).await
     }
 

@@ -7,6 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
+use protocol::cells::enrolment::{CellUpdate, Records};
+use protocol::cells::operating::{CellChange, CellsError};
+use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
+use protocol::cluster::LedgerId;
 use protocol::export::{Export, ServerChange};
 use protocol::keys::{KeyChange, KeyRefusal};
 use protocol::maintenance::{ModelChange, Survivors};
@@ -14,7 +18,7 @@ use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{
-    AccountId, Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, StreamId,
+    AccountId, Address, AnchorId, Append, CellId, JoinTokenId, LoadReport, PeerSupply, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +33,8 @@ pub(crate) enum Command {
     /// admit or refuse.
     Submit(StreamRequest),
     Decide(Decisions),
-    /// Cancels or erases a stream, unless the account that asks has had its key revoked.
-    Act(StreamId, StreamAction, AccountId),
+    /// Cancels, erases or fences a stream, unless the account that asks has had its key revoked.
+    Act(StreamId, StreamAction, AccountId, Option<Routing>),
     ChangeAnchor(AnchorId, AnchorChange),
     /// Takes the keys and the page's settings from secrets folders. Only a founding logs this.
     Import(Export),
@@ -54,6 +58,58 @@ pub(crate) enum Command {
     ChangeModel(ModelChange, BTreeSet<AnchorId>),
     /// Replaces the chat page's settings, if the operator's key is still in force.
     ChangePage(PageChange),
+    /// Makes a change in a cell for this generation of its directory.
+    UpdateCell(u64, CellUpdate),
+    /// Makes the claims that gateways have asked a directory for, and notes their private chats.
+    Route(Vec<RouteRequest>),
+    ChangeDirectory(DirectoryCommand),
+}
+
+/// A change to a directory's ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DirectoryCommand {
+    /// Says which ledger this is. Every node commits it before it serves.
+    Begin {
+        /// Its id.
+        ledger: LedgerId,
+        /// The generations that an operator's order has replaced by it.
+        replaced: Vec<u64>,
+    },
+    /// Says where the directory's nodes take links.
+    SetNodes(Vec<Address>),
+    /// Adds a cell for an operator.
+    Add {
+        /// What the cluster says of itself.
+        description: CellDescription,
+        /// The generation that has enrolled it already, if any, and the number that it was given.
+        enrolled: Option<(u64, CellId)>,
+    },
+    /// Changes a cell's stage.
+    Change(CellId, CellChange),
+    /// Notes what a cell now says of itself.
+    Describe(CellDescription),
+    /// Takes in part of a cell's inventory.
+    ImportRecords(CellId, Records),
+    /// Takes in the end of a cell's inventory.
+    FinishImport {
+        /// The cell.
+        cell: CellId,
+        /// The layout that it had before it was enrolled.
+        former_layout: Option<Layout>,
+        /// Its keys and page.
+        export: Export,
+    },
+    /// Lets a cell that has been imported serve.
+    Promote(CellId),
+    /// Drops the claims of streams that a cell has no record of, and never will under those claims.
+    Release {
+        /// The cell.
+        cell: CellId,
+        /// It has fenced every claim whose number is below this. Any later claim is kept.
+        floor: u64,
+        /// The streams.
+        streams: Vec<StreamId>,
+    },
 }
 
 /// The command with which a founding has the new ledger import `export`.
@@ -77,7 +133,8 @@ pub(crate) enum Outcome {
     Answer(Result<Opened, Refusal>),
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
-    /// The operator's change is so old that the ledger cannot tell whether it has applied a copy.
+    /// The operator's change is so old that the ledger cannot tell whether it has applied a copy, or
+    /// it has reached a cell that now leaves such changes to its directory.
     TooLate,
     AnchorChanged(Result<(), AdminError>),
     /// The new anchor's number.
@@ -88,6 +145,8 @@ pub(crate) enum Outcome {
     OtherModel(ModelRefusal),
     /// The proposer is to join again, with its [table](Join::table).
     TableWanted,
+    Routed(Vec<Result<Routing, Refusal>>),
+    CellsChanged(Result<(), CellsError>),
 }
 
 /// Why an anchor may not join with the model that it has loaded.

@@ -1,6 +1,8 @@
 //! [`Ledger`], the handle through which the rest of an anchor uses the ledger.
 
 mod admin;
+mod directory;
+mod enrolment;
 mod keys;
 mod roster;
 mod streams;
@@ -16,18 +18,19 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::drafting::TicketKey;
 use protocol::report::{LedgerReport, Listed, Witness};
-use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply};
+use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply, digest};
 use replication::{Disk, Listing, Status};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+pub use self::directory::DirectoryView;
+pub use self::enrolment::Inventory;
 use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;
 use crate::placement::{self, Usage};
-use crate::request::digest;
-use crate::{Member, ModelRefusal, OwnershipChanges, Settings, controller};
+use crate::{Member, ModelRefusal, OwnershipChanges, Role, Settings, controller};
 
 /// How long a gateway's or an operator's request waits for the ledger. This matters only if the
 /// quorum has stalled: a lost quorum is noticed far sooner.
@@ -61,8 +64,7 @@ impl Ledger {
         registry: &mut Registry,
     ) -> Result<(Self, OwnershipChanges), replication::Error> {
         let started = Instant::now();
-        let metrics = if settings.witness { Metrics::of_witness } else { Metrics::new };
-        let local = Arc::new(Local::new(&settings, model, metrics(registry)));
+        let local = Arc::new(Local::new(&settings, model, Metrics::of(settings.role, registry)));
         let changes = OwnershipChanges::new(local.clone());
         let machine = Applier(local.clone());
         let replica = Replica::start(settings.replication(model), machine, links, disk).await?;
@@ -74,7 +76,7 @@ impl Ledger {
         let heartbeat =
             Heartbeater::new(settings.clone(), local.clone(), replica.clone(), departure.clone());
         tasks.spawn(heartbeat.run());
-        if !settings.witness {
+        if settings.role != Role::Witness {
             tasks.spawn(controller::run(local.clone(), replica.clone()));
         }
         tasks.spawn(track_serving(
@@ -161,9 +163,9 @@ impl Ledger {
         self.replica.ledger()
     }
 
-    /// See [`Settings::witness`].
-    pub fn is_witness(&self) -> bool {
-        self.settings.witness
+    /// See [`Settings::role`].
+    pub fn role(&self) -> Role {
+        self.settings.role
     }
 
     /// See [`Replica::is_lone`].

@@ -13,9 +13,11 @@ use replication::{Status, Unavailable};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Settings;
-use crate::command::{Command, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session};
+use crate::command::{
+    Command, DirectoryCommand, Heartbeat, Intent, Join, ModelRefusal, Outcome, Session,
+};
 use crate::local::{Local, Replica};
+use crate::{Role, Settings};
 
 /// The time between heartbeats when there are no tokens to commit: about a fifth of a lease.
 const IDLE_INTERVAL: Duration = Duration::from_millis(75);
@@ -51,8 +53,8 @@ impl Heartbeater {
     }
 
     pub(crate) async fn run(mut self) {
-        if self.settings.witness {
-            return self.join_as_witness().await;
+        if self.settings.role != Role::Anchor {
+            return self.join_without_model().await;
         }
         let mut session = None;
         while session.is_some() || self.intent() == Intent::Stay {
@@ -98,14 +100,24 @@ impl Heartbeater {
         self.departure.send_replace(Departure::Left);
     }
 
-    /// The state has no record of a witness, so it sends no heartbeats, and has no session to end.
-    async fn join_as_witness(mut self) {
+    /// The state has no record of a node that has no model, so it sends no heartbeats, and has no session to end.
+    async fn join_without_model(mut self) {
         while self.status.wait_for(|status| status.serving).await.is_ok() {
-            if self.catch_up().await.is_ok() {
+            if self.catch_up().await.is_ok() && self.begin_directory().await.is_ok() {
                 self.local.has_joined.send_replace(true);
                 return;
             }
         }
+    }
+
+    /// Tells a directory's state which ledger it is in, since a recovery makes its claims void.
+    async fn begin_directory(&self) -> Result<(), Unavailable> {
+        if self.settings.role == Role::Directory {
+            let ledger = self.replica.ledger().ok_or(Unavailable)?;
+            let begin = DirectoryCommand::Begin { ledger, replaced: self.replica.replaced() };
+            self.replica.propose(Command::ChangeDirectory(begin)).await?;
+        }
+        Ok(())
     }
 
     /// Fails if the ledger turns out to be an old copy.

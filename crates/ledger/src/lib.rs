@@ -33,16 +33,19 @@ mod text;
 mod token_table;
 mod unreplicated;
 
-pub use command::{ModelRefusal, TerminalClaim, TerminalCounts, founding_command};
+pub use command::{
+    DirectoryCommand, ModelRefusal, TerminalClaim, TerminalCounts, founding_command,
+};
 pub use committed_tokens::{Committed, Follower, Updates};
 pub use decision::Placement;
-pub use handle::Ledger;
+pub use handle::{DirectoryView, Inventory, Ledger};
 #[cfg(feature = "simulation")]
 pub use inspection::Inspection;
 pub use ownership_changes::{OwnershipChange, OwnershipChanges};
 pub use placement::Policy;
+pub use placement::expiry::TOMBSTONE_LIFE;
 pub use request::{Lookup, StreamRequest, fallback_seed};
-pub use settings::Settings;
+pub use settings::{Role, Settings};
 pub use state::{Member, inherited};
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use model::Fingerprint;
 use protocol::AnchorId;
+use protocol::cells::Layout;
 use protocol::cluster::LedgerId;
 use protocol::export::Export;
 use protocol::integrity::Checked;
@@ -35,6 +36,7 @@ pub(crate) struct Local {
     pub full: watch::Sender<bool>,
     pub grants: watch::Sender<Arc<Grants>>,
     pub page: watch::Sender<Arc<Checked<Page>>>,
+    pub layout: watch::Sender<Option<Arc<Checked<Layout>>>>,
     /// See [`Ledger::note_exported`](crate::Ledger::note_exported).
     pub exported: watch::Sender<Option<u64>>,
     /// Changes whenever the set of streams that this anchor should run may have changed.
@@ -75,6 +77,7 @@ impl Local {
             full: watch::Sender::default(),
             grants: watch::Sender::default(),
             page: watch::Sender::default(),
+            layout: watch::Sender::default(),
             exported: watch::Sender::default(),
             revision,
             has_joined: watch::Sender::default(),
@@ -139,6 +142,9 @@ impl Local {
         }
         if self.page.borrow().revision != page.revision {
             self.page.send_replace(page.clone());
+        }
+        if self.layout.borrow().as_ref().map(Arc::as_ptr) != state.layout().map(Arc::as_ptr) {
+            self.layout.send_replace(state.layout().cloned());
         }
         drop(state);
         self.session.send_modify(|_| {});

@@ -9,6 +9,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use protocol::serving::Refusal;
 
+use crate::Role;
 use crate::placement::Usage;
 use crate::state::{Event, State};
 
@@ -53,10 +54,14 @@ impl Metrics {
         }
     }
 
-    /// A witness serves no gateway, so it must not be counted among the anchors that do.
-    pub(crate) fn of_witness(registry: &mut Registry) -> Self {
-        let help = "1 while this witness is up to date with the ledger";
-        let serving = add(registry, "draftmesh_witness_ready", help);
+    /// A node with no model runs no streams, so it must not be counted among the anchors that serve.
+    pub(crate) fn of(role: Role, registry: &mut Registry) -> Self {
+        let name = match role {
+            Role::Anchor => return Self::new(registry),
+            Role::Witness => "draftmesh_witness_ready",
+            Role::Directory => "draftmesh_directory_ready",
+        };
+        let serving = add(registry, name, "1 while this node is up to date with the ledger");
         Self { serving, ..Self::new(&mut Registry::default()) }
     }
 
@@ -98,6 +103,7 @@ impl Metrics {
             Refusal::Full { .. } => "full",
             Refusal::OverQuota { .. } => "over_quota",
             Refusal::Unavailable => "unavailable",
+            Refusal::Fenced => "fenced",
             Refusal::Revoked => "revoked",
         };
         self.refusals.get_or_create(&[("reason", reason)]).inc();

@@ -6,6 +6,7 @@
 mod admission;
 mod arrivals;
 mod crashing_streams;
+mod directory_room;
 pub(crate) mod expiry;
 mod failover;
 pub(crate) mod failure_detector;
@@ -32,6 +33,7 @@ use std::time::Duration;
 use protocol::serving::Refusal;
 use protocol::{AnchorId, PeerShare};
 
+pub(crate) use self::directory_room::check_room_in_directory;
 use self::failure_detector::FailureDetector;
 use self::loads::Loads;
 pub(crate) use self::migration::is_handing_over;

@@ -4,10 +4,11 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Chat, Fingerprint, Request, Role};
+use model::{Chat, Fingerprint, Request};
+use protocol::cells::Routing;
 use protocol::drafting::TicketKey;
 use protocol::serving::{OpenStream, Origin, SealKey};
-use protocol::{AccountId, CacheScope, ChatId, Privacy, StreamId};
+use protocol::{AccountId, CacheScope, ChatId, ChatTurn, Privacy, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::text::reply_bytes;
@@ -29,14 +30,15 @@ pub struct Lookup {
     pub(crate) body: BodyDigest,
     pub(crate) seal: Option<SealKey>,
     pub(crate) resuming: bool,
+    pub(crate) routing: Option<Routing>,
 }
 
 impl Lookup {
     /// The lookup for a request.
     pub fn of(opening: &OpenStream) -> Self {
-        let OpenStream { stream, account, choices, seal, resuming, .. } = *opening;
+        let OpenStream { stream, account, choices, seal, resuming, routing, .. } = *opening;
         let body = BodyDigest::of(opening, &callers_chat(opening));
-        Self { stream, account, choices, body, seal, resuming }
+        Self { stream, account, choices, body, seal, resuming, routing }
     }
 }
 
@@ -46,11 +48,8 @@ impl BodyDigest {
     }
 }
 
-/// The chat without the operator's system prompt, which may change at any time. A reply can still be
-/// resumed afterwards, and a private chat stays private, because no digest includes that prompt.
-fn callers_chat(OpenStream { chat, operator_prompt, .. }: &OpenStream) -> Chat {
-    let messages = chat.messages.iter().skip((*operator_prompt).into()).cloned().collect();
-    Chat { messages, ..chat.clone() }
+fn callers_chat(opening: &OpenStream) -> Chat {
+    Chat { messages: opening.callers_messages().into(), ..opening.chat.clone() }
 }
 
 /// A request for a stream, with tokens in place of its text and digests in place of names.
@@ -61,14 +60,14 @@ pub struct StreamRequest {
     pub(crate) at_once: Option<NonZeroU32>,
     pub(crate) choices: u8,
     pub(crate) body: BodyDigest,
+    /// These two are as in a [`ChatTurn`].
     pub(crate) chat: ChatId,
-    /// The chat's id if its system messages count too. Disk format 5 recorded private chats under that,
-    /// and an upgrade cannot turn one digest into the other.
     pub(crate) chat_with_instructions: ChatId,
     pub(crate) cache_scope: CacheScope,
     pub(crate) privacy: Privacy,
     pub(crate) resuming: bool,
     pub(crate) seal: Option<SealKey>,
+    pub(crate) routing: Option<Routing>,
     pub(crate) label: Bytes,
     pub(crate) generation: Arc<Request>,
     /// When it was submitted, in seconds since 1970.
@@ -90,29 +89,23 @@ impl StreamRequest {
     /// Builds the ledger's form of a request. `generation` is its chat, tokenized with the stream's
     /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {
-        let OpenStream { stream, caller, privacy, resuming, seal, ref label, .. } = *opening;
-        let chat = &callers_chat(opening);
-        let first_question = chat.messages.iter().position(|message| message.role == Role::User);
-        let first_turn = &chat.messages[..first_question.map_or(0, |at| at + 1)];
-        let chat_id = |with_instructions: bool| {
-            let counted =
-                first_turn.iter().filter(|it| with_instructions || it.role != Role::System);
-            ChatId(u64::from_le_bytes(digest("draftmesh chat", &(caller, Vec::from_iter(counted)))))
-        };
+        let OpenStream { stream, resuming, seal, routing, ref label, .. } = *opening;
+        let ChatTurn { chat, chat_with_instructions, privacy } = opening.turn();
+        let privacy = privacy.max(routing.and_then(|it| it.chat_privacy).unwrap_or_default());
         let most_bytes = most_bytes(label, &generation);
         Self {
             stream,
             account: opening.account,
             at_once: opening.at_once,
             choices: opening.choices.clamp(1, StreamId::MAX_CHOICES),
-            body: BodyDigest::of(opening, chat),
-            // A later turn may change its instructions or leave them out, and still holds the same chat.
-            chat: chat_id(false),
-            chat_with_instructions: chat_id(true),
+            body: BodyDigest::of(opening, &callers_chat(opening)),
+            chat,
+            chat_with_instructions,
             cache_scope: CacheScope { id: Self::scope_of(opening), common_tokens },
             privacy,
             resuming,
             seal,
+            routing,
             label: label.clone(),
             generation: Arc::new(generation),
             created: 0,
@@ -131,8 +124,13 @@ impl StreamRequest {
     }
 
     pub(crate) fn lookup(&self) -> Lookup {
-        let Self { stream, account, choices, body, seal, resuming, .. } = *self;
-        Lookup { stream, account, choices, body, seal, resuming }
+        let Self { stream, account, choices, body, seal, resuming, routing, .. } = *self;
+        Lookup { stream, account, choices, body, seal, resuming, routing }
+    }
+
+    pub(crate) fn turn(&self) -> ChatTurn {
+        let Self { chat, chat_with_instructions, privacy, .. } = *self;
+        ChatTurn { chat, chat_with_instructions, privacy }
     }
 
     /// The request of each choice, which has its own id, seed and ticket key.
@@ -189,11 +187,4 @@ pub fn fallback_seed(stream: StreamId) -> i64 {
     // Keeps the seed within 53 bits, since JavaScript clients would round a larger number.
     const EXACT_IN_JSON: i64 = (1 << 53) - 1;
     i64::from_le_bytes(digest("draftmesh fallback seed", &stream)) & EXACT_IN_JSON
-}
-
-pub(crate) fn digest<const BYTES: usize>(purpose: &str, value: &impl Serialize) -> [u8; BYTES] {
-    let mut bytes = [0; BYTES];
-    let mut hasher = blake3::Hasher::new_derive_key(purpose);
-    hasher.update(&protocol::encode(value)).finalize_xof().fill(&mut bytes);
-    bytes
 }

@@ -16,6 +16,17 @@ use crate::{Policy, TokenTable};
 /// Erased text leaves the disks within this time, or within the retention if that is shorter.
 const LONGEST_STAY_ON_DISK: Duration = Duration::from_secs(15 * 60);
 
+/// What a node does beside keeping a ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It has a model, and runs streams.
+    Anchor,
+    /// It votes beside anchors, but has no model, and neither runs nor places streams.
+    Witness,
+    /// It is a node of a directory, whose ledger has no anchors and no streams.
+    Directory,
+}
+
 /// What an anchor's ledger is told when it starts.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -40,8 +51,8 @@ pub struct Settings {
     pub old_formats: Option<Arc<dyn OldFormats>>,
     /// See [`replication::Settings::trust_disk`].
     pub trust_disk: bool,
-    /// This is a witness: it keeps the ledger and votes, but has no model, and neither runs nor places streams.
-    pub witness: bool,
+    /// What this node does beside keeping the ledger.
+    pub role: Role,
     /// The operator can change the model while the cluster runs. Replicas with different models
     /// must then share the ledger for a moment, so it is the ledger that says which may join.
     pub changeable_model: bool,
@@ -102,7 +113,7 @@ impl Settings {
             old_keys: None,
             old_formats: None,
             trust_disk: false,
-            witness: false,
+            role: Role::Anchor,
             changeable_model: false,
             tried_models: Vec::new(),
             gave_up_new_model: false,
@@ -137,7 +148,7 @@ impl Settings {
             founding_command: Some(founding_command(self.export.clone())),
             trust_disk: self.trust_disk,
             old_formats: self.old_formats.clone(),
-            model: (!self.witness).then_some(model),
+            model: (self.role != Role::Witness).then_some(model),
             seed: self.seed,
             ..replication::Settings::new(self.id, self.anchors.clone(), model)
         }

@@ -1,6 +1,7 @@
 //! The replicated state, and what each command does to it.
 //!
 //! The state has three parts, [`Streams`], [`Anchors`] and [`Settings`], which know nothing of one another.
+//! In a larger service, a cell's state also has an [`Enrolment`], and the directory's a [`Directory`].
 //! This file has what several of them must agree on, and `commands` applies each command to them.
 //!
 //! Applying a command only checks it and records it; every choice is made in `placement`. The
@@ -8,6 +9,7 @@
 //! in this module's types or behaviour needs `scripts/record-ledger`.
 
 mod anchors;
+mod cells;
 mod charges;
 mod checksums;
 mod clocks;
@@ -16,6 +18,8 @@ mod compact_map;
 #[cfg(test)]
 mod damage;
 mod decisions;
+mod directory;
+mod enrolment;
 mod expiring;
 pub mod inherited;
 mod model_change;
@@ -35,6 +39,9 @@ pub(crate) use self::anchors::{Anchor, Anchors};
 pub(crate) use self::charges::Charges;
 use self::checksums::{Checksummed, Guarded};
 use self::clocks::Clocks;
+pub(crate) use self::directory::BYTES_PER_CLAIM;
+use self::directory::Directory;
+use self::enrolment::Enrolment;
 pub(crate) use self::expiring::ENTRY_BYTES;
 use self::settings::Settings;
 pub(crate) use self::streams::{
@@ -56,6 +63,8 @@ pub(crate) struct Parts {
     anchors: Anchors,
     streams: Streams,
     settings: Settings,
+    enrolment: Option<Enrolment>,
+    directory: Option<Directory>,
 }
 
 /// Something that an operator would want to know of.
@@ -131,10 +140,22 @@ impl Parts {
         &self.settings
     }
 
+    pub(crate) fn enrolment(&self) -> Option<&Enrolment> {
+        self.enrolment.as_ref()
+    }
+
+    pub(crate) fn directory(&self) -> Option<&Directory> {
+        self.directory.as_ref()
+    }
+
     /// Every choice of the completion that `request` repeats. `None` if it asks for a new one.
     pub(crate) fn find(&self, request: Lookup) -> Result<Option<Vec<Opened>>, Refusal> {
         self.settings.check_key(request.account)?;
-        self.streams.find(request)
+        let found = self.streams.find(request)?;
+        if found.is_none() && !self.streams.is_pending(request.stream) {
+            self.check_routing(request.routing)?;
+        }
+        Ok(found)
     }
 
     /// The running streams that were last given to `anchor`.
@@ -211,7 +232,11 @@ impl Parts {
 
 impl Checksummed for Parts {
     fn checksum(&self) -> u64 {
-        let Self { clocks, anchors, streams, settings } = self;
-        checksum(&(clocks, anchors.checksum(), streams.checksum(), settings.checksum()))
+        let Self { clocks, anchors, streams, settings, enrolment, directory } = self;
+        let service = (
+            enrolment.as_ref().map(Enrolment::checksum),
+            directory.as_ref().map(Directory::checksum),
+        );
+        checksum(&(clocks, anchors.checksum(), streams.checksum(), settings.checksum(), service))
     }
 }

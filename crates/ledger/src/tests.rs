@@ -2,6 +2,7 @@
 
 mod admission;
 mod appends;
+mod cells;
 mod changes;
 mod checksums;
 mod choices;
@@ -237,7 +238,7 @@ impl Cluster {
     }
 
     fn act(&mut self, stream: u128, action: StreamAction) -> Result<Opened, Refusal> {
-        match self.apply(Command::Act(StreamId(stream), action, AccountId::default())) {
+        match self.apply(Command::Act(StreamId(stream), action, AccountId::default(), None)) {
             Outcome::Answer(answer) => answer,
             other => panic!("{other:?}"),
         }

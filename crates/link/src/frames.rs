@@ -56,9 +56,12 @@ impl Link {
             // Raft notices a silent leader by itself. But a leader that restarts at once may lead
             // again, and the others' proposals are lost until they give up their old links to it.
             Purpose::Replication => Duration::from_millis(500),
-            Purpose::Operator | Purpose::Maintenance | Purpose::Keys | Purpose::KvTransfer => {
-                Duration::from_secs(1)
-            }
+            Purpose::Operator
+            | Purpose::Maintenance
+            | Purpose::Keys
+            | Purpose::KvTransfer
+            | Purpose::Cell
+            | Purpose::Directory => Duration::from_secs(1),
         };
         let (reader, writer) = tokio::io::split(io);
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);

@@ -51,7 +51,9 @@ pub(crate) async fn as_listener(
         3 if is_anchor => Purpose::KvTransfer,
         4 if is_anchor => Purpose::Maintenance,
         5 if is_anchor => Purpose::Keys,
-        1..=4 => return Err(Error::Untrusted),
+        6 if is_anchor => Purpose::Cell,
+        7 if is_anchor => Purpose::Directory,
+        1..=7 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
     let other = read_range(&mut *io, newest).await?;

@@ -15,4 +15,8 @@ pub enum Purpose {
     Maintenance = 4,
     /// The messages of [`protocol::export`]. A gateway may not send them either.
     Keys = 5,
+    /// The messages of [`protocol::cells::enrolment`], from a directory to an anchor.
+    Cell = 6,
+    /// The messages of [`protocol::cells::operating`], from an operator to a directory.
+    Directory = 7,
 }

@@ -163,7 +163,7 @@ impl fmt::Display for Awaited {
     }
 }
 
-/// Lists anchors' names, for use in a message.
-pub fn names(anchors: &[AnchorId]) -> String {
-    Vec::from_iter(anchors.iter().map(AnchorId::to_string)).join(", ")
+/// Lists the names of anchors or cells, for use in a message.
+pub fn names(ids: &[impl ToString]) -> String {
+    Vec::from_iter(ids.iter().map(ToString::to_string)).join(", ")
 }

@@ -31,6 +31,11 @@ id! {
 }
 
 id! {
+    /// A cell of a service, as its directory numbered it.
+    CellId(u16), "cell-{}"
+}
+
+id! {
     /// One reply. Never shown to a peer.
     StreamId(u128), "{:032x}"
 }

@@ -9,8 +9,9 @@ use std::num::NonZeroU32;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::ChangeId;
+use crate::cluster::names;
 use crate::integrity::CheckedMap;
-use crate::{AccountId, CallerId, JoinTokenId, Privacy};
+use crate::{AccountId, CallerId, CellId, JoinTokenId, Privacy};
 
 const MAX_NAME_CHARACTERS: usize = 64;
 
@@ -131,7 +132,7 @@ pub enum KeyAction {
 }
 
 /// Why a [`KeyChange`] was not made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum KeyRefusal {
     /// The request's operator key is unknown or has been revoked.
     #[error("the operator key is not in force")]
@@ -145,6 +146,16 @@ pub enum KeyRefusal {
     /// No key or token in force has the name that was to be revoked.
     #[error("no key or token has that name")]
     NoSuchName,
+    /// The ledger is a cell's.
+    #[error("this cluster is a cell of a larger service, so only its directory can change keys")]
+    AskDirectory,
+    /// The directory has the revocation, and will send it to these cells when they answer.
+    #[error(
+        "the key may still work in {}, which did not answer; it is revoked everywhere else, and \
+         will be there too once they can be reached. Repeat this to check",
+        names(.0)
+    )]
+    Unconfirmed(Vec<CellId>),
 }
 
 /// All the grants that one node, folder or ledger knows of, revoked ones included.

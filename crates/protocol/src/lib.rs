@@ -1,6 +1,7 @@
 //! The ids and messages that pass between nodes.
 
 mod cache_scope;
+pub mod cells;
 pub mod changes;
 pub mod cluster;
 pub mod download;
@@ -21,12 +22,12 @@ pub mod serving;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
-    AccountId, Address, AnchorId, CallerId, ChatId, ClusterId, Epoch, JobId, JoinTokenId, Position,
-    StreamId,
+    AccountId, Address, AnchorId, CallerId, CellId, ChatId, ClusterId, Epoch, JobId, JoinTokenId,
+    Position, StreamId,
 };
 pub use load::{LoadReport, MeanPass, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream, StandbyStream};
-pub use privacy::Privacy;
+pub use privacy::{ChatTurn, Privacy};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -50,4 +51,12 @@ pub fn encoded_len(message: &impl Serialize) -> usize {
 /// The message that `bytes` hold.
 pub fn decode<M: DeserializeOwned>(bytes: &[u8]) -> Result<M, Malformed> {
     Ok(postcard::from_bytes(bytes)?)
+}
+
+/// A one-way hash of a value's encoding. Digests for different purposes are unrelated.
+pub fn digest<const BYTES: usize>(purpose: &str, value: &impl Serialize) -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    let mut hasher = blake3::Hasher::new_derive_key(purpose);
+    hasher.update(&encode(value)).finalize_xof().fill(&mut bytes);
+    bytes
 }

@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ChatId;
+
 /// Which peers may see a text. A stricter level compares as greater, so `max` combines several
 /// levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,6 +20,18 @@ pub enum Privacy {
     Trusted,
     /// No peer.
     Private,
+}
+
+/// What a ledger needs to keep one turn of a chat as private as the turns before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChatTurn {
+    /// The chat. A later turn may change its instructions or leave them out, so they do not count.
+    pub chat: ChatId,
+    /// The chat's id if its system messages count too. Disk format 5 recorded private chats under that,
+    /// and an upgrade cannot turn one digest into the other.
+    pub chat_with_instructions: ChatId,
+    /// The level that this turn asks for.
+    pub privacy: Privacy,
 }
 
 impl Privacy {

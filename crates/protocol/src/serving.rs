@@ -11,16 +11,20 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::{Chat, Finish, Logprobs, ReplyFormat, Token, Tokenizer};
+use model::{Chat, Finish, Logprobs, Message, ReplyFormat, Role, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
 pub use self::limit::Limit;
+use crate::cells::{Layout, RouteRequest, Routing};
 use crate::changes::ChangeCount;
 use crate::cluster::{Awaited, LedgerId, Membership};
 use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
-use crate::{AccountId, Address, AnchorId, CallerId, Epoch, Position, Privacy, StreamId};
+use crate::{
+    AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, StreamId,
+    digest,
+};
 
 /// A message from a gateway to an anchor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +67,8 @@ pub enum FromGateway {
         caller: CallerId,
         /// As in the [`OpenStream`], if the caller may be repeating the request of a sealed stream.
         seal: Option<SealKey>,
+        /// As in the [`OpenStream`]. A cell needs it to erase or fence a stream that it does not have.
+        routing: Option<Routing>,
     },
     /// Run the tokenizer. Answered by [`ToGateway::Tokenized`].
     Tokenize {
@@ -122,6 +128,13 @@ pub enum FromGateway {
         /// How long it needed for the last of them.
         took: Duration,
     },
+    /// Asks a node of the directory where a stream belongs. Answered by [`ToGateway::Routed`].
+    Route {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// The question.
+        request: RouteRequest,
+    },
 }
 
 /// Work for an anchor's tokenizer.
@@ -154,6 +167,9 @@ pub enum StreamAction {
     /// End it and forget it, with the other [choices](StreamId::choice) of its completion. An `Open`
     /// that is still on its way will not start any of them.
     Erase,
+    /// Bar its claim for ever, unless the cell has a record of it. Only the answer [`Refusal::Fenced`] means
+    /// that this was done.
+    Fence,
 }
 
 /// A secret that a sealed reply cannot be read without.
@@ -201,6 +217,8 @@ pub struct OpenStream {
     /// Data that a gateway will need to describe the stream later. The ledger stores it without
     /// reading it.
     pub label: Bytes,
+    /// Set by a gateway that knows of a directory. A cell starts no stream without it.
+    pub routing: Option<Routing>,
 }
 
 impl OpenStream {
@@ -220,7 +238,28 @@ impl OpenStream {
             resuming: false,
             seal: None,
             label: Bytes::new(),
+            routing: None,
         }
+    }
+
+    /// The messages without the operator's system prompt, which may change at any time. A reply can still
+    /// be resumed afterwards, and a private chat stays private, because no digest includes that prompt.
+    pub fn callers_messages(&self) -> &[Message] {
+        self.chat.messages.get(self.operator_prompt.into()..).unwrap_or_default()
+    }
+
+    /// Which chat this is a turn of.
+    pub fn turn(&self) -> ChatTurn {
+        let messages = self.callers_messages();
+        let first_question = messages.iter().position(|message| message.role == Role::User);
+        let first_turn = &messages[..first_question.map_or(0, |at| at + 1)];
+        let id = |with_instructions: bool| {
+            let counted =
+                first_turn.iter().filter(|it| with_instructions || it.role != Role::System);
+            let opening = (self.caller, Vec::from_iter(counted));
+            ChatId(u64::from_le_bytes(digest("draftmesh chat", &opening)))
+        };
+        ChatTurn { chat: id(false), chat_with_instructions: id(true), privacy: self.privacy }
     }
 }
 
@@ -297,10 +336,20 @@ pub enum ToGateway {
         /// What the ledger said, if it could be reached.
         outcome: Result<ChangeCount, Refusal>,
     },
+    /// The parts of the service, from a cell or a directory. Sent before the node first says that it is
+    /// serving, and again after each change, ahead of any answer that was made after that change.
+    Layout(Layout),
+    /// The answer to a `Route`. It is [`Refusal::Fenced`] if the cell that was asked for takes no new streams.
+    Routed {
+        /// As in the request.
+        request_id: u64,
+        /// What the directory said, if it could be reached.
+        outcome: Result<Routing, Refusal>,
+    },
 }
 
 /// How an anchor is doing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// Which anchor this is.
     pub anchor: AnchorId,
@@ -408,6 +457,10 @@ pub enum Refusal {
     /// The request was only to find its stream, and the ledger has no trace of one.
     #[error("this stream has been erased, or was never started")]
     Unknown,
+    /// The cell has no record of the stream, and will never make one under the request's routing. The
+    /// gateway must route the request again.
+    #[error("no cell would take this request")]
+    Fenced,
 }
 
 /// Committed tokens of one stream.

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use anchor::{
     Anchor, DRAFT_MODELS, KvCacheSettings, ModelChanges, ModelFolder, ModelSettings, ModelThread,
-    Models, Settings, Witness, WitnessSettings,
+    Models, Settings, Voter, VoterSettings,
 };
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -56,7 +56,7 @@ pub(crate) struct Flags {
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
     /// Where to listen for peers
-    #[arg(long, value_name = "ADDR", required_unless_present = "witness")]
+    #[arg(long, value_name = "ADDR", required_unless_present_any = ["witness", "directory"])]
     pub peer_listen: Option<SocketAddr>,
     /// Where peers reach --peer-listen [default: that port on this anchor's host in --anchors]
     #[arg(long, value_name = "HOST:PORT")]
@@ -76,6 +76,12 @@ pub(crate) struct Flags {
     /// Only keep the ledger and vote, with no model. The settings for models, streams and peers are ignored
     #[arg(long, conflicts_with = "no_standby")]
     pub witness: bool,
+    // A directory lets a service grow beyond about ten anchors, and serve several models. It is off
+    // because one cell needs none. Turn it on for three small nodes of their own. See
+    // journal/directory.md.
+    /// Be a node of a directory, which joins several cells into one service. Like a witness, it has no model
+    #[arg(long, conflicts_with = "witness")]
+    pub directory: bool,
     /// What a pass is charged: reference, fast, compute-bound, free, or a JSON file
     /// [default: reference; with --model, nothing beyond what it takes]
     #[arg(long, value_name = "NAME|FILE")]
@@ -99,8 +105,10 @@ pub(crate) struct Flags {
     /// How long a finished stream can be resumed before it is erased
     #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
     retention: Duration,
-    /// The most memory that the ledger may use for running and finished streams
+    /// The most memory that the ledger may use for running and finished streams. A directory has 2048 by default, of
+    /// which claims and private chats may each take a quarter
     #[arg(long, default_value_t = 256, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=2048))]
+    #[arg(default_value_if("directory", "true", "2048"))]
     storage_mib: u32,
     /// The most peers that may be joined to this anchor
     #[arg(long, default_value_t = 4096, value_name = "N")]
@@ -166,7 +174,7 @@ pub(crate) fn main(mut flags: Flags) -> Result<()> {
         flags.find_models()?;
         return try_model(&flags);
     }
-    if !flags.witness {
+    if flags.has_model() {
         flags.resolve_models()?;
         flags.count_start()?;
         flags.find_models()?;
@@ -230,8 +238,8 @@ async fn run(flags: Flags) -> Result<()> {
             "this machine's clock is years behind, so replies will have wrong dates; set it"
         );
     }
-    if flags.witness {
-        return run_witness(flags).await;
+    if !flags.has_model() {
+        return run_voter(flags).await;
     }
     if let Some(hardware) = flags.choice.hardware() {
         tracing::info!("loading the model, which will run on {hardware}");
@@ -254,10 +262,11 @@ async fn run(flags: Flags) -> Result<()> {
     Ok(anchor.run(stop).await?)
 }
 
-async fn run_witness(flags: Flags) -> Result<()> {
+async fn run_voter(flags: Flags) -> Result<()> {
     let secrets = crate::secrets::keys::open(&flags.secrets).context("cannot use --secrets")?;
-    let settings = WitnessSettings {
-        ledger: flags.ledger(&secrets, 0)?,
+    let role = if flags.directory { ledger::Role::Directory } else { ledger::Role::Witness };
+    let settings = VoterSettings {
+        ledger: ledger::Settings { role, ..flags.ledger(&secrets, 0)? },
         listen: flags.listen.to_string(),
         identity: secrets.followed_identity(Role::Anchor).context("cannot use --secrets")?,
         secrets: Some(secrets),
@@ -266,12 +275,16 @@ async fn run_witness(flags: Flags) -> Result<()> {
     let metrics_listener = scraping::listen(flags.metrics_listen).await?;
     let (tls, stop) = (settings.identity.acceptor(), stop::signal()?);
     let (disk, mut registry) = (Arc::new(Folder::new(&flags.data)), Registry::default());
-    let witness = Witness::start(settings, Arc::new(Tcp), disk, &mut registry).await?;
+    let voter = Voter::start(settings, Arc::new(Tcp), disk, &mut registry).await?;
     tokio::spawn(metrics::serve(metrics_listener, Some(tls), registry));
-    Ok(witness.run(stop).await?)
+    Ok(voter.run(stop).await?)
 }
 
 impl Flags {
+    pub(crate) fn has_model(&self) -> bool {
+        !self.witness && !self.directory
+    }
+
     /// Only a revocation needs this key, so the anchor serves without it.
     fn load_server_key(&self, identity: &link::Identity) {
         if let Err(error) = secrets::load_server_key(&self.data, identity) {

@@ -221,7 +221,14 @@ pub(crate) fn opening(stream: u128) -> OpenStream {
 
 /// An action by the caller of [`opening`].
 pub(crate) fn act(stream: StreamId, action: StreamAction) -> FromGateway {
-    FromGateway::Act { request_id: 0, stream, action, caller: CallerId(1), seal: None }
+    FromGateway::Act {
+        request_id: 0,
+        stream,
+        action,
+        caller: CallerId(1),
+        seal: None,
+        routing: None,
+    }
 }
 
 /// What the oracle replies to [`opening`].
@@ -369,6 +376,8 @@ impl Gateway {
             ToGateway::KeysChanged { .. }
             | ToGateway::CaughtUp { .. }
             | ToGateway::Page(_)
+            | ToGateway::Layout(_)
+            | ToGateway::Routed { .. }
             | ToGateway::PageChanged { .. }
             | ToGateway::Report { .. }
             | ToGateway::Tokenized { .. } => {

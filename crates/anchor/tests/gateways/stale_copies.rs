@@ -32,7 +32,14 @@ fn every_anchor_refuses_a_revoked_key_that_its_gateway_still_accepts() {
             for action in [StreamAction::Find, StreamAction::Cancel, StreamAction::Erase] {
                 let stream = StreamId(1);
                 gateway
-                    .send(FromGateway::Act { request_id: 0, stream, action, caller, seal: None })
+                    .send(FromGateway::Act {
+                        request_id: 0,
+                        stream,
+                        action,
+                        caller,
+                        seal: None,
+                        routing: None,
+                    })
                     .await;
                 assert_eq!(gateway.answer().await, Err(Refusal::Revoked), "{action:?}");
             }

@@ -45,7 +45,14 @@ fn without_the_key_a_repeat_conflicts_a_follower_gets_nothing_and_an_action_sees
             for seal in [None, Some(SealKey([1; 32])), Some(KEY)] {
                 let (stream, caller, is_right) = (StreamId(1), CallerId(1), seal == Some(KEY));
                 gateway
-                    .send(FromGateway::Act { request_id: 0, stream, action, caller, seal })
+                    .send(FromGateway::Act {
+                        request_id: 0,
+                        stream,
+                        action,
+                        caller,
+                        seal,
+                        routing: None,
+                    })
                     .await;
                 assert_eq!(gateway.answer().await.unwrap().label == LABEL, is_right);
                 if !is_right {

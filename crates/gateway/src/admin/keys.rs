@@ -82,6 +82,8 @@ fn to_error(refusal: KeyRefusal) -> ApiError {
         KeyRefusal::NotAnOperator => Operator::refusal(),
         KeyRefusal::NameTaken => error(StatusCode::CONFLICT, "name_taken").about("name"),
         KeyRefusal::LastOperatorKey => error(StatusCode::CONFLICT, "last_operator_key"),
+        KeyRefusal::AskDirectory => ApiError::unavailable(None),
+        KeyRefusal::Unconfirmed(_) => error(StatusCode::SERVICE_UNAVAILABLE, "cells_unreachable"),
         KeyRefusal::NoSuchName => error(StatusCode::NOT_FOUND, "key_not_found"),
     }
 }

@@ -126,8 +126,10 @@ impl From<Refusal> for ApiError {
                 error(StatusCode::TOO_MANY_REQUESTS, "service_full").retry_after(*retry_after)
             }
             Refusal::OverQuota { .. } => Self::over_quota(&refusal, Duration::from_secs(1)),
-            Refusal::Unavailable => error(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable")
-                .retry_after(Duration::from_secs(1)),
+            Refusal::Unavailable | Refusal::Fenced => {
+                error(StatusCode::SERVICE_UNAVAILABLE, "service_unavailable")
+                    .retry_after(Duration::from_secs(1))
+            }
         }
     }
 }

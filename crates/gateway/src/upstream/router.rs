@@ -241,6 +241,7 @@ impl AnchorRouter {
                     self.follows.deliver(delivery, &mut self.connections);
                 }
             }
+            ToGateway::Layout(_) | ToGateway::Routed { .. } => {}
             ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Migrated(migrations) => {
                 for (stream, epoch, owner) in migrations {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anchor::{Anchor, KvCacheSettings, ModelThread, Models, Witness, WitnessSettings};
+use anchor::{Anchor, KvCacheSettings, ModelThread, Models, Voter, VoterSettings};
 use cost::{Charged, ChargedDraft, Cost, Pacing, TransferCost};
 use link::{Identity, Network, Simulated};
 use model::SimulatedClock;
@@ -170,8 +170,9 @@ pub(super) async fn anchor(
     let settings = anchor_settings(setup, id, &launch, clock.clone());
     if Some(id) == witness_of(setup) {
         let anchor::Settings { ledger, listen, identity, secrets, .. } = settings;
-        let settings = WitnessSettings { ledger, listen, identity, secrets };
-        let witness = Witness::start(settings, network, Arc::new(disk), &mut registry).await?;
+        let ledger = ledger::Settings { role: ledger::Role::Witness, ..ledger };
+        let settings = VoterSettings { ledger, listen, identity, secrets };
+        let witness = Voter::start(settings, network, Arc::new(disk), &mut registry).await?;
         launch.metrics.replace(registry);
         return Ok(witness.run(launch.stop.cancelled()).await?);
     }

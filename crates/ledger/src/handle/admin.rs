@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::{Ledger, REQUEST_TIMEOUT};
+use crate::Role;
 use crate::command::{AnchorChange, Command, Outcome};
 
 impl Ledger {
@@ -30,7 +31,7 @@ impl Ledger {
                 voter: listing.voter,
                 leader: leader == Some(id),
                 witness: listing.witness,
-                alive: match listing.witness {
+                alive: match listing.witness || self.role() == Role::Directory {
                     true => self.replica.hears(id),
                     false => member.is_some_and(|member| member.alive),
                 },

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
+use protocol::cells::Routing;
 use protocol::drafting::TicketKey;
 use protocol::serving::{Opened, Refusal, SealKey, StreamAction};
-use protocol::{AccountId, AnchorId, Append, Position, StandbyStream, StreamId};
+use protocol::{AccountId, AnchorId, Append, Position, StandbyStream, StreamId, digest};
 use replication::Preview;
 use tokio::time::timeout;
 
@@ -13,7 +14,6 @@ use super::{Ledger, REQUEST_TIMEOUT};
 use crate::command::{Command, Outcome};
 use crate::local::Applier;
 use crate::placement::Tombstones;
-use crate::request::digest;
 use crate::state::{Running, Stream};
 use crate::{Follower, Lookup, StreamRequest};
 
@@ -100,7 +100,7 @@ impl Ledger {
         }
     }
 
-    /// Finds, cancels or erases a stream, and returns what the ledger then holds of it. Refuses an
+    /// Finds, cancels, erases or fences a stream, and returns what the ledger then holds of it. Refuses an
     /// `account` whose key has been revoked. Only `seal` reveals a sealed stream's label.
     pub async fn act(
         &self,
@@ -108,6 +108,7 @@ impl Ledger {
         action: StreamAction,
         account: AccountId,
         seal: Option<SealKey>,
+        routing: Option<Routing>,
     ) -> Result<Opened, Refusal> {
         self.while_serving(async {
             if action == StreamAction::Erase {
@@ -118,7 +119,7 @@ impl Ledger {
                 self.catch_up().await?;
             } else {
                 // The key stays out of the log, so the description is read from this replica afterwards.
-                match self.replica.propose(Command::Act(stream, action, account)).await {
+                match self.replica.propose(Command::Act(stream, action, account, routing)).await {
                     Ok(Outcome::Answer(Ok(opened))) if opened.sealed && seal.is_some() => {}
                     Ok(Outcome::Answer(answer)) => return answer,
                     _ => return Err(Refusal::Unavailable),

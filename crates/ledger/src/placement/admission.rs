@@ -50,7 +50,7 @@ impl Plan<'_> {
     ) -> Result<Vec<Destination>, Refusal> {
         self.check_quota(request)?;
         self.check_size(request.reservation(self.loads.block_tokens))?;
-        self.private_chats.check(request)?;
+        self.private_chats.check(request.turn(), request.account)?;
         self.tombstones.check_admission(request)?;
         if !self.state.admits_streams() {
             return Err(full(Limit::ModelChange));

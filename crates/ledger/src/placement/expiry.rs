@@ -9,7 +9,7 @@ use crate::state::State;
 
 /// How long the ledger remembers that a stream was erased, and so refuses a repeat of its request.
 /// With the default retention, the ledger stops growing after three quarters of an hour.
-pub(crate) const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
+pub const TOMBSTONE_LIFE: Duration = Duration::from_secs(30 * 60);
 /// How long after a private chat's last turn the ledger still makes its further turns private.
 const PRIVACY_MEMORY: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long a refusal is kept for the anchor that submitted the request. It must be longer than

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use protocol::serving::{Limit, Refusal};
+use protocol::{AccountId, ChatTurn};
 
 use crate::decision::Records;
 use crate::state::{Charges, ENTRY_BYTES, State};
@@ -32,11 +33,11 @@ impl<'a> PrivateChats<'a> {
         Self { state, capacity: settings.storage_bytes / 4, charges }
     }
 
-    pub(super) fn check(&self, request: &StreamRequest) -> Result<(), Refusal> {
-        if !self.state.settings().begins_private_chat(request) {
+    pub(super) fn check(&self, turn: ChatTurn, account: AccountId) -> Result<(), Refusal> {
+        if !self.state.settings().begins_private_chat(turn, account) {
             return Ok(());
         }
-        let account = request.account.blurred();
+        let account = account.blurred();
         let free = self.capacity.saturating_sub(self.charges.total());
         let mut room = room_to_grow(self.charges.of_group(account), free);
         if account.is_address() {
@@ -47,7 +48,7 @@ impl<'a> PrivateChats<'a> {
 
     /// Charges for the record, if any, that a stream which is being admitted will add.
     pub(super) fn admit(&mut self, request: &StreamRequest) {
-        if self.state.settings().begins_private_chat(request) {
+        if self.state.settings().begins_private_chat(request.turn(), request.account) {
             self.charges.add(request.account.blurred(), ENTRY_BYTES);
         }
     }

@@ -21,18 +21,17 @@ const FULL: Refusal =
 /// What accounts are charged for their tombstones.
 pub(crate) struct Tombstones<'a> {
     state: &'a State,
-    capacity: u64,
+    room: Room<'a, 2>,
 }
 
 impl<'a> Tombstones<'a> {
     pub(crate) fn of(state: &'a State, settings: &Settings) -> Self {
-        Self { state, capacity: settings.tombstone_bytes }
+        let charges = [state.records(Records::Tombstones).1, state.streams().tombstones_to_come()];
+        Self { state, room: Room { capacity: settings.tombstone_bytes, charges } }
     }
 
     pub(super) fn check_admission(&self, request: &StreamRequest) -> Result<(), Refusal> {
-        let account = request.account;
-        let room =
-            if account.is_address() { self.own_room(account) } else { self.group_room(account) };
+        let room = self.room.for_admission(request.account);
         if room >= u64::from(request.choices) * BYTES_PER_TOMBSTONE { Ok(()) } else { Err(FULL) }
     }
 
@@ -44,11 +43,27 @@ impl<'a> Tombstones<'a> {
         stream: StreamId,
         account: AccountId,
     ) -> Result<(), Refusal> {
-        let room =
-            if account.is_patrons() { self.own_room(account) } else { self.group_room(account) };
+        let room = if account.is_patrons() {
+            self.room.own_room(account)
+        } else {
+            self.room.group_room(account)
+        };
         let is_known = !matches!(self.state.streams().get(stream), None | Some(Stream::Refused(_)));
         let fits = room >= BYTES_PER_TOMBSTONE || is_known;
         if fits { Ok(()) } else { Err(Refusal::Unavailable) }
+    }
+}
+
+/// Room that accounts share, and all that they are charged against it.
+pub(super) struct Room<'a, const KINDS: usize> {
+    pub capacity: u64,
+    pub charges: [&'a Charges; KINDS],
+}
+
+impl<const KINDS: usize> Room<'_, KINDS> {
+    /// How much more an account may take for new streams.
+    pub(super) fn for_admission(&self, account: AccountId) -> u64 {
+        if account.is_address() { self.own_room(account) } else { self.group_room(account) }
     }
 
     /// How much more a key may take, or all patrons together.
@@ -63,7 +78,6 @@ impl<'a> Tombstones<'a> {
     }
 
     fn charged(&self, part: impl Fn(&Charges) -> u64) -> u64 {
-        part(self.state.records(Records::Tombstones).1)
-            + part(self.state.streams().tombstones_to_come())
+        self.charges.into_iter().map(part).sum()
     }
 }

@@ -1,5 +1,7 @@
 //! Applies each command to the state.
 
+use protocol::cells::Routing;
+use protocol::keys::KeyRefusal;
 use protocol::operating::AdminError;
 use protocol::serving::{End, Opened, Refusal, StreamAction};
 use protocol::{AccountId, AnchorId, Append, StreamId};
@@ -22,13 +24,17 @@ impl Parts {
             Command::Heartbeat(heartbeat) => self.heartbeat(heartbeat, events),
             Command::Submit(request) => self.submit(request),
             Command::Decide(round) => self.decide(round, events),
-            Command::Act(stream, action, account) => {
-                Outcome::Answer(self.act(stream, action, account))
+            Command::Act(stream, action, account, routing) => {
+                Outcome::Answer(self.act(stream, action, account, routing))
             }
             Command::Import(export) => {
                 self.settings.import(export);
                 Outcome::Recorded
             }
+            Command::ChangeKeys(_) | Command::ChangeKeysAsServer(_) if self.enrolment.is_some() => {
+                Outcome::KeysChanged(Err(KeyRefusal::AskDirectory))
+            }
+            Command::ChangePage(_) if self.enrolment.is_some() => Outcome::TooLate,
             Command::ChangeKeys(change) => self.settings.change_keys(change),
             Command::ChangeKeysAsServer(change) => self.settings.change_keys_as_server(change),
             Command::ChangePage(change) => self.settings.change_page(change),
@@ -56,6 +62,14 @@ impl Parts {
             Command::ChangeAnchor(anchor, change) => {
                 Outcome::AnchorChanged(self.change_anchor(anchor, change))
             }
+            Command::UpdateCell(generation, update) => {
+                self.update_cell(generation, update);
+                Outcome::Recorded
+            }
+            Command::Route(requests) => {
+                Outcome::Routed(requests.iter().map(|request| self.route(request)).collect())
+            }
+            Command::ChangeDirectory(command) => self.change_directory(command),
         }
     }
 
@@ -107,10 +121,23 @@ impl Parts {
         stream: StreamId,
         action: StreamAction,
         account: AccountId,
+        routing: Option<Routing>,
     ) -> Result<Opened, Refusal> {
         self.settings.check_key(account)?;
+        let is_new = matches!(action, StreamAction::Erase | StreamAction::Fence)
+            && !self.streams.has_record_of(stream);
+        if is_new {
+            self.check_routing(routing)?;
+        }
         match action {
             StreamAction::Find => {}
+            StreamAction::Fence => {
+                let claim = routing.and_then(|it| it.claim).filter(|_| is_new);
+                if let Some((enrolment, claim)) = self.enrolment.as_mut().zip(claim) {
+                    enrolment.fence(claim);
+                    return Err(Refusal::Fenced);
+                }
+            }
             StreamAction::Cancel => self.end(stream, End::Cancelled),
             StreamAction::Erase => {
                 stream.choices().for_each(|choice| self.end(choice, End::Cancelled));

@@ -73,6 +73,10 @@ impl<K: Ord + Copy + Default, V: Clone> Expiring<K, V> {
         self.entries.get(&key)
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (K, &Entry<V>)> {
+        self.entries.iter()
+    }
+
     /// When the oldest entry was written, and what all of them are charged.
     pub(super) fn summary(&self) -> (Option<Duration>, &Charges) {
         (self.by_age.keys().next().map(|(written, _)| written), &self.charges)

@@ -160,6 +160,7 @@ impl Parts {
                     privacy: opened.privacy,
                     resuming: false,
                     seal: None,
+                    routing: None,
                     most_bytes: most_bytes(&opened.label, &generation) + opened.model.len() as u64,
                     label: opened.label,
                     generation,

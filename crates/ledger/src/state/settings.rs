@@ -12,7 +12,7 @@ use protocol::integrity::{Checked, checksum};
 use protocol::keys::{Grants, KeyChange, KeyRefusal};
 use protocol::page::{Page, PageChange, PageRefusal};
 use protocol::serving::Refusal;
-use protocol::{AccountId, ChatId, Privacy};
+use protocol::{AccountId, ChatId, ChatTurn, Privacy};
 use serde::{Deserialize, Serialize};
 
 use self::changes::ChangeHistory;
@@ -65,30 +65,42 @@ impl Settings {
         if self.grants.is_revoked(account) { Err(Refusal::Revoked) } else { Ok(()) }
     }
 
-    /// A request's privacy. A chat stays as private as it has ever been, since later turns repeat it.
+    /// A turn's privacy. A chat stays as private as it has ever been, since later turns repeat it.
+    pub(super) fn level_of(&self, turn: ChatTurn) -> Privacy {
+        let records = [turn.chat, turn.chat_with_instructions].map(|it| self.private_chats.get(it));
+        records.into_iter().flatten().map(|it| *it.verified()).fold(turn.privacy, Ord::max)
+    }
+
+    /// A request's privacy. If the directory could not be asked, the chat may have been private in another cell.
     pub(crate) fn privacy_of(&self, request: &StreamRequest) -> Privacy {
-        let records =
-            [request.chat, request.chat_with_instructions].map(|it| self.private_chats.get(it));
-        records.into_iter().flatten().map(|it| *it.verified()).fold(request.privacy, Ord::max)
+        match request.routing.is_some_and(|it| it.chat_privacy.is_none()) {
+            true => Privacy::Private,
+            false => self.level_of(request.turn()),
+        }
     }
 
-    /// Whether a request's privacy must be remembered for its chat's later turns. A key's own level
+    /// Whether a turn's privacy must be remembered for its chat's later turns. A key's own level
     /// need not be, since it never changes and the gateway applies it to every turn.
-    fn is_stricter_than_its_key(&self, request: &StreamRequest) -> bool {
-        let of_key = self.grants.of(request.account).map(|key| key.limits.privacy);
-        self.privacy_of(request) > of_key.unwrap_or_default()
+    pub(super) fn is_stricter_than_its_key(&self, turn: ChatTurn, account: AccountId) -> bool {
+        let of_key = self.grants.of(account).map(|key| key.limits.privacy);
+        self.level_of(turn) > of_key.unwrap_or_default()
     }
 
-    /// Whether admitting a request would add a record of a private chat.
-    pub(crate) fn begins_private_chat(&self, request: &StreamRequest) -> bool {
-        self.is_stricter_than_its_key(request) && self.private_chats.get(request.chat).is_none()
+    /// Whether admitting a turn would add a record of a private chat.
+    pub(crate) fn begins_private_chat(&self, turn: ChatTurn, account: AccountId) -> bool {
+        self.is_stricter_than_its_key(turn, account) && self.private_chats.get(turn.chat).is_none()
     }
 
-    /// Gives a request that is being admitted its chat's privacy, and remembers that for later turns.
+    /// Gives a request that is being admitted its chat's privacy.
     pub(super) fn apply_privacy(&mut self, request: &mut StreamRequest, now: Duration) {
+        self.note_turn(request.turn(), request.account, now);
         request.privacy = self.privacy_of(request);
-        if self.is_stricter_than_its_key(request) {
-            self.remember_privacy(request.chat, request.privacy, request.account, now);
+    }
+
+    /// Remembers a turn's privacy for the later ones, if they would not have it anyway.
+    pub(super) fn note_turn(&mut self, turn: ChatTurn, account: AccountId, now: Duration) {
+        if self.is_stricter_than_its_key(turn, account) {
+            self.remember_privacy(turn.chat, self.level_of(turn), account, now);
         }
     }
 
@@ -101,7 +113,9 @@ impl Settings {
         account: AccountId,
         now: Duration,
     ) {
-        let account = self.private_chats.entry(chat).map_or(account.blurred(), |it| it.account);
+        let earlier = self.private_chats.entry(chat);
+        let account = earlier.map_or(account.blurred(), |it| it.account);
+        let privacy = earlier.map_or(privacy, |it| privacy.max(*it.value.verified()));
         self.private_chats.insert(chat, Entry::small(Checked::new(privacy), account, now));
     }
 

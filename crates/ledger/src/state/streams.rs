@@ -76,6 +76,24 @@ impl Streams {
             .or_else(|| self.refusals.get(id).map(Stream::Refused))
     }
 
+    /// Whether any choice of a completion is pending, running or stored, or has left a tombstone.
+    pub(crate) fn has_record_of(&self, id: StreamId) -> bool {
+        let has_reply = |it| self.running.contains_key(&it) || self.ended.get(it).is_some();
+        self.tombstones.get(id.completion()).is_some()
+            || self.is_pending(id)
+            || id.choices().any(has_reply)
+    }
+
+    /// Each of those completions at least once, with the account that is charged for it.
+    pub(crate) fn completions(&self) -> impl Iterator<Item = (StreamId, AccountId)> {
+        let running = self.running.values().map(|stream| &stream.request);
+        let unfinished = self.pending.iter().chain(running).map(Checked::verified);
+        (unfinished.map(|request| (request.stream, request.account)))
+            .chain(self.ended.iter().map(|(id, entry)| (id, entry.account)))
+            .chain(self.tombstones.iter().map(|(id, entry)| (id, entry.account)))
+            .map(|(id, account)| (id.completion(), account.blurred()))
+    }
+
     /// Takes out the ended streams and the tombstones, which are most of a ledger's memory. It can then
     /// no longer be told what has become of a stream, so such questions are refused.
     pub(super) fn shed(&mut self) -> impl Sized + use<> {

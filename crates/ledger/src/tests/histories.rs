@@ -55,7 +55,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         Command::Import(Export::of([if is_revoked { grant.revoked() } else { grant }]))
     };
     let command = prop_oneof![
-        1 => (0..STREAMS, action).prop_map(|(stream, action)| Command::Act(StreamId(stream), action, AccountId(0))),
+        1 => (0..STREAMS, action).prop_map(|(stream, action)| Command::Act(StreamId(stream), action, AccountId(0), None)),
         1 => (0..4u8, any::<bool>()).prop_map(grant),
         2 => (0..3u32).prop_map(|anchor| Command::Join(join(anchor))),
         1 => (0..3u32, change).prop_map(|(anchor, change)| Command::ChangeAnchor(AnchorId(anchor), change)),
@@ -147,7 +147,7 @@ proptest! {
             };
             let before = cluster.state.clone();
             let erased = match command {
-                Command::Act(stream, StreamAction::Erase, _) => Some(stream),
+                Command::Act(stream, StreamAction::Erase, ..) => Some(stream),
                 _ => None,
             };
             let mut restored: State = protocol::decode(&protocol::encode(&before)).unwrap();

@@ -60,7 +60,7 @@ impl Cluster {
         {
             let number = numbers.next().unwrap();
             let stream = StreamId(scattered(number));
-            self.apply(Command::Act(stream, StreamAction::Erase, account(number)));
+            self.apply(Command::Act(stream, StreamAction::Erase, account(number), None));
         }
     }
 }

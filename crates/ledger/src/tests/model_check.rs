@@ -7,6 +7,7 @@
 use std::hash::{Hash, Hasher};
 
 use model::Fingerprint;
+use protocol::digest;
 use protocol::maintenance::ModelChange;
 use serde::Serialize;
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -15,7 +16,7 @@ use super::operator::{NEW, OLD};
 use super::vocabularies::{speaking, table_of};
 use super::*;
 use crate::decision::{Decision, Decisions, Expired, Records};
-use crate::request::{BodyDigest, digest};
+use crate::request::BodyDigest;
 
 const SAME_BYTES: &str = "every repeat gets the same bytes until an erasure or an expiry";
 const STREAM: StreamId = StreamId(1);
@@ -146,7 +147,7 @@ impl Completion {
             Step::Cancel => (heartbeat.filter(|_| has_asked))
                 .map(|it| Command::Heartbeat(Heartbeat { cancelled: vec![STREAM], ..it })),
             Step::Erase => {
-                has_asked.then_some(Command::Act(STREAM, StreamAction::Erase, AccountId(0)))
+                has_asked.then_some(Command::Act(STREAM, StreamAction::Erase, AccountId(0), None))
             }
             Step::Restart => (!streams.running().is_empty()).then(join),
             Step::Join => session.is_none().then(join),

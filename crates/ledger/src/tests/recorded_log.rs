@@ -4,6 +4,7 @@
 //! an outcome or the state has changed its encoding or its meaning, or if there is a new kind of
 //! command. It does not run the planner, whose policies are free to change.
 
+use protocol::digest;
 use protocol::export::{Export, ServerChange};
 use protocol::keys::{Grant, KeyAction, KeyChange, KeyLimits, Kind};
 use protocol::page::{Page, PageChange};
@@ -16,7 +17,6 @@ use super::*;
 use crate::command::LoadedModel;
 use crate::decision::{Decision, Expired, Records};
 use crate::local::{Applier, Replay};
-use crate::request::digest;
 use crate::{OLDEST_VERSION, TerminalClaim, VERSION};
 
 const ADVICE: &str = "releases with and without this change cannot run this version together; \
@@ -217,7 +217,8 @@ fn history() -> Vec<Command> {
     cluster.join_loaded(1, LoadedModel { is_changeable: false, ..loaded(OLD) });
 
     // Apply the whole log a second time, to cover entries that arrive late.
-    let log = cluster.log.unwrap();
+    let log = cluster.log.replace(Vec::new()).unwrap();
+    cluster.act_as_cell_and_directory();
     let late = log.iter().cloned().flat_map(|command| match command {
         Command::Decide(round) if round.decisions.is_empty() => vec![],
         Command::Decide(round) => {
@@ -226,5 +227,5 @@ fn history() -> Vec<Command> {
         }
         other => vec![other],
     });
-    log.iter().cloned().chain(late).collect()
+    log.iter().cloned().chain(late).chain(cluster.log.unwrap()).collect()
 }

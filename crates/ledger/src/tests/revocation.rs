@@ -19,7 +19,7 @@ fn a_revoked_key_can_neither_start_nor_resume_nor_cancel_nor_erase_a_stream() {
         assert_eq!(cluster.open(&opening), Err(Refusal::Revoked));
     }
     for action in [StreamAction::Cancel, StreamAction::Erase] {
-        let outcome = cluster.apply(Command::Act(StreamId(1), action, caller.into()));
+        let outcome = cluster.apply(Command::Act(StreamId(1), action, caller.into(), None));
         assert_eq!(outcome, Outcome::Answer(Err(Refusal::Revoked)));
     }
     assert_eq!(cluster.progress(1), Some((0, None)));

@@ -24,7 +24,7 @@ impl Cluster {
         let tombstones = Tombstones::of(&self.state, &self.settings);
         let is_allowed = tombstones.check_erasure(stream, account).is_ok();
         if is_allowed {
-            self.apply(Command::Act(stream, StreamAction::Erase, account));
+            self.apply(Command::Act(stream, StreamAction::Erase, account, None));
         }
         self.run(SECOND, &[0, 1, 2]);
         is_allowed

@@ -32,6 +32,9 @@ pub enum Limit {
     /// The ledger's tombstones.
     #[error("the ledger can keep no more tombstones of this caller's streams")]
     Tombstones,
+    /// The directory's claims.
+    #[error("the directory can keep no more of this caller's idempotency keys (--storage-mib)")]
+    Claims,
     /// No stream is admitted during a change of model.
     #[error("the model is being changed")]
     ModelChange,

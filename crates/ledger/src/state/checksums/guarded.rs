@@ -11,6 +11,13 @@ pub(crate) trait Checksummed: Clone {
     fn checksum(&self) -> u64;
 }
 
+/// This lets a [`CheckedMap`](super::CheckedMap) serve as a set.
+impl Checksummed for () {
+    fn checksum(&self) -> u64 {
+        0
+    }
+}
+
 /// Dereferencing it does not verify it. It is verified as it is encoded, so damage reaches no snapshot.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Guarded<T> {

@@ -35,6 +35,11 @@ impl<K: Ord + Copy, V: Checksummed> CheckedMap<K, V> {
         })
     }
 
+    /// The keys that are not less than `least`, in order. Only [`Self::get`] verifies them.
+    pub(in crate::state) fn keys_from(&self, least: K) -> impl Iterator<Item = K> {
+        self.entries.keys_from(least)
+    }
+
     pub(in crate::state) fn insert(&mut self, key: K, entry: V) {
         self.checksums.insert(key, entry.checksum());
         self.entries.insert(key, entry);

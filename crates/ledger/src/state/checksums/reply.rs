@@ -9,10 +9,11 @@
 
 use std::ops::Range;
 
+use protocol::digest;
 use protocol::serving::Opened;
 use serde::{Deserialize, Serialize};
 
-use crate::request::{BodyDigest, digest};
+use crate::request::BodyDigest;
 use crate::text::{Excerpt, SPAN_TOKENS, Text};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

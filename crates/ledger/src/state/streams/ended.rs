@@ -5,11 +5,11 @@ use std::ops::Range;
 use imbl::Vector;
 use model::{Fingerprint, Logprobs, Token};
 use protocol::serving::{End, Opened, Origin, Refusal, SealKey};
-use protocol::{Position, StreamId};
+use protocol::{Position, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
 use super::sealed::{Cipher, PART_TOKENS, Sealed};
-use crate::request::{BodyDigest, STREAM_BYTES, digest};
+use crate::request::{BodyDigest, STREAM_BYTES};
 use crate::state::checksums::Checksums;
 use crate::text::{Excerpt, Text, reply_bytes};
 

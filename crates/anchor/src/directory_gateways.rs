@@ -1,0 +1,71 @@
+//! How a node of the directory serves a gateway. It is sent no streams, and has no tokens to deliver.
+
+use directory::Directory;
+use ledger::Ledger;
+use link::Link;
+use protocol::AnchorId;
+use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::gateways::announcements::Announcements;
+use crate::gateways::{MAX_UNANSWERED, SEND_TIMEOUT, next_result};
+
+/// Serves one gateway until its link ends.
+pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory, link: Link) {
+    let (mut sender, mut requests) = link.split();
+    let mut announcements =
+        Announcements::new(ledger.clone(), Status { anchor, ..Status::default() });
+    let mut answers = JoinSet::new();
+    loop {
+        let mut messages = Vec::new();
+        tokio::select! {
+            biased;
+            news = announcements.next() => messages.push(news),
+            Some(answer) = next_result::<Option<ToGateway>>(&mut answers) => {
+                // An answer never overtakes a change that was applied before it was made.
+                messages.extend(std::iter::from_fn(|| announcements.next_change()).chain(answer));
+            }
+            request = requests.recv(), if answers.len() < MAX_UNANSWERED => {
+                let Ok(request) = request else { return };
+                answers.spawn(answer(ledger.clone(), directory.clone(), request));
+            }
+        }
+        for message in messages {
+            if !matches!(timeout(SEND_TIMEOUT, sender.send(&message)).await, Ok(Ok(()))) {
+                return;
+            }
+        }
+    }
+}
+
+async fn answer(ledger: Ledger, directory: Directory, request: FromGateway) -> Option<ToGateway> {
+    Some(match request {
+        FromGateway::Route { request_id, request } => {
+            ToGateway::Routed { request_id, outcome: directory.route(request).await }
+        }
+        FromGateway::CatchUp { request_id } => {
+            ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
+        }
+        FromGateway::ChangeKeys { request_id, change } => {
+            let outcome = match ledger.change_keys(change.clone()).await {
+                Ok(outcome) => Ok(directory.confirm(&change.action, outcome).await),
+                Err(refusal) => Err(refusal),
+            };
+            ToGateway::KeysChanged { request_id, outcome }
+        }
+        FromGateway::ChangePage { request_id, change } => {
+            let outcome = ledger.change_page(change).await;
+            if outcome == Ok(Ok(())) {
+                directory.copy_to_cells().await;
+            }
+            ToGateway::PageChanged { request_id, outcome }
+        }
+        FromGateway::Open { request_id, .. }
+        | FromGateway::Act { request_id, .. }
+        | FromGateway::Tokenize { request_id, .. } => {
+            ToGateway::Answer { request_id, outcome: Err(Refusal::Unavailable) }
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,132 @@
+//! What a node tells each of its gateways without being asked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::Ledger;
+use protocol::AnchorId;
+use protocol::cells::Layout;
+use protocol::cluster::{Awaited, Membership};
+use protocol::integrity::Checked;
+use protocol::keys::Grants;
+use protocol::page::Page;
+use protocol::serving::{Status, ToGateway};
+use replication::Listing;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+/// How often a lone anchor looks for a change of its membership.
+const REVIEW_MEMBERSHIP_EVERY: Duration = Duration::from_millis(250);
+
+/// The news that one gateway has yet to be sent.
+pub(crate) struct Announcements {
+    ledger: Ledger,
+    /// As it was last sent.
+    status: Status,
+    review_membership: Instant,
+    grants: watch::Receiver<Arc<Grants>>,
+    page: watch::Receiver<Arc<Checked<Page>>>,
+    layout: watch::Receiver<Option<Arc<Checked<Layout>>>>,
+    serving: watch::Receiver<bool>,
+    awaited: watch::Receiver<Option<Awaited>>,
+    full: watch::Receiver<bool>,
+    listings: watch::Receiver<BTreeMap<AnchorId, Listing>>,
+}
+
+impl Announcements {
+    /// `status` has the fields that never change.
+    pub(crate) fn new(ledger: Ledger, status: Status) -> Self {
+        fn unseen<T>(mut watched: watch::Receiver<T>) -> watch::Receiver<T> {
+            watched.mark_changed();
+            watched
+        }
+        Self {
+            status: Status { boot_id: ledger.boot_id(), ..status },
+            review_membership: Instant::now(),
+            grants: unseen(ledger.grants()),
+            page: unseen(ledger.page()),
+            layout: unseen(ledger.layout()),
+            serving: unseen(ledger.serving()),
+            awaited: ledger.awaited(),
+            full: ledger.full(),
+            listings: unseen(ledger.listings()),
+            ledger,
+        }
+    }
+
+    /// The next change of the keys, the page or the layout that has been applied, if any.
+    pub(crate) fn next_change(&mut self) -> Option<ToGateway> {
+        fn take<T: Clone>(watched: &mut watch::Receiver<T>) -> Option<T> {
+            watched.has_changed().unwrap_or(false).then(|| watched.borrow_and_update().clone())
+        }
+        if let Some(grants) = take(&mut self.grants) {
+            return Some(ToGateway::Grants(grants.iter().cloned().collect()));
+        }
+        if let Some(page) = take(&mut self.page).filter(|page| page.revision > 0) {
+            return Some(ToGateway::Page(page.verified().clone()));
+        }
+        take(&mut self.layout)?.map(|layout| ToGateway::Layout(layout.verified().clone()))
+    }
+
+    /// Waits for any news. None is lost if the wait is given up.
+    pub(crate) async fn next(&mut self) -> ToGateway {
+        loop {
+            if let Some(change) = self.next_change() {
+                return change;
+            }
+            let is_serving = self.status.serving;
+            tokio::select! {
+                biased;
+                Ok(()) = self.grants.changed() => self.grants.mark_changed(),
+                Ok(()) = self.page.changed() => self.page.mark_changed(),
+                Ok(()) = self.layout.changed() => self.layout.mark_changed(),
+                Ok(()) = self.serving.changed() => {
+                    self.status.serving = *self.serving.borrow_and_update();
+                    return self.status();
+                }
+                Ok(()) = self.awaited.changed() => return self.status(),
+                Ok(()) = self.full.changed() => return self.status(),
+                // Pass on the list of anchors only while serving. Otherwise this replica's list may
+                // be out of date.
+                Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
+                () = sleep_until(self.review_membership), if is_serving => {
+                    self.review_membership = Instant::now() + REVIEW_MEMBERSHIP_EVERY;
+                    if self.is_membership_outdated() {
+                        return self.status();
+                    }
+                }
+            }
+        }
+    }
+
+    /// The list of anchors, unless a new status must go first.
+    fn anchors(&mut self) -> ToGateway {
+        let mut listings = self.listings.borrow_and_update().clone();
+        if self.is_membership_outdated() {
+            self.listings.mark_changed();
+            return self.status();
+        }
+        listings.retain(|_, listing| !listing.witness);
+        ToGateway::Anchors(listings.into_iter().map(|(id, it)| (id, it.address)).collect())
+    }
+
+    fn membership(&self) -> Option<Membership> {
+        self.ledger.membership().map(|id| Membership { id, is_lone: self.ledger.is_lone() })
+    }
+
+    /// A gateway ignores a lone anchor whose membership seems old. So one that serves, and has said
+    /// that it is alone, must report every change.
+    fn is_membership_outdated(&self) -> bool {
+        let both = self.status.membership.as_ref().zip(self.membership());
+        both.is_some_and(|(said, now)| said.is_lone && *said != now)
+    }
+
+    fn status(&mut self) -> ToGateway {
+        self.status.ledger = self.ledger.id();
+        self.status.awaited = self.awaited.borrow().clone();
+        self.status.full = *self.full.borrow();
+        self.status.membership = self.membership();
+        ToGateway::Status(self.status.clone())
+    }
+}

@@ -1,0 +1,66 @@
+//! An anchor's side of its link with the directory.
+
+use ledger::Ledger;
+use link::{Link, Sender};
+use protocol::cells::enrolment::{CellReply, CellRequest, ToCell};
+use protocol::serving::Refusal;
+
+/// Why the directory gets no answer.
+#[derive(Debug, thiserror::Error)]
+enum Error {
+    #[error("this anchor belongs to another cluster")]
+    OtherCluster,
+    #[error("the cell belongs to another directory, or has yet to be enrolled")]
+    OtherDirectory,
+    #[error("this anchor cannot reach a quorum")]
+    NoQuorum,
+    #[error(transparent)]
+    Link(#[from] link::Error),
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        if refusal == Refusal::Fenced { Self::OtherDirectory } else { Self::NoQuorum }
+    }
+}
+
+/// Answers each request, until the link ends.
+pub async fn serve(ledger: Ledger, link: Link) {
+    let (mut replies, mut requests) = link.split();
+    while let Ok(message) = requests.recv().await {
+        let reply = answer(&ledger, message, &mut replies).await;
+        let reply = reply.unwrap_or_else(|error| CellReply::Failed(error.to_string()));
+        if replies.send(&reply).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Returns the last reply, having sent any that come before it.
+async fn answer(
+    ledger: &Ledger,
+    ToCell { cluster, generation, request }: ToCell,
+    replies: &mut Sender<CellReply>,
+) -> Result<CellReply, Error> {
+    let own = ledger.id().filter(|_| ledger.has_joined()).ok_or(Error::NoQuorum)?;
+    if cluster.is_some_and(|cluster| cluster != own.cluster) {
+        return Err(Error::OtherCluster);
+    }
+    Ok(match request {
+        CellRequest::Status => CellReply::Status(ledger.cell_status().await?),
+        CellRequest::Commit(update) => {
+            ledger.update_cell(generation, *update).await?;
+            CellReply::Status(ledger.cell_status().await?)
+        }
+        CellRequest::Inventory => {
+            let inventory = ledger.inventory(generation).await?;
+            for records in inventory.records() {
+                replies.send(&CellReply::Records(records)).await?;
+            }
+            CellReply::Settings(inventory.former_layout(), ledger.export().into())
+        }
+        CellRequest::Sweep { floor, streams } => {
+            CellReply::Unknown(ledger.sweep(generation, floor, streams).await?)
+        }
+    })
+}

@@ -1,0 +1,173 @@
+//! Carries the directory's requests to the cells, over one link to each.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledger::Ledger;
+use link::{Link, Links, Purpose, Sender};
+use protocol::cells::CellDescription;
+use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, ToCell};
+use protocol::cells::operating::CellsError;
+use protocol::{Address, ClusterId};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+/// An anchor answers well within this time, even if it has no quorum.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Why some work for a cell was not done. It is tried again later.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("{address}: {reason}")]
+    Anchor { address: Address, reason: String },
+    #[error("it has no address")]
+    NoAddress,
+    #[error("it answered another question")]
+    WrongReply,
+    #[error("it did not answer in time")]
+    Late,
+    #[error(transparent)]
+    Directory(#[from] CellsError),
+}
+
+/// The directory's ledger, and its links to the cells.
+pub(crate) struct CellLinks {
+    pub(crate) ledger: Ledger,
+    links: Links,
+    /// A link is taken out while it is in use, so an answer that no one waited for is never read.
+    idle: Mutex<BTreeMap<ClusterId, CellLink>>,
+}
+
+impl CellLinks {
+    pub(crate) fn new(ledger: Ledger, links: Links) -> Self {
+        Self { ledger, links, idle: Mutex::default() }
+    }
+
+    pub(crate) async fn status(&self, cell: &CellDescription) -> Result<CellStatus, Failure> {
+        status_in(self.ask(cell, CellRequest::Status).await?)
+    }
+
+    pub(crate) async fn commit(
+        &self,
+        cell: &CellDescription,
+        update: CellUpdate,
+    ) -> Result<CellStatus, Failure> {
+        status_in(self.ask(cell, CellRequest::Commit(update.into())).await?)
+    }
+
+    /// Asks the anchor that last answered, and if that fails, another.
+    pub(crate) async fn ask(
+        &self,
+        cell: &CellDescription,
+        request: CellRequest,
+    ) -> Result<CellReply, Failure> {
+        let ask = async |mut link: CellLink| {
+            link.send(request.clone()).await?;
+            link.recv().await.inspect(|_| drop(self.idle().insert(cell.cluster, link)))
+        };
+        let idle = self.idle().remove(&cell.cluster);
+        if let Some(link) = idle
+            && let Ok(reply) = ask(link).await
+        {
+            return Ok(reply);
+        }
+        ask(self.dial(&cell.anchors, Some(cell.cluster)).await?.0).await
+    }
+
+    /// A new link to whichever of `anchors` first shows that it has a quorum, and what it said.
+    pub(crate) async fn dial(
+        &self,
+        anchors: &[Address],
+        cluster: Option<ClusterId>,
+    ) -> Result<(CellLink, CellStatus), Failure> {
+        let attempts = anchors.iter().map(|address| self.dial_one(address, cluster));
+        let (mut attempts, mut failure) =
+            (FuturesUnordered::from_iter(attempts), Failure::NoAddress);
+        while let Some(outcome) = attempts.next().await {
+            match outcome {
+                Ok(linked) => return Ok(linked),
+                Err(latest) => failure = latest,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn dial_one(
+        &self,
+        address: &Address,
+        cluster: Option<ClusterId>,
+    ) -> Result<(CellLink, CellStatus), Failure> {
+        let generation = self.ledger.id().ok_or(CellsError::Unavailable)?.generation;
+        let link = self.links.dial(address, Purpose::Cell).await;
+        let link = link.map_err(|error| failure_at(address, error))?;
+        let mut link = CellLink::new(link, address.clone(), cluster, generation);
+        link.send(CellRequest::Status).await?;
+        status_in(link.recv().await?).map(|status| (link, status))
+    }
+
+    /// Closes the link to a cluster that is no longer a cell.
+    pub(crate) fn close(&self, cluster: ClusterId) {
+        self.idle().remove(&cluster);
+    }
+
+    fn idle(&self) -> MutexGuard<'_, BTreeMap<ClusterId, CellLink>> {
+        self.idle.lock().expect("no holder panics")
+    }
+}
+
+/// A link to one anchor of a cell.
+pub(crate) struct CellLink {
+    address: Address,
+    cluster: Option<ClusterId>,
+    generation: u64,
+    requests: Sender<ToCell>,
+    replies: mpsc::Receiver<Result<CellReply, link::Error>>,
+    /// The link is read even while it is idle. Otherwise its keep-alives would seem to have been delayed.
+    _reading: JoinSet<()>,
+}
+
+impl CellLink {
+    fn new(link: Link, address: Address, cluster: Option<ClusterId>, generation: u64) -> Self {
+        let ((requests, mut incoming), (received, replies)) = (link.split(), mpsc::channel(1));
+        let mut reading = JoinSet::new();
+        reading.spawn(async move { while received.send(incoming.recv().await).await.is_ok() {} });
+        Self { address, cluster, generation, requests, replies, _reading: reading }
+    }
+
+    pub(crate) async fn send(&mut self, request: CellRequest) -> Result<(), Failure> {
+        let message = ToCell { cluster: self.cluster, generation: self.generation, request };
+        let sent = timeout(ANSWER_TIMEOUT, self.requests.send(&message)).await;
+        sent.or(Err(Failure::Late))?.map_err(|error| failure_at(&self.address, error))
+    }
+
+    pub(crate) async fn recv(&mut self) -> Result<CellReply, Failure> {
+        match timeout(ANSWER_TIMEOUT, self.replies.recv())
+            .await
+            .ok()
+            .flatten()
+            .ok_or(Failure::Late)?
+        {
+            Ok(CellReply::Failed(reason)) => Err(failure_at(&self.address, reason)),
+            reply => reply.map_err(|error| failure_at(&self.address, error)),
+        }
+    }
+}
+
+fn failure_at(address: &Address, reason: impl ToString) -> Failure {
+    Failure::Anchor { address: address.clone(), reason: reason.to_string() }
+}
+
+fn status_in(reply: CellReply) -> Result<CellStatus, Failure> {
+    if let CellReply::Status(status) = reply { Ok(status) } else { Err(Failure::WrongReply) }
+}
+
+/// Gives up on `work` when an operator who waits for it must be answered. A gateway waits for 4 s.
+pub(crate) async fn promptly<T>(
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
+    timeout(Duration::from_millis(2500), work).await.unwrap_or(Err(Failure::Late))
+}

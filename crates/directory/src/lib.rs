@@ -1,0 +1,27 @@
+//! Joins several cells into one service.
+//!
+//! The directory is a ledger whose nodes have no model. It holds the keys, the chat page's settings, the
+//! private chats, the layout of the service, and a claim for each idempotency key. No token passes through
+//! it. This crate is what its nodes do beside keeping that ledger, and what an anchor does for them.
+//!
+//! | module | what it does | where it runs |
+//! |---|---|---|
+//! | `routes` | answers gateways, in batches | every node |
+//! | `operators` | lists, adds, drains and removes cells | every node |
+//! | `copies` | has every cell commit a change of the keys before it is confirmed | every node |
+//! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
+//! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
+//! | `cell_links` | carries the requests of those four to the cells | |
+//! | [`cell`] | answers them | every anchor |
+
+pub mod cell;
+mod cell_links;
+mod copies;
+mod metrics;
+mod node;
+mod operators;
+mod routes;
+mod sweep;
+mod upkeep;
+
+pub use node::Directory;

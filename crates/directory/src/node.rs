@@ -1,0 +1,95 @@
+//! [`Directory`], through which a node serves gateways and operators.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use ledger::Ledger;
+use link::{Link, Links};
+use prometheus_client::registry::Registry;
+use protocol::CellId;
+use protocol::cells::{RouteRequest, Routing};
+use protocol::keys::{KeyAction, KeyRefusal};
+use protocol::serving::Refusal;
+
+use crate::cell_links::CellLinks;
+use crate::metrics::Metrics;
+use crate::routes::Routes;
+use crate::{copies, operators, sweep, upkeep};
+
+/// One node's share of the directory's work.
+#[derive(Clone)]
+pub struct Directory {
+    cells: Arc<CellLinks>,
+    routes: Routes,
+}
+
+impl Directory {
+    /// Also returns the work that must run for as long as the node does.
+    pub fn new(
+        ledger: Ledger,
+        links: Links,
+        registry: &mut Registry,
+    ) -> (Self, impl Future<Output = Infallible> + use<>) {
+        let metrics = Metrics::new(registry);
+        let (routes, answering) = Routes::new(ledger.clone(), metrics.clone());
+        let cells = Arc::new(CellLinks::new(ledger.clone(), links));
+        let directory = Self { cells: cells.clone(), routes };
+        let work = async move {
+            tokio::select! {
+                biased;
+                never = answering => never,
+                never = lead(&cells) => never,
+                never = metrics.follow(&ledger) => never,
+            }
+        };
+        (directory, work)
+    }
+
+    /// Answers a gateway.
+    pub async fn route(&self, request: RouteRequest) -> Result<Routing, Refusal> {
+        self.routes.ask(request).await
+    }
+
+    /// Serves an operator's link until it ends.
+    pub async fn serve_operator(&self, link: Link) {
+        operators::serve(&self.cells, link).await;
+    }
+
+    /// Sends every cell the keys and the page, and returns those that have not committed them in time.
+    pub async fn copy_to_cells(&self) -> Vec<CellId> {
+        copies::send_to_all(&self.cells).await
+    }
+
+    /// What the operator is told of a change of keys that had this `outcome` in the directory's ledger.
+    ///
+    /// A revocation succeeds only once every cell has it. One that is repeated finds no such name, and must
+    /// still name the cells that lack it. A new key is never held back, since its secret is shown only once.
+    pub async fn confirm(
+        &self,
+        action: &KeyAction,
+        outcome: Result<(), KeyRefusal>,
+    ) -> Result<(), KeyRefusal> {
+        if !matches!(outcome, Ok(()) | Err(KeyRefusal::NoSuchName)) {
+            return outcome;
+        }
+        let behind = self.copy_to_cells().await;
+        match action {
+            KeyAction::Revoke(_) if !behind.is_empty() => Err(KeyRefusal::Unconfirmed(behind)),
+            _ => outcome,
+        }
+    }
+}
+
+/// Does the leader's work whenever this node leads. It does no harm if two nodes believe that they do.
+async fn lead(cells: &CellLinks) -> Infallible {
+    cells.ledger.joined().await;
+    loop {
+        cells.ledger.until_leading(true).await;
+        tokio::select! {
+            biased;
+            () = cells.ledger.until_leading(false) => {}
+            never = upkeep::run(cells) => return never,
+            never = sweep::run(cells) => return never,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The leader's care of each cell, from its enrolment to its removal.
+//!
+//! Every step compares what a cell says with what the directory holds, and mends the first difference.
+//! Nothing is remembered between steps, so a new leader carries on wherever the last one stopped.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledger::{DirectoryCommand, DirectoryView, Ledger};
+use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate};
+use protocol::cells::operating::CellChange;
+use protocol::cells::{CellDescription, Stage};
+use protocol::{CellId, ClusterId};
+use tokio::time::{sleep, timeout};
+
+use crate::cell_links::{CellLinks, Failure};
+use crate::copies;
+
+/// How often each cell is asked for its status, if the layout does not change.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+pub(crate) async fn run(cells: &CellLinks) -> Infallible {
+    tokio::select! {
+        biased;
+        never = list_nodes(&cells.ledger) => never,
+        never = look_after_all(cells) => never,
+    }
+}
+
+/// Keeps the directory's own addresses in the layout.
+async fn list_nodes(ledger: &Ledger) -> Infallible {
+    loop {
+        let nodes =
+            Vec::from_iter(ledger.listings().borrow().values().map(|it| it.address.clone()));
+        if nodes != ledger.directory().layout.directory_nodes {
+            ledger.change_directory(DirectoryCommand::SetNodes(nodes)).await.ok();
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
+
+/// Each cell has a loop of its own, so that one which does not answer holds up no other.
+async fn look_after_all(cells: &CellLinks) -> Infallible {
+    let (mut changes, mut known) = (cells.ledger.layout(), BTreeSet::new());
+    let mut loops = FuturesUnordered::new();
+    loop {
+        let layout = cells.ledger.directory().layout;
+        // A cell's gateways could not find a directory that has no address.
+        let has_address = !layout.directory_nodes.is_empty();
+        let new = layout.cells.into_iter().filter(|(id, _)| has_address && known.insert(*id));
+        loops.extend(new.map(|(id, cell)| look_after(cells, id, cell.description.cluster)));
+        tokio::select! {
+            biased;
+            changed = changes.changed() => changed.expect("the ledger has the sender"),
+            Some(()) = loops.next() => {}
+        }
+    }
+}
+
+/// Returns when the cell has been forgotten.
+async fn look_after(cells: &CellLinks, id: CellId, cluster: ClusterId) {
+    let (mut changes, mut is_failing) = (cells.ledger.layout(), false);
+    while let view = cells.ledger.directory()
+        && view.layout.cells.contains_key(&id)
+    {
+        let outcome = step(cells, id, view).await;
+        match &outcome {
+            Err(failure) if !is_failing => tracing::warn!("cannot look after {id}: {failure}"),
+            Ok(()) if is_failing => tracing::info!("{id} answers again"),
+            _ => {}
+        }
+        is_failing = outcome.is_err();
+        drop(timeout(ASK_EVERY, changes.changed()).await);
+    }
+    cells.close(cluster);
+}
+
+async fn step(cells: &CellLinks, id: CellId, view: DirectoryView) -> Result<(), Failure> {
+    let (ledger, cell) = (&cells.ledger, &view.layout.cells[&id]);
+    let mut status = enrol(cells, id, &view).await?;
+    if status.description != cell.description {
+        ledger.change_directory(DirectoryCommand::Describe(status.description.clone())).await?;
+    }
+    if !view.imported.contains(&id) {
+        import(cells, id, &cell.description).await?;
+    }
+    let (layout, export) = (view.layout.revision, ledger.export().revision());
+    if status.copy.is_none_or(|copy| copy.layout < layout || copy.export < export) {
+        status = copies::send(cells, &cell.description).await?;
+    }
+    match cell.stage {
+        Stage::Joining => promote(cells, id).await,
+        Stage::Leaving if status.running_streams + status.kept_streams == 0 => {
+            Ok(ledger.change_directory(DirectoryCommand::Change(id, CellChange::Forget)).await?)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns a cell's status, once it takes this generation's claims and no other's.
+async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<CellStatus, Failure> {
+    let (cell, generation) =
+        (&view.layout.cells[&id].description, view.layout.directory.generation);
+    let status = cells.status(cell).await?;
+    if status.copy.is_some_and(|copy| (copy.generation, copy.cell) == (generation, id)) {
+        return Ok(status);
+    }
+    // A cell that a recovery has taken back to before its enrolment has lost its fences too. The floor
+    // must cover every claim that it can have fenced, even if this node has been replaced as leader.
+    cells.ledger.catch_up().await.or(Err(Failure::Late))?;
+    let DirectoryView { layout, ancestors, next_claim: floor, .. } = cells.ledger.directory();
+    cells.commit(cell, CellUpdate::Enrol { cell: id, ancestors, floor, layout }).await
+}
+
+/// Takes in the streams, private chats and keys that a cell had when it was enrolled.
+async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(), Failure> {
+    let (mut link, _) = cells.dial(&cell.anchors, Some(cell.cluster)).await?;
+    link.send(CellRequest::Inventory).await?;
+    let mut commands = Vec::new();
+    let (former_layout, export) = loop {
+        match link.recv().await? {
+            CellReply::Records(it) => commands.push(DirectoryCommand::ImportRecords(id, it)),
+            CellReply::Settings(former_layout, export) => break (former_layout, *export),
+            _ => return Err(Failure::WrongReply),
+        }
+    };
+    commands.push(DirectoryCommand::FinishImport { cell: id, former_layout, export });
+    for command in commands {
+        cells.ledger.change_directory(command).await?;
+    }
+    tracing::info!("read the records of {id}");
+    Ok(())
+}
+
+/// Lets a new cell serve, once an older one knows of it. A directory that is recovered from an old copy
+/// could otherwise miss the cell, and grant second claims for its streams.
+async fn promote(cells: &CellLinks, id: CellId) -> Result<(), Failure> {
+    let mut older = cells.ledger.directory().layout.cells;
+    older.retain(|_, cell| cell.stage != Stage::Joining);
+    let behind = copies::send_to_all(cells).await;
+    if older.is_empty() || older.keys().any(|it| !behind.contains(it)) {
+        cells.ledger.change_directory(DirectoryCommand::Promote(id)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! How a node of the directory reads and changes its ledger.
+
+use std::collections::BTreeSet;
+
+use protocol::cells::operating::CellsError;
+use protocol::cells::{Claim, Layout, RouteRequest, Routing};
+use protocol::serving::Refusal;
+use protocol::{CellId, StreamId};
+use replication::Status;
+use tokio::time::timeout;
+
+use super::{Ledger, REQUEST_TIMEOUT};
+use crate::command::{Command, DirectoryCommand, Outcome};
+use crate::placement::check_room_in_directory;
+
+/// The directory as one replica has it, without the claims themselves.
+#[derive(Clone, Debug, Default)]
+pub struct DirectoryView {
+    /// The parts of the service.
+    pub layout: Layout,
+    /// The generations whose cells this one may take over.
+    pub ancestors: Vec<u64>,
+    /// The cells whose records have been taken in.
+    pub imported: BTreeSet<CellId>,
+    /// Whether those are all the records of the service, so that gateways can be answered.
+    pub is_whole: bool,
+    /// How many claims are held.
+    pub claims: u64,
+    /// The number that the next claim will get.
+    pub next_claim: u64,
+}
+
+impl Ledger {
+    /// The directory as this replica has it.
+    pub fn directory(&self) -> DirectoryView {
+        let state = self.local.state();
+        let view = state.directory().map(|directory| DirectoryView {
+            layout: directory.layout().verified().clone(),
+            ancestors: directory.ancestors().into(),
+            imported: directory.imported().clone(),
+            is_whole: directory.is_whole(),
+            claims: directory.claims().len() as u64,
+            next_claim: directory.claims().next_number(),
+        });
+        view.unwrap_or_default()
+    }
+
+    /// Up to `count` claims, from the completion `first` on.
+    pub fn claims(&self, first: StreamId, count: usize) -> Vec<(StreamId, Claim)> {
+        let Some(directory) = self.local.state().directory().cloned() else { return Vec::new() };
+        let generation = directory.layout().directory.generation;
+        let held = directory.claims().starting_at(first).take(count);
+        held.map(|(id, it)| (id, Claim { generation, number: it.number, cell: it.cell })).collect()
+    }
+
+    /// Resolves once this replica serves as the leader, or with `false`, once it does not.
+    pub async fn until_leading(&self, leads: bool) {
+        let is_leader = |it: &Status| it.serving && it.leader == Some(self.settings.id);
+        if self.replica.status().wait_for(|it| is_leader(it) == leads).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Commits a change to the directory.
+    pub async fn change_directory(&self, command: DirectoryCommand) -> Result<(), CellsError> {
+        match self.try_commit(Command::ChangeDirectory(command)).await {
+            Some(Outcome::CellsChanged(outcome)) => outcome,
+            _ => Err(CellsError::Unavailable),
+        }
+    }
+
+    /// Answers each request, with one commit for all of them, or none if they only read.
+    pub async fn route(&self, requests: &[RouteRequest]) -> Vec<Result<Routing, Refusal>> {
+        let mut answers = vec![None; requests.len()];
+        if self.has_joined() {
+            drop(timeout(REQUEST_TIMEOUT, self.fill_in(requests, &mut answers)).await);
+        }
+        answers.into_iter().map(|it| it.unwrap_or(Err(Refusal::Unavailable))).collect()
+    }
+
+    /// Only a replica that has caught up may answer from its own state, and a commit shows that it has.
+    async fn fill_in(
+        &self,
+        requests: &[RouteRequest],
+        answers: &mut [Option<Result<Routing, Refusal>>],
+    ) -> Option<()> {
+        for has_caught_up in [false, true] {
+            let mut to_commit = Vec::new();
+            for (request, answer) in requests.iter().zip(&mut *answers).filter(|it| it.1.is_none())
+            {
+                match self.read_route(request).transpose() {
+                    None => to_commit.push((*request, answer)),
+                    read => *answer = read.filter(|_| has_caught_up),
+                }
+            }
+            let (requests, answers): (Vec<_>, Vec<_>) = to_commit.into_iter().unzip();
+            if !requests.is_empty() {
+                let outcome = self.replica.propose(Command::Route(requests)).await;
+                let Ok(Outcome::Routed(outcomes)) = outcome else { return None };
+                answers.into_iter().zip(outcomes).for_each(|(answer, it)| *answer = Some(it));
+            } else if !has_caught_up {
+                self.replica.catch_up().await.ok()?;
+            }
+        }
+        Some(())
+    }
+
+    /// `None` if something must be committed first, and there is room for it.
+    fn read_route(&self, request: &RouteRequest) -> Result<Option<Routing>, Refusal> {
+        let state = self.local.state();
+        match state.must_commit(request)? {
+            true => check_room_in_directory(&state, &self.settings, request).map(|()| None),
+            false => Ok(Some(state.routing_of(request))),
+        }
+    }
+}

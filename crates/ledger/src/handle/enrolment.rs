@@ -1,0 +1,109 @@
+//! What a cell's ledger does for its directory.
+
+use std::sync::{Arc, MutexGuard};
+
+use protocol::StreamId;
+use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
+use protocol::cells::{CellDescription, Layout};
+use protocol::integrity::Checked;
+use protocol::serving::Refusal;
+use tokio::sync::watch;
+
+use super::Ledger;
+use crate::command::Command;
+use crate::state::State;
+
+/// The records in one part of an inventory. The directory applies a part in about 10 ms.
+const RECORDS_PER_PART: usize = 4096;
+
+/// All that a directory must know of a cell's past, as it was at one moment.
+pub struct Inventory(State);
+
+impl Inventory {
+    /// The records, in parts that are small enough to send and to commit.
+    pub fn records(&self) -> impl Iterator<Item = Records> {
+        let streams = self.0.streams().completions();
+        let chats = self.0.settings().private_chats().iter();
+        let chats = chats.map(|(chat, entry)| (chat, *entry.value.verified(), entry.account));
+        in_parts(streams).map(Records::Streams).chain(in_parts(chats).map(Records::PrivateChats))
+    }
+
+    /// The layout that the cell had before its latest enrolment.
+    pub fn former_layout(&self) -> Option<Layout> {
+        self.0.enrolment()?.former_layout().cloned()
+    }
+}
+
+fn in_parts<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
+    let parts =
+        std::iter::repeat_with(move || Vec::from_iter(items.by_ref().take(RECORDS_PER_PART)));
+    parts.take_while(|part| !part.is_empty())
+}
+
+impl Ledger {
+    /// Watches the layout of the service. It is `None` for a cluster on its own.
+    pub fn layout(&self) -> watch::Receiver<Option<Arc<Checked<Layout>>>> {
+        self.local.layout.subscribe()
+    }
+
+    /// The cell, with all that was committed before the call.
+    pub async fn cell_status(&self) -> Result<CellStatus, Refusal> {
+        self.catch_up().await?;
+        let listings = self.listings().borrow().clone().into_values();
+        let description = CellDescription {
+            cluster: self.id().ok_or(Refusal::Unavailable)?.cluster,
+            anchors: listings.filter(|it| !it.witness).map(|it| it.address).collect(),
+            model: self.local.model.name.clone(),
+        };
+        let state = self.local.state();
+        state.streams().check_whole()?;
+        let available = state.anchors().members().filter(|member| member.is_available());
+        Ok(CellStatus {
+            description,
+            copy: state.enrolment().map(|it| it.status()),
+            available_anchors: available.count() as u32,
+            running_streams: state.streams().running().len() as u32
+                + state.streams().pending().count() as u32,
+            kept_streams: state.streams().ended().len() as u32,
+        })
+    }
+
+    /// Commits an update from this generation of the directory. Fails with [`Refusal::Fenced`] if the
+    /// cell belongs to another.
+    pub async fn update_cell(&self, generation: u64, update: CellUpdate) -> Result<(), Refusal> {
+        self.try_commit(Command::UpdateCell(generation, update))
+            .await
+            .ok_or(Refusal::Unavailable)?;
+        self.state_under(generation).map(drop)
+    }
+
+    /// The cell's records, with all that were committed before the call.
+    pub async fn inventory(&self, generation: u64) -> Result<Inventory, Refusal> {
+        self.catch_up().await?;
+        Ok(Inventory(self.state_under(generation)?.clone()))
+    }
+
+    /// Fences every claim below `floor`, and returns those of `streams` that then have no record here.
+    pub async fn sweep(
+        &self,
+        generation: u64,
+        floor: u64,
+        mut streams: Vec<StreamId>,
+    ) -> Result<Vec<StreamId>, Refusal> {
+        self.catch_up().await?;
+        if self.state_under(generation)?.enrolment().is_some_and(|it| it.floor() < floor) {
+            self.update_cell(generation, CellUpdate::RaiseFloor(floor)).await?;
+        }
+        // Work on a copy, so that no commit waits for the look-ups.
+        let state = self.state_under(generation)?.clone();
+        streams.retain(|&stream| !state.streams().has_record_of(stream));
+        Ok(streams)
+    }
+
+    fn state_under(&self, generation: u64) -> Result<MutexGuard<'_, State>, Refusal> {
+        let state = self.local.state();
+        state.streams().check_whole()?;
+        let is_own = state.enrolment().is_some_and(|it| it.status().generation == generation);
+        if is_own { Ok(state) } else { Err(Refusal::Fenced) }
+    }
+}

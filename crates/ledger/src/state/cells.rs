@@ -1,0 +1,144 @@
+//! Applies the commands that only a service of several cells has, in a cell and in the directory.
+
+use std::sync::Arc;
+
+use protocol::cells::enrolment::{CellUpdate, Records};
+use protocol::cells::{ClaimRequest, Layout, RouteRequest, Routing, Stage};
+use protocol::export::Export;
+use protocol::integrity::Checked;
+use protocol::page::Page;
+use protocol::serving::Refusal;
+use protocol::{CellId, StreamId};
+
+use super::{Directory, Enrolment, Parts};
+use crate::command::{DirectoryCommand, Outcome};
+
+impl Parts {
+    /// The layout of the service, if this is the ledger of a cell or of a directory.
+    pub(crate) fn layout(&self) -> Option<&Arc<Checked<Layout>>> {
+        self.directory().map(Directory::layout).or(self.enrolment().map(Enrolment::layout))
+    }
+
+    /// Whether a request may leave a record of a stream that has none.
+    pub(crate) fn check_routing(&self, routing: Option<Routing>) -> Result<(), Refusal> {
+        match (&self.enrolment, routing) {
+            (None, None) => Ok(()),
+            // A recovery has lost the enrolment and its fences. The directory will soon renew it.
+            (None, Some(_)) => Err(Refusal::Unavailable),
+            (Some(_), None) => Err(Refusal::Fenced),
+            (Some(enrolment), Some(routing)) => enrolment.admits(routing),
+        }
+    }
+
+    /// Ignores an update from any directory but the cell's own, or one that has replaced it.
+    pub(super) fn update_cell(&mut self, generation: u64, update: CellUpdate) -> Option<()> {
+        let is_own = |enrolment: &&mut Enrolment| enrolment.status().generation == generation;
+        match update {
+            CellUpdate::Enrol { cell, ancestors, floor, layout } => {
+                let renewed = Enrolment::renewed(self.enrolment(), cell, &ancestors, layout)?;
+                self.enrolment.insert(renewed).raise_floor(floor);
+                // The directory is about to read what the cell has, and would not hear of these.
+                self.streams.drop_pending(|_| true);
+            }
+            CellUpdate::Copy(layout, export) => {
+                self.enrolment.as_mut().filter(is_own)?.copy(layout, export.revision());
+                self.settings.import(export);
+            }
+            CellUpdate::RaiseFloor(floor) => {
+                self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
+            }
+        }
+        Some(())
+    }
+
+    /// Whether the directory must commit something before it can answer `request`.
+    pub(crate) fn must_commit(&self, request: &RouteRequest) -> Result<bool, Refusal> {
+        let is_stricter = |turn| self.settings.is_stricter_than_its_key(turn, request.account);
+        Ok(self.new_claim(request)?.is_some() || request.turn.is_some_and(is_stricter))
+    }
+
+    /// The claim that `request` would add or move, if any.
+    pub(crate) fn new_claim(
+        &self,
+        request: &RouteRequest,
+    ) -> Result<Option<(StreamId, CellId)>, Refusal> {
+        let directory = self.directory().filter(|it| it.is_whole()).ok_or(Refusal::Unavailable)?;
+        self.settings.check_key(request.account)?;
+        let Some(ClaimRequest { stream, cell: Some(cell), fenced }) = request.claim else {
+            return Ok(None);
+        };
+        match directory.claim_of(stream) {
+            Some(claim) if Some(claim) != fenced => Ok(None),
+            _ if directory.layout().stage(cell) == Some(Stage::Serving) => Ok(Some((stream, cell))),
+            _ => Err(Refusal::Fenced),
+        }
+    }
+
+    /// The answer to a request for which nothing remains to be committed.
+    pub(crate) fn routing_of(&self, request: &RouteRequest) -> Routing {
+        Routing {
+            claim: request.claim.and_then(|it| self.directory()?.claim_of(it.stream)),
+            chat_privacy: request.turn.map(|turn| self.settings.level_of(turn)),
+        }
+    }
+
+    pub(super) fn route(&mut self, request: &RouteRequest) -> Result<Routing, Refusal> {
+        if let Some(((stream, cell), directory)) =
+            self.new_claim(request)?.zip(self.directory.as_mut())
+        {
+            directory.grant(stream, cell, request.account);
+        }
+        if let Some(turn) = request.turn {
+            self.settings.note_turn(turn, request.account, self.clocks.expiry());
+        }
+        Ok(self.routing_of(request))
+    }
+
+    pub(super) fn change_directory(&mut self, command: DirectoryCommand) -> Outcome {
+        let directory = self.directory.get_or_insert_default();
+        match command {
+            DirectoryCommand::Add { description, enrolled } => {
+                return Outcome::CellsChanged(directory.add(description, enrolled));
+            }
+            DirectoryCommand::Change(cell, change) => {
+                return Outcome::CellsChanged(directory.change(cell, change));
+            }
+            DirectoryCommand::Begin { ledger, replaced } => directory.begin(ledger, replaced),
+            DirectoryCommand::SetNodes(addresses) => directory.set_nodes(addresses),
+            DirectoryCommand::Describe(description) => _ = directory.describe(description),
+            DirectoryCommand::Promote(cell) => directory.promote(cell),
+            DirectoryCommand::Release { cell, floor, streams } => {
+                directory.release(cell, floor, streams);
+            }
+            DirectoryCommand::ImportRecords(cell, Records::Streams(streams)) => {
+                for (stream, account) in streams {
+                    if directory.claim_of(stream).is_none() {
+                        directory.grant(stream, cell, account);
+                    }
+                }
+            }
+            DirectoryCommand::ImportRecords(_, Records::PrivateChats(chats)) => {
+                for (chat, privacy, account) in chats {
+                    self.settings.remember_privacy(chat, privacy, account, self.clocks.expiry());
+                }
+            }
+            DirectoryCommand::FinishImport { cell, former_layout, export } => {
+                let is_newcomer =
+                    cell != CellId(0) && directory.layout().stage(cell) == Some(Stage::Joining);
+                directory.finish_import(cell, former_layout);
+                self.import_settings(export, is_newcomer);
+            }
+        }
+        Outcome::CellsChanged(Ok(()))
+    }
+
+    /// A cell takes only a page with a higher revision than its own. So if a newcomer has had a page of
+    /// its own, the service's page is given a revision above that one's.
+    fn import_settings(&mut self, mut export: Export, is_newcomer: bool) {
+        let own = self.settings.page().verified();
+        if is_newcomer && export.page != *own {
+            export.page = Page { revision: export.page.revision + 1, ..own.clone() };
+        }
+        self.settings.import(export);
+    }
+}

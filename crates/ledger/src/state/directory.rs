@@ -1,0 +1,210 @@
+//! What only a directory's ledger keeps: the layout of the service, and the claims.
+
+mod claims;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use protocol::cells::operating::{CellChange, CellsError};
+use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
+use protocol::cluster::LedgerId;
+use protocol::integrity::{Checked, checksum};
+use protocol::{AccountId, Address, CellId, StreamId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::claims::BYTES_PER_CLAIM;
+use self::claims::Claims;
+use super::checksums::Checksummed;
+
+/// How many earlier generations are remembered. A cell that has missed more cannot be enrolled again.
+const MOST_ANCESTORS: usize = 128;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    generation: u64,
+    /// The generations whose cells this one may take over, oldest first.
+    ancestors: Vec<u64>,
+    layout: Arc<Checked<Layout>>,
+    /// The cells whose records this generation has taken in.
+    imported: BTreeSet<CellId>,
+    claims: Claims,
+}
+
+impl Directory {
+    pub(crate) fn layout(&self) -> &Arc<Checked<Layout>> {
+        &self.layout
+    }
+
+    pub(crate) fn ancestors(&self) -> &[u64] {
+        &self.ancestors
+    }
+
+    pub(crate) fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    pub(crate) fn imported(&self) -> &BTreeSet<CellId> {
+        &self.imported
+    }
+
+    /// Whether every stream and private chat of the service is on record here. A cell that is joining has
+    /// served none of the service's requests, unless it is to be the first.
+    pub(crate) fn is_whole(&self) -> bool {
+        let joined = || self.layout.cells.iter().filter(|(_, cell)| cell.stage != Stage::Joining);
+        joined().next().is_some() && joined().all(|(id, _)| self.imported.contains(id))
+    }
+
+    pub(super) fn claim_of(&self, stream: StreamId) -> Option<Claim> {
+        let held = self.claims.get(stream)?;
+        Some(Claim { generation: self.generation, number: held.number, cell: held.cell })
+    }
+
+    pub(super) fn grant(&mut self, stream: StreamId, cell: CellId, account: AccountId) {
+        self.claims.grant(stream, cell, account);
+    }
+
+    pub(super) fn release(&mut self, cell: CellId, floor: u64, streams: Vec<StreamId>) {
+        streams.into_iter().for_each(|stream| self.claims.release(stream, cell, floor));
+    }
+
+    /// Notes which ledger this is. A new generation may have lost the latest claims, so it trusts none,
+    /// and asks the cells what they have.
+    pub(super) fn begin(&mut self, ledger: LedgerId, replaced: Vec<u64>) {
+        let former = std::mem::replace(&mut self.generation, ledger.generation);
+        if self.layout.verified().directory != ledger {
+            replaced.into_iter().chain([former]).for_each(|it| self.add_ancestor(it));
+            (self.imported, self.claims) = Default::default();
+            self.edit(|layout| layout.directory = ledger);
+        }
+    }
+
+    fn add_ancestor(&mut self, generation: u64) {
+        self.ancestors.retain(|&it| it != generation);
+        self.ancestors.push(generation);
+        self.ancestors.drain(..self.ancestors.len().saturating_sub(MOST_ANCESTORS));
+    }
+
+    /// Changes the layout, and raises its revision if that made a difference.
+    fn edit<T>(&mut self, change: impl FnOnce(&mut Layout) -> T) -> T {
+        let mut layout = self.layout.verified().clone();
+        let result = change(&mut layout);
+        if layout != **self.layout {
+            layout.revision += 1;
+            self.layout = Arc::new(Checked::new(layout));
+        }
+        result
+    }
+
+    pub(super) fn set_nodes(&mut self, addresses: Vec<Address>) {
+        self.edit(|layout| layout.directory_nodes = addresses);
+    }
+
+    /// Notes what a cluster has said of itself, and returns its number if it is a cell.
+    pub(super) fn describe(&mut self, description: CellDescription) -> Option<CellId> {
+        self.edit(|layout| {
+            let id = layout.cell_of(description.cluster)?;
+            layout.cells.get_mut(&id)?.description = description;
+            Some(id)
+        })
+    }
+
+    /// Adds a cluster that has been `enrolled` by that generation under that number, or never.
+    pub(super) fn add(
+        &mut self,
+        description: CellDescription,
+        enrolled: Option<(u64, CellId)>,
+    ) -> Result<(), CellsError> {
+        if self.describe(description.clone()).is_some() {
+            return Ok(());
+        }
+        let is_ours = |it| it == self.generation || self.ancestors.contains(&it);
+        let is_default = {
+            let mut defaults = self.layout.serving().filter(|(_, it)| it.is_default).peekable();
+            defaults.peek().is_none()
+                || defaults.any(|(_, it)| it.description.model == description.model)
+        };
+        let cell = |stage| Cell { description, stage, is_default };
+        match enrolled.filter(|&(generation, _)| !is_ours(generation)) {
+            // The service has lost its directory. The other cells are found in this one's layout.
+            Some((generation, id)) if self.is_new() => {
+                self.add_ancestor(generation);
+                self.edit(|layout| layout.cells.insert(id, cell(Stage::Serving)));
+            }
+            Some(_) => return Err(CellsError::OtherService),
+            None if !self.is_whole() && !self.layout.cells.is_empty() => {
+                return Err(CellsError::Importing);
+            }
+            None => self.edit(|layout| {
+                layout.cells.insert(layout.next_cell, cell(Stage::Joining));
+                layout.next_cell.0 += 1;
+            }),
+        }
+        Ok(())
+    }
+
+    fn is_new(&self) -> bool {
+        self.layout.cells.is_empty() && self.layout.next_cell == CellId(0)
+    }
+
+    /// Notes that a cell's records have been taken in. The `former` layout that it had may list cells
+    /// which were added in a part of the log that a recovery has lost.
+    pub(super) fn finish_import(&mut self, cell: CellId, former: Option<Layout>) {
+        self.imported.insert(cell);
+        let Some(mut former) = former else { return };
+        self.edit(|layout| {
+            for (id, mut missed) in former.cells.split_off(&layout.next_cell) {
+                // It may have begun to serve since that layout was copied.
+                if missed.stage == Stage::Joining {
+                    missed.stage = Stage::Serving;
+                }
+                let listed = layout.cell_of(missed.description.cluster);
+                if let Some(listed) = listed.and_then(|listed| layout.cells.remove(&listed)) {
+                    missed.description = listed.description;
+                }
+                layout.cells.insert(id, missed);
+            }
+            layout.next_cell = layout.next_cell.max(former.next_cell);
+            layout.revision = layout.revision.max(former.revision) + 1;
+        });
+    }
+
+    pub(super) fn promote(&mut self, id: CellId) {
+        if self.imported.contains(&id) && self.layout.stage(id) == Some(Stage::Joining) {
+            self.edit(|layout| layout.cells.get_mut(&id).map(|cell| cell.stage = Stage::Serving));
+        }
+    }
+
+    pub(super) fn change(&mut self, id: CellId, change: CellChange) -> Result<(), CellsError> {
+        let mut layout = self.layout.verified().clone();
+        let is_removal = matches!(change, CellChange::Remove | CellChange::Forget);
+        if is_removal && layout.has_forgotten(id) {
+            return Ok(());
+        }
+        let cell = layout.cells.get_mut(&id).ok_or(CellsError::Unknown(id))?;
+        match (change, cell.stage) {
+            (CellChange::SetDefault(is_default), _) => cell.is_default = is_default,
+            (CellChange::Forget, _) | (CellChange::Remove, Stage::Joining) => {
+                layout.cells.remove(&id);
+            }
+            (CellChange::Remove, _) => cell.stage = Stage::Leaving,
+            (_, Stage::Joining) => return Err(CellsError::Joining(id)),
+            (_, Stage::Leaving) => return Err(CellsError::Leaving(id)),
+            (CellChange::Drain, _) => cell.stage = Stage::Draining,
+            (CellChange::Resume, _) => cell.stage = Stage::Serving,
+        }
+        let has_default = |layout: &Layout| layout.serving().any(|(_, cell)| cell.is_default);
+        if change != CellChange::Forget && has_default(&self.layout) && !has_default(&layout) {
+            return Err(CellsError::LastDefault);
+        }
+        self.imported.retain(|id| layout.cells.contains_key(id));
+        self.edit(|present| *present = layout);
+        Ok(())
+    }
+}
+
+impl Checksummed for Directory {
+    fn checksum(&self) -> u64 {
+        let Self { generation, ancestors, imported, claims, layout: _ } = self;
+        checksum(&(generation, ancestors, imported, claims.next_number()))
+    }
+}

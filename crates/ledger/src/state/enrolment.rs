@@ -1,0 +1,122 @@
+//! What a cell's ledger keeps about its directory: a copy of the layout, and which claims are fenced.
+
+use std::sync::Arc;
+
+use protocol::CellId;
+use protocol::cells::enrolment::CopyStatus;
+use protocol::cells::{Claim, Layout, Routing, Stage};
+use protocol::integrity::{Checked, checksum};
+use protocol::serving::Refusal;
+use serde::{Deserialize, Serialize};
+
+use super::checksums::{CheckedMap, Checksummed};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Enrolment {
+    cell: CellId,
+    generation: u64,
+    layout: Arc<Checked<Layout>>,
+    /// The latest layout of any earlier generation. A directory that was recovered from an old copy
+    /// learns from it of the cells that it has missed.
+    former_layout: Option<Arc<Checked<Layout>>>,
+    export_revision: u64,
+    /// Every claim with a lower number is fenced.
+    floor: u64,
+    /// The numbers of the other claims that are fenced.
+    fences: CheckedMap<u64, ()>,
+}
+
+impl Enrolment {
+    /// The enrolment that follows `former`. `None` if the directory has no right to the cell.
+    pub(super) fn renewed(
+        former: Option<&Self>,
+        cell: CellId,
+        ancestors: &[u64],
+        layout: Layout,
+    ) -> Option<Self> {
+        let generation = layout.directory.generation;
+        let Some(former) = former else {
+            let layout = Arc::new(Checked::new(layout));
+            return Some(Self { cell, generation, layout, ..Self::default() });
+        };
+        if former.generation == generation {
+            // A cell that is removed and added again gets a higher number.
+            let mut same = Self { cell: cell.max(former.cell), ..former.clone() };
+            same.copy(layout, 0);
+            return Some(same);
+        }
+        let layouts = former.former_layout.iter().chain([&former.layout]);
+        let former_layout =
+            layouts.max_by_key(|it| (it.verified().next_cell, it.revision)).cloned();
+        let new = Self { former_layout, ..Self::renewed(None, cell, ancestors, layout)? };
+        ancestors.contains(&former.generation).then_some(new)
+    }
+
+    pub(crate) fn layout(&self) -> &Arc<Checked<Layout>> {
+        &self.layout
+    }
+
+    pub(crate) fn former_layout(&self) -> Option<&Layout> {
+        self.former_layout.as_deref().map(Checked::verified)
+    }
+
+    pub(crate) fn status(&self) -> CopyStatus {
+        let Self { cell, generation, export_revision: export, .. } = *self;
+        CopyStatus { cell, generation, layout: self.layout.revision, export }
+    }
+
+    /// Whether a request may leave a new record of a stream here. [`Refusal::Fenced`] is final for its claim.
+    pub(super) fn admits(&self, routing: Routing) -> Result<(), Refusal> {
+        let is_ours = |claim: Claim| (claim.generation, claim.cell) == (self.generation, self.cell);
+        let is_fenced = |it: Claim| it.number < self.floor || self.fences.get(&it.number).is_some();
+        match routing.claim {
+            Some(claim) if !is_ours(claim) => Err(Refusal::Unavailable),
+            Some(claim) if is_fenced(claim) => Err(Refusal::Fenced),
+            _ if self.is_leaving() => Err(Refusal::Fenced),
+            _ => Ok(()),
+        }
+    }
+
+    /// The layout can be large, so it is verified only before a request is turned away.
+    fn is_leaving(&self) -> bool {
+        let is_leaving = |layout: &Layout| layout.stage(self.cell) == Some(Stage::Leaving);
+        is_leaving(&self.layout) && is_leaving(self.layout.verified())
+    }
+
+    pub(super) fn fence(&mut self, claim: Claim) {
+        self.fences.insert(claim.number, ());
+    }
+
+    pub(super) fn raise_floor(&mut self, floor: u64) {
+        self.floor = self.floor.max(floor);
+        let covered = self.fences.iter().map(|(number, ())| number).take_while(|&it| it < floor);
+        Vec::from_iter(covered).iter().for_each(|number| _ = self.fences.remove(number));
+    }
+
+    pub(crate) fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    /// Takes a layout unless it has a later one, and notes that the keys have reached `export_revision`.
+    pub(super) fn copy(&mut self, layout: Layout, export_revision: u64) {
+        self.export_revision = self.export_revision.max(export_revision);
+        if layout.revision > self.layout.verified().revision {
+            self.layout = Arc::new(Checked::new(layout));
+        }
+    }
+}
+
+impl Checksummed for Enrolment {
+    fn checksum(&self) -> u64 {
+        let Self {
+            cell,
+            generation,
+            export_revision,
+            floor,
+            layout: _,
+            former_layout: _,
+            fences: _,
+        } = self;
+        checksum(&(cell, generation, export_revision, floor))
+    }
+}

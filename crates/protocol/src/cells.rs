@@ -1,0 +1,87 @@
+//! A service of several cells. Each cell is a cluster with a ledger of its own, and a *directory* says
+//! which cell has each request.
+
+pub mod enrolment;
+pub mod operating;
+mod routing;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::routing::{Claim, ClaimRequest, RouteRequest, Routing};
+use crate::cluster::LedgerId;
+use crate::{Address, CellId, ClusterId};
+
+/// The parts of a service. Only the directory changes it, and every cell commits a copy.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Of two layouts of one service, the later has the higher revision.
+    pub revision: u64,
+    /// The directory's ledger.
+    pub directory: LedgerId,
+    /// Where the directory's nodes take links.
+    pub directory_nodes: Vec<Address>,
+    /// The cells that have been added, and not yet forgotten.
+    pub cells: BTreeMap<CellId, Cell>,
+    /// The number of the next cell to be added. No number is used twice.
+    pub next_cell: CellId,
+}
+
+/// One cell of a service.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    /// What the directory last heard from it.
+    pub description: CellDescription,
+    /// Whether it takes new streams.
+    pub stage: Stage,
+    /// It answers requests for the model `default`, whichever model it has.
+    pub is_default: bool,
+}
+
+/// What a cell says of itself that seldom changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CellDescription {
+    /// Which cluster it is.
+    pub cluster: ClusterId,
+    /// Where its anchors take links.
+    pub anchors: Vec<Address>,
+    /// The name of its model.
+    pub model: String,
+}
+
+/// How far a cell has come, from being added to being removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stage {
+    /// The directory is taking in its records.
+    Joining,
+    /// It is sent new streams.
+    Serving,
+    /// It is sent no new streams, and keeps those that it has.
+    Draining,
+    /// It will never start another stream, and is forgotten once its replies have expired.
+    Leaving,
+}
+
+impl Layout {
+    /// The stage of a cell. `None` if it has been forgotten, or has yet to be added.
+    pub fn stage(&self, cell: CellId) -> Option<Stage> {
+        self.cells.get(&cell).map(|cell| cell.stage)
+    }
+
+    /// The cells that are sent new streams.
+    pub fn serving(&self) -> impl Iterator<Item = (CellId, &Cell)> {
+        self.cells.iter().filter(|(_, it)| it.stage == Stage::Serving).map(|(&id, it)| (id, it))
+    }
+
+    /// The number of a cluster, if it is one of the cells.
+    pub fn cell_of(&self, cluster: ClusterId) -> Option<CellId> {
+        self.cells.iter().find(|(_, it)| it.description.cluster == cluster).map(|(&id, _)| id)
+    }
+
+    /// Whether a cell was once part of the service, and is no longer.
+    pub fn has_forgotten(&self, cell: CellId) -> bool {
+        cell < self.next_cell && !self.cells.contains_key(&cell)
+    }
+}

@@ -1,0 +1,109 @@
+//! What the directory and a cell say to each other. Each request can be repeated without harm.
+
+use serde::{Deserialize, Serialize};
+
+use super::{CellDescription, Layout};
+use crate::export::Export;
+use crate::{AccountId, CellId, ChatId, ClusterId, Privacy, StreamId};
+
+/// A message from the directory to any anchor of a cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ToCell {
+    /// The cluster that it is meant for, if that is known. Another may have taken over the address.
+    pub cluster: Option<ClusterId>,
+    /// The generation of the directory's ledger.
+    pub generation: u64,
+    /// What is asked.
+    pub request: CellRequest,
+}
+
+/// What the directory asks of a cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CellRequest {
+    /// Answered by [`CellReply::Status`].
+    Status,
+    /// Has the cell commit a change. Answered by [`CellReply::Status`].
+    Commit(Box<CellUpdate>),
+    /// Asks for all that the directory must know of the cell's past. Answered by any number of
+    /// [`CellReply::Records`], and then by [`CellReply::Settings`].
+    Inventory,
+    /// Fences every claim whose number is below `floor`. Answered by [`CellReply::Unknown`].
+    Sweep {
+        /// The first number that is left as it is.
+        floor: u64,
+        /// The completions to look for, once that is committed.
+        streams: Vec<StreamId>,
+    },
+}
+
+/// A change that the directory makes in a cell's ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CellUpdate {
+    /// Makes a cluster a cell of this generation of the directory.
+    Enrol {
+        /// Its number.
+        cell: CellId,
+        /// The generations that this one has replaced. A cell of any other refuses.
+        ancestors: Vec<u64>,
+        /// As in [`CellRequest::Sweep`].
+        floor: u64,
+        /// The directory's layout.
+        layout: Layout,
+    },
+    /// Brings the cell's copies of the layout, the keys and the page up to date.
+    Copy(Layout, Export),
+    /// Fences every claim whose number is below this.
+    RaiseFloor(u64),
+}
+
+/// An anchor's answer, which it gives only once it has caught up with its ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CellReply {
+    /// How the cell is doing.
+    Status(CellStatus),
+    /// Part of its inventory.
+    Records(Records),
+    /// The end of its inventory: the layout that it had before its latest enrolment, and its keys and page.
+    Settings(Option<Layout>, Box<Export>),
+    /// Those of the completions in a sweep of which it has no record.
+    Unknown(Vec<StreamId>),
+    /// Why there is no answer. A change may still be made.
+    Failed(String),
+}
+
+/// Some of a cell's records, each with the account that is charged for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Records {
+    /// Completions that are running or stored, or have left a tombstone.
+    Streams(Vec<(StreamId, AccountId)>),
+    /// The strictest level that each of these chats has had.
+    PrivateChats(Vec<(ChatId, Privacy, AccountId)>),
+}
+
+/// How a cell is doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellStatus {
+    /// What belongs in the layout.
+    pub description: CellDescription,
+    /// `None` if it is a cluster on its own.
+    pub copy: Option<CopyStatus>,
+    /// How many of its anchors take new streams.
+    pub available_anchors: u32,
+    /// How many streams are running.
+    pub running_streams: u32,
+    /// How many have ended, and can still be read.
+    pub kept_streams: u32,
+}
+
+/// How much a cell has committed of what its directory holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    /// The cell's number.
+    pub cell: CellId,
+    /// The generation of the directory that enrolled it.
+    pub generation: u64,
+    /// The revision of its layout.
+    pub layout: u64,
+    /// The [revision](Export::revision) of the keys and the page that it was last sent.
+    pub export: u64,
+}

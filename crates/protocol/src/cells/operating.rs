@@ -1,0 +1,86 @@
+//! An operator's requests to list, add, drain and remove cells.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Layout;
+use super::enrolment::CellStatus;
+use crate::{Address, CellId};
+
+/// A request to a node of the directory. Each can be repeated without harm, and is answered with a
+/// [`ServiceStatus`] or a [`CellsError`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CellsRequest {
+    /// Change nothing.
+    List,
+    /// Add the cluster that has anchors at these addresses, or tell the directory where a cell now is.
+    /// A directory that has no cells takes over the whole service, if the cluster belongs to one.
+    Add(Vec<Address>),
+    /// Change one cell.
+    Change(CellId, CellChange),
+}
+
+/// An operator's change to a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CellChange {
+    /// Send it no more streams.
+    Drain,
+    /// Undo a `Drain`.
+    Resume,
+    /// Drain it for good. The directory forgets it by itself, once its replies have expired.
+    Remove,
+    /// Forget it at once, since it is lost. Its replies count as erased.
+    Forget,
+    /// Say whether it answers requests for the model `default`.
+    SetDefault(bool),
+}
+
+/// The whole service, as an operator's list shows it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServiceStatus {
+    /// The layout, once the request has been carried out.
+    pub layout: Layout,
+    /// The cell that the request added or found, if it was an `Add`.
+    pub added: Option<CellId>,
+    /// What each cell has just said, or why it has not.
+    pub cells: BTreeMap<CellId, Result<CellStatus, String>>,
+    /// The directory answers no gateway until it has read these cells' records.
+    pub awaited: Vec<CellId>,
+    /// How many claims the directory holds.
+    pub claims: u64,
+}
+
+/// Why a request was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CellsError {
+    /// There is no such cell.
+    #[error("{0} is not in the service; `draftmesh cells list` shows those that are")]
+    Unknown(CellId),
+    /// New requests would have nowhere to go.
+    #[error(
+        "no other cell takes requests for the model `default`; add or resume one first, or make \
+         another a default cell"
+    )]
+    LastDefault,
+    /// The cell has yet to serve.
+    #[error("{0} is still joining; wait for that, or remove it")]
+    Joining(CellId),
+    /// A removal cannot be undone.
+    #[error("{0} is being removed; once it has gone, it can be added again")]
+    Leaving(CellId),
+    /// The directory may not know of every cell yet, so it cannot number a new one.
+    #[error(
+        "the directory is still reading its cells; `draftmesh cells list` shows which it awaits"
+    )]
+    Importing,
+    /// The cluster has another directory.
+    #[error("that cluster is a cell of another directory")]
+    OtherService,
+    /// No anchor of the cluster answered, for this reason.
+    #[error("cannot reach that cluster: {0}")]
+    Unreachable(String),
+    /// The request may or may not have been carried out.
+    #[error("the directory has no quorum")]
+    Unavailable,
+}

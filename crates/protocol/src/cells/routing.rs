@@ -1,0 +1,53 @@
+//! What a gateway asks the directory before it starts or erases a stream, and what it then shows the cell.
+//!
+//! A stream whose id comes from an idempotency key could be sent to any cell, so the directory holds a
+//! [`Claim`] for it. A cell makes a record of such a stream only under a claim that it has not *fenced*,
+//! and fences a claim only if it has no record. A claim moves only once its cell has answered
+//! [`Fenced`](crate::serving::Refusal::Fenced), and never because of a timeout. So no two cells ever have
+//! a record of one stream.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, CellId, ChatTurn, Privacy, StreamId};
+
+/// The directory's word that only one cell may have a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The generation of the directory's ledger.
+    pub generation: u64,
+    /// Each claim of a generation has a higher number than the one before.
+    pub number: u64,
+    /// The cell. If the directory has forgotten it, the stream counts as erased.
+    pub cell: CellId,
+}
+
+/// A gateway's question to the directory. It can be repeated without harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteRequest {
+    /// Who asks. This account is charged for whatever the directory has to keep.
+    pub account: AccountId,
+    /// Set if the stream's id does not say which cell has it.
+    pub claim: Option<ClaimRequest>,
+    /// Set if a stream may be started. A level that is stricter than the key's is remembered.
+    pub turn: Option<ChatTurn>,
+}
+
+/// Asks which cell has a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimRequest {
+    /// Any choice of the completion.
+    pub stream: StreamId,
+    /// The cell to claim it for, if it has no claim. With `None`, no claim is made.
+    pub cell: Option<CellId>,
+    /// A claim that its cell has answered with `Fenced`, and that may therefore be replaced.
+    pub fenced: Option<Claim>,
+}
+
+/// The directory's answer. A gateway that needs no claim and has no answer uses the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routing {
+    /// The stream's claim, which may be on another cell than was asked for.
+    pub claim: Option<Claim>,
+    /// The strictest level that the chat has had. If it is not known, the stream runs as private.
+    pub chat_privacy: Option<Privacy>,
+}
