@@ -91,6 +91,9 @@ pub(crate) struct Flags {
     pacing: Pacing,
     #[command(flatten)]
     pub choice: Choice,
+    /// The name by which clients ask for a stand-in that --corpus builds [default: stand-in]
+    #[arg(long, value_name = "NAME", requires = "corpus")]
+    model_name: Option<String>,
     #[command(flatten)]
     cache: CacheSize,
     /// The most Gbit/s that copies of the KV cache take, in each direction. 0 turns mirroring off
@@ -405,7 +408,10 @@ impl Flags {
             secrets: Some(secrets),
             max_peers: self.max_peers,
             draft_models: Some(self.offer.draft_models(self.choice.model.is_some())),
-            model_name: model::name(self.choice.model.as_deref()),
+            model_name: self
+                .model_name
+                .clone()
+                .unwrap_or(model::name(self.choice.model.as_deref())),
             instructions: self.choice.hardware().map(|it| it.instructions.name().into()),
             kv_cache,
             host_file: Some(
