@@ -28,7 +28,7 @@ fn with_one_address(nodes: &mut [Node]) -> anyhow::Result<()> {
     for (number, node) in nodes.iter_mut().enumerate() {
         match node.role {
             Role::Anchor if number < 3 => keep(flag(node, "--anchors"), 3),
-            Role::Anchor | Role::Witness => {
+            Role::Anchor | Role::Witness | Role::Directory => {
                 let address = flag(node, "--listen").clone();
                 let at = node.command.iter().position(|word| word == "--anchors").unwrap();
                 let joining = ["--join".into(), founder.clone(), "--address".into(), address];

@@ -1,11 +1,15 @@
 //! A whole cluster on this machine, each node a process of its own.
 
+mod cells;
+mod diallers;
 mod layout;
 mod manifest;
 mod ports;
 mod process;
+mod relays;
 mod secrets;
 mod settings;
+mod topology;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -14,16 +18,22 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{join_all, select_all};
+use futures::future::{join_all, select_all, try_join_all};
 use link::{Tcp, ToAnchors};
 pub use nix::sys::signal::Signal;
+use protocol::Address;
+use protocol::cells::operating::{CellsRequest, ServiceStatus};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::cells::operate_cells;
 pub use self::manifest::{Manifest, Node, Role};
 use self::ports::Ports;
 use self::process::{Process, Watchdog};
+use self::relays::Relays;
 pub use self::settings::{FLEET_600, Pacing, SMALL_FLEET, Settings};
+pub use self::topology::Topology;
+use crate::faults::Firewall;
 use crate::http::Http;
 use crate::scrape::Metrics;
 
@@ -40,6 +50,7 @@ pub struct Cluster {
     manifest_path: PathBuf,
     processes: Mutex<BTreeMap<String, Process>>,
     start_timeout: Duration,
+    relays: Relays,
     /// This and `ports` are `None` for a cluster that was started elsewhere.
     watchdog: Option<Watchdog>,
     ports: Option<Ports>,
@@ -59,7 +70,12 @@ impl Cluster {
         cli::raise_file_limit();
         let mut layout = layout::lay_out(settings)?;
         rewire(&mut layout.manifest.nodes)?;
+        let relays = match settings.topology.round_trip {
+            Some(round_trip) => Relays::start(&layout.manifest.nodes, round_trip).await?,
+            None => Relays::default(),
+        };
         let cluster = Self {
+            relays,
             manifest: layout.manifest,
             manifest_path: layout.manifest_path,
             processes: Mutex::default(),
@@ -71,11 +87,14 @@ impl Cluster {
             watchdog: Some(Watchdog::start()?),
             ports: Some(layout.ports),
         };
-        cluster.nodes(Role::Anchor).try_for_each(|node| cluster.spawn(node))?;
-        cluster.nodes(Role::Witness).try_for_each(|node| cluster.spawn(node))?;
-        cluster.nodes(Role::Gateway).try_for_each(|node| cluster.spawn(node))?;
-        let founding = secrets::found(&settings.data, &layout.first_anchor);
-        cluster.starting("the cluster to be founded", founding).await??;
+        for role in [Role::Anchor, Role::Witness, Role::Directory, Role::Gateway] {
+            cluster.nodes(role).try_for_each(|node| cluster.spawn(node))?;
+        }
+        cluster.starting("the cluster to be founded", cluster.found()).await??;
+        // One at a time, so that the directory numbers them as the manifest does.
+        for cell in 0..settings.topology.cells.map_or(0, Into::into) {
+            cluster.starting("a cell to be added", cluster.add_cell(cell)).await??;
+        }
         cluster.starting("the cluster to serve", cluster.until_serving()).await?;
         // Peers start last. They would otherwise back off while the anchors refuse them, and a
         // turncoat would count down to its turn before the service had begun.
@@ -95,6 +114,7 @@ impl Cluster {
             manifest_path: manifest_path.into(),
             processes: Mutex::default(),
             start_timeout: START_TIMEOUT,
+            relays: Relays::default(),
             watchdog: None,
             ports: None,
         })
@@ -154,7 +174,7 @@ impl Cluster {
 
     /// Starts an anchor like the first, which joins the others. Does not wait for it to serve.
     pub fn add_anchor(&mut self, id: u32) -> Result<()> {
-        let others = self.anchor_addresses();
+        let others = self.anchors_of(self.manifest.nodes[0].cell).join(",");
         let ports = self.ports.as_mut().context("this cluster was started elsewhere")?;
         let node = layout::joining_anchor(&self.manifest.nodes[0], id, others, ports)?;
         self.spawn(&node)?;
@@ -176,12 +196,31 @@ impl Cluster {
         let flag = |flag| node.flag(flag).with_context(|| format!("{name} has no {flag}"));
         let output = Command::new(&node.command[0])
             .args(["anchors", verb, flag("--id")?, "--wait=1m"])
-            .args(["--anchors", &self.anchor_addresses(), "--secrets", flag("--secrets")?])
+            .args(["--anchors", &self.anchors_of(node.cell).join(",")])
+            .args(["--secrets", flag("--secrets")?])
             .output()
             .await?;
         let said = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`anchors {verb}` failed for {name}: {said}");
         Ok(())
+    }
+
+    /// Makes a request of the directory as `draftmesh cells` would, until it is answered.
+    pub async fn operate_cells(&self, request: CellsRequest) -> Result<ServiceStatus> {
+        let folder = self.nodes(Role::Directory).find_map(|node| node.flag("--secrets"));
+        let links = secrets::links(folder.context("this cluster has no directory")?)?;
+        let nodes = self.nodes(Role::Directory).filter_map(|node| node.address.clone());
+        operate_cells(&links, &Vec::from_iter(nodes), request).await
+    }
+
+    /// Has the directory add the anchors that the manifest lists under `cell`, unless it has them.
+    pub async fn add_cell(&self, cell: usize) -> Result<ServiceStatus> {
+        self.operate_cells(CellsRequest::Add(self.anchors_of(Some(cell)))).await
+    }
+
+    /// Drops traffic between nodes, if the topology has a round trip and so has relays.
+    pub(crate) fn firewall(&self) -> Firewall {
+        self.relays.firewall.clone()
     }
 
     /// Reads a node's metrics.
@@ -203,11 +242,14 @@ impl Cluster {
         scrapes.into_iter().flatten().fold(Metrics::default(), |sum, one| sum.plus(&one))
     }
 
-    /// Returns once every anchor and every gateway serves, and any witness is up to date.
+    /// Returns once every anchor and every gateway serves, and any witness or directory is up to date.
     pub async fn until_serving(&self) {
-        for (role, metric) in
-            [(Role::Anchor, "draftmesh_serving"), (Role::Witness, "draftmesh_witness_ready")]
-        {
+        for (role, metric) in [
+            (Role::Anchor, "draftmesh_serving"),
+            (Role::Witness, "draftmesh_witness_ready"),
+            (Role::Directory, "draftmesh_directory_ready"),
+            (Role::Directory, "draftmesh_directory_whole"),
+        ] {
             while self.scrape_all(role).await.sum(metric) < self.nodes(role).count() as f64 {
                 sleep(POLL).await;
             }
@@ -234,6 +276,15 @@ impl Cluster {
             let _ = timeout(STOP_TIMEOUT, join_all(processes.iter().map(Process::exited))).await;
         }
         let _ = fs::remove_file(&self.manifest_path);
+    }
+
+    /// Founds each ledger through its first node. The nodes of one ledger share a secrets folder.
+    async fn found(&self) -> Result<()> {
+        let nodes = self.manifest.nodes.iter().rev();
+        let ledgers = nodes.filter_map(|node| node.flag("--secrets").zip(node.address.as_ref()));
+        let ledgers = BTreeMap::from_iter(ledgers).into_iter();
+        let foundings = Vec::from_iter(ledgers.map(|(folder, node)| secrets::found(folder, node)));
+        try_join_all(foundings).await.map(drop)
     }
 
     async fn until_joined(&self, simulated: usize) {
@@ -277,9 +328,9 @@ impl Cluster {
         Ok(::secrets::write_private(&self.manifest_path, &manifest)?)
     }
 
-    fn anchor_addresses(&self) -> String {
-        let addresses = self.nodes(Role::Anchor).filter_map(|node| node.flag("--listen"));
-        addresses.collect::<Vec<_>>().join(",")
+    fn anchors_of(&self, cell: Option<usize>) -> Vec<Address> {
+        let anchors = self.nodes(Role::Anchor).filter(|node| node.cell == cell);
+        anchors.filter_map(|node| node.address.clone()).collect()
     }
 
     fn nodes(&self, role: Role) -> impl Iterator<Item = &Node> {

@@ -18,7 +18,7 @@ use tokio::sync::{Mutex, OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
 use self::evening::{Evening, Tallies};
-use crate::cluster::{Cluster, Node, Role, Settings, Signal};
+use crate::cluster::{Cluster, Node, Role, Settings, Signal, Topology};
 
 /// How long to allow for the anchors' count of their peers to catch up.
 const PEER_COUNT_LAG: Duration = Duration::from_millis(300);
@@ -107,14 +107,14 @@ impl Demo {
 
     /// What is real and what is simulated, and how the buttons stand.
     fn describe(&self) -> Value {
-        let Settings { anchors, fleet, cost, model, real_peers, .. } = &self.settings;
+        let Settings { fleet, cost, model, real_peers, .. } = &self.settings;
         let (manifest, (patrons, peers)) = (self.mesh.manifest(), Evening::size(&self.settings));
         json!({
             "url": manifest.url,
             "model": manifest.model,
             "real_model": model.is_some(),
             "charged": charged(cost),
-            "anchors": anchors,
+            "anchors": self.settings.all_anchors(),
             "simulated_peers": fleet.is_some(),
             "real_peers": real_peers,
             "evening": {"patrons": patrons, "peers": peers},
@@ -145,6 +145,7 @@ impl Demo {
         let settings = Settings {
             data: self.settings.data.join("baseline"),
             anchors: 1,
+            topology: Topology::default(),
             gateways: 1,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             fleet: None,
@@ -168,7 +169,7 @@ impl Demo {
         if self.settings.model.is_some() {
             return;
         }
-        let replies = (0..self.settings.anchors).map(|number| {
+        let replies = (0..self.settings.all_anchors()).map(|number| {
             let messages = [json!({"role": "user", "content": format!("Hello, {number}.")})];
             let request = json!({"model": "default", "messages": messages,
                                  "max_tokens": WARM_UP_TOKENS, "ignore_eos": true});
@@ -229,7 +230,7 @@ impl Demo {
     async fn kill(&self, anchor: u32) -> Result<()> {
         let serving = self.mesh.scrape_all(Role::Anchor).await.sum("draftmesh_serving") as usize;
         ensure!(
-            serving == self.settings.anchors && serving >= 3,
+            serving == self.settings.all_anchors() && self.settings.anchors >= 3,
             "an anchor is killed only while all are serving, and there are three or more"
         );
         self.mesh.kill(&format!("anchor-{anchor}")).await

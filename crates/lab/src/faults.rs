@@ -17,7 +17,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 pub(crate) use self::firewall::{Firewall, Packets};
 pub use self::kind::Kind;
 use self::step::Host::{Anchor, Gateway, Peers};
-pub(crate) use self::step::{DiskLoss, Host, Step};
+pub(crate) use self::step::{DIRECTORY_NODES, DiskLoss, FIRST_DIRECTORY_NODE, Host, Step};
 pub(crate) use self::witness::WITNESS;
 use crate::history::{Fault, Harm, Millis, Record, Recorder};
 

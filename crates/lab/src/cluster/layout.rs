@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +10,8 @@ use cost::Cost;
 
 use super::ports::{Ports, probe};
 use super::secrets::Issued;
-use super::{Manifest, Node, Pacing, Role, Settings, secrets};
+use super::{Manifest, Node, Pacing, Role, Settings, cells, secrets};
+use crate::faults::DIRECTORY_NODES;
 use crate::fleet::Fleet;
 
 /// Enough processes that simulated peers do not queue behind one another.
@@ -24,8 +26,6 @@ pub(super) struct Layout {
     pub(super) manifest_path: PathBuf,
     /// How many simulated peers there are.
     pub(super) peers: usize,
-    /// Where anchor 0 listens for other anchors.
-    pub(super) first_anchor: String,
     pub(super) ports: Ports,
 }
 
@@ -33,6 +33,11 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
     ensure!(settings.anchors > 0, "--anchors must be at least 1");
     ensure!(settings.anchors > 1 || !settings.witness, "--witness needs at least two anchors");
     ensure!(settings.gateways > 0, "--gateways must be at least 1");
+    let (topology, anchors) = (&settings.topology, settings.all_anchors());
+    ensure!(
+        topology.cell_model.iter().all(|(cell, _)| (1..topology.cell_count()).contains(cell)),
+        "--cell-model: name a cell from 1 to one less than --cells; cell 0 has the usual model"
+    );
     fs::create_dir_all(settings.data.join("logs"))
         .with_context(|| format!("--data: cannot write in {}", settings.data.display()))?;
     let data = absolute("--data", &settings.data)?;
@@ -44,28 +49,27 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         "--witness: the cluster in {data} was founded without one; choose another --data"
     );
     let mut ports = Ports::claim(Path::new(&data))?;
+    ensure!(!has_witness || topology.cells.is_none(), "--cells cannot be used with a witness");
+    cells::keep_shape(settings)?;
     let Issued { api_keys, operator_key, join_token } =
         secrets::ensure(&settings.data, settings.listen.ip())?;
     let manifest_path = Path::new(&data).join("cluster.json");
     let _ = fs::remove_file(&manifest_path);
 
-    let corpus = settings.corpus.as_deref().map(|path| absolute("--corpus", path)).transpose()?;
     let model = settings.model.as_deref().map(|path| absolute("--model", path)).transpose()?;
-    let mut models = repeated("--model", settings.model.as_slice())?;
-    models.extend(repeated("--draft-model", &settings.draft_models)?);
     let mut plan = Plan {
         settings,
         program: absolute("the program", &settings.program)?,
-        corpus: corpus.map_or_else(Vec::new, |path| vec!["--corpus".into(), path]),
         data,
-        links: ports.take_many(settings.anchors)?,
-        peer_addresses: ports.take_many(settings.anchors)?,
+        links: ports.take_many(anchors)?,
+        peer_addresses: ports.take_many(anchors)?,
         witness_link: ports.take_many(has_witness.into())?.pop(),
         ports,
         nodes: Vec::new(),
     };
-    plan.add_anchors(&models)?;
+    plan.add_anchors()?;
     plan.add_witness()?;
+    plan.add_directory()?;
     let urls = plan.add_gateways()?;
     let peers = settings.fleet.as_deref().map_or(Ok(0), |fleet| plan.add_fleet(fleet))?;
     plan.add_real_peers()?;
@@ -80,22 +84,14 @@ pub(super) fn lay_out(settings: &Settings) -> Result<Layout> {
         model: model::name(model.as_deref().map(Path::new)),
         nodes: plan.nodes,
     };
-    Ok(Layout {
-        manifest,
-        manifest_path,
-        peers,
-        first_anchor: plan.links[0].clone(),
-        ports: plan.ports,
-    })
+    Ok(Layout { manifest, manifest_path, peers, ports: plan.ports })
 }
 
 struct Plan<'a> {
     settings: &'a Settings,
     program: String,
     data: String,
-    /// The `--corpus` flag, or nothing.
-    corpus: Vec<String>,
-    /// Where each anchor listens for gateways and other anchors.
+    /// Where gateways and other anchors reach each anchor.
     links: Vec<String>,
     /// Where each anchor listens for peers.
     peer_addresses: Vec<String>,
@@ -106,50 +102,115 @@ struct Plan<'a> {
 }
 
 impl Plan<'_> {
-    fn add_anchors(&mut self, models: &[String]) -> Result<()> {
+    fn add_anchors(&mut self) -> Result<()> {
         let Settings { anchors, cost, pacing, anchor_flags, .. } = self.settings;
         let cost = match Cost::named(cost) {
             Some(_) => cost.clone(),
             None => absolute("--cost is reference, fast, compute-bound, free or a file", cost)?,
         };
-        for id in 0..*anchors {
-            let data = format!("{}/anchor-{id}", self.data);
+        for id in 0..self.links.len() {
+            let cell = id / anchors;
             let mut flags = flags([
-                ("--id", id.to_string()),
-                ("--anchors", self.founders()),
-                ("--listen", self.links[id].clone()),
+                ("--anchors", self.founders(cell)),
                 ("--peer-listen", self.peer_addresses[id].clone()),
-                ("--data", data.clone()),
-                ("--secrets", format!("{}/secrets", self.data)),
+                ("--secrets", self.secrets_of(cell)?),
                 ("--cost", cost.clone()),
                 ("--pacing", if *pacing == Pacing::Spin { "spin" } else { "sleep" }.into()),
             ]);
-            flags.extend(self.corpus.iter().chain(anchor_flags).chain(models).cloned());
+            flags.extend(anchor_flags.iter().cloned().chain(self.model_flags(cell)?));
             flags.extend((*anchors == 1).then(|| "--no-standby".into()));
-            self.add(Role::Anchor, id, flags)?.data = Some(data.into());
+            self.add_replica(Role::Anchor, id, self.links[id].clone(), flags)?;
         }
         Ok(())
     }
 
-    /// The value of every founder's `--anchors`.
-    fn founders(&self) -> String {
-        let links = self.links.iter().chain(&self.witness_link).enumerate();
-        Vec::from_iter(links.map(|(id, link)| format!("{id}={link}"))).join(",")
+    /// The numbers of a cell's anchors.
+    fn anchors_of(&self, cell: usize) -> Range<usize> {
+        cell * self.settings.anchors..(cell + 1) * self.settings.anchors
+    }
+
+    /// The value of `--anchors` for every founder of a cell.
+    fn founders(&self, cell: usize) -> String {
+        let anchors = self.anchors_of(cell);
+        numbered(anchors.start, self.links[anchors].iter().chain(&self.witness_link))
+    }
+
+    /// The first cell has the folder of a cluster on its own, which it may once have been.
+    fn secrets_of(&self, cell: usize) -> Result<String> {
+        match cell {
+            0 => Ok(format!("{}/secrets", self.data)),
+            _ => secrets::ensure_another(&self.data, &format!("cell-{cell}")),
+        }
+    }
+
+    fn model_flags(&self, cell: usize) -> Result<Vec<String>> {
+        let Settings { model, draft_models, topology, .. } = self.settings;
+        let mut words = self.corpus_flag(cell)?;
+        match topology.model_of(cell) {
+            Some(other) if model.is_some() => words.extend(repeated("--model", &[other.into()])?),
+            Some(corpus) => words.extend(flags([("--model-name", model::name(Some(corpus)))])),
+            None => {
+                words.extend(repeated("--model", model.as_slice())?);
+                words.extend(repeated("--draft-model", draft_models)?);
+            }
+        }
+        Ok(words)
+    }
+
+    /// The `--corpus` flag of a cell's anchors and peers, or nothing.
+    fn corpus_flag(&self, cell: usize) -> Result<Vec<String>> {
+        let Settings { corpus, model, topology, .. } = self.settings;
+        let other = topology.model_of(cell).filter(|_| model.is_none());
+        repeated("--corpus", other.map(PathBuf::from).or(corpus.clone()).as_slice())
     }
 
     fn add_witness(&mut self) -> Result<()> {
         let Some(link) = self.witness_link.clone() else { return Ok(()) };
-        let data = format!("{}/{WITNESS}", self.data);
-        let mut flags = flags([
-            ("--id", self.settings.anchors.to_string()),
-            ("--anchors", self.founders()),
-            ("--listen", link),
-            ("--data", data.clone()),
-            ("--secrets", format!("{}/secrets", self.data)),
-        ]);
+        let mut flags =
+            flags([("--anchors", self.founders(0)), ("--secrets", self.secrets_of(0)?)]);
         flags.push("--witness".into());
-        self.add(Role::Witness, self.settings.anchors, flags)?.data = Some(data.into());
+        self.add_replica(Role::Witness, self.settings.anchors, link, flags)
+    }
+
+    fn add_directory(&mut self) -> Result<()> {
+        let nodes = self.settings.topology.cells.map_or(0, |_| DIRECTORY_NODES as usize);
+        let links = self.ports.take_many(nodes)?;
+        for (id, link) in links.iter().enumerate() {
+            let secrets = secrets::ensure_another(&self.data, "directory")?;
+            let mut flags = flags([("--anchors", numbered(0, &links)), ("--secrets", secrets)]);
+            flags.push("--directory".into());
+            self.add_replica(Role::Directory, id, link.clone(), flags)?;
+        }
         Ok(())
+    }
+
+    /// Adds a node that keeps a ledger, and is reached at `address`.
+    fn add_replica(
+        &mut self,
+        role: Role,
+        id: usize,
+        address: String,
+        flags_of_role: Vec<String>,
+    ) -> Result<()> {
+        let has_relay = self.settings.topology.round_trip.is_some();
+        let listen = if has_relay { self.ports.take()?.to_string() } else { address.clone() };
+        let data = match role {
+            Role::Witness => format!("{}/{WITNESS}", self.data),
+            _ => format!("{}/{}", self.data, name(role, id)),
+        };
+        let own = flags([("--id", id.to_string()), ("--listen", listen), ("--data", data.clone())]);
+        let node = self.add(role, id, [own, flags_of_role].concat())?;
+        node.command.extend(node.site.map(|site| format!("--site=site-{site}")));
+        (node.data, node.address) = (Some(data.into()), Some(address));
+        Ok(())
+    }
+
+    /// The `--join` of peers that draft for this cell's model.
+    fn join(&self, cell: usize) -> String {
+        let topology = &self.settings.topology;
+        let alike = (0..topology.cell_count())
+            .filter(|&other| topology.model_of(other) == topology.model_of(cell));
+        Vec::from_iter(alike.map(|it| self.peer_addresses[self.anchors_of(it)].join(","))).join(",")
     }
 
     /// Returns their URLs.
@@ -167,7 +228,7 @@ impl Plan<'_> {
                 format!("--listen: cannot use {listen}; choose another port, or 0 for a free one")
             })?;
             let mut flags = flags([
-                ("--anchors", self.links.join(",")),
+                ("--anchors", self.links[self.anchors_of(0)].join(",")),
                 ("--listen", listen.to_string()),
                 ("--secrets", format!("{}/secrets", self.data)),
             ]);
@@ -189,16 +250,19 @@ impl Plan<'_> {
         let peers = Fleet::parse(fleet).context("--fleet")?.size();
         let file = format!("{}/fleet.json", self.data);
         fs::write(&file, fleet)?;
-        let shards = peers.div_ceil(PEERS_PER_PROCESS);
+        // Each process drafts for one model, so every cell needs as many as every other.
+        let topology = &self.settings.topology;
+        let cells = if topology.cell_model.is_empty() { 1 } else { topology.cell_count() };
+        let shards = peers.div_ceil(PEERS_PER_PROCESS).next_multiple_of(cells);
         for shard in 0..shards {
             let mut flags = flags([
                 ("--fleet", file.clone()),
-                ("--join", self.peer_addresses.join(",")),
+                ("--join", self.join(shard % cells)),
                 ("--join-token-file", format!("{}/issued/join-token", self.data)),
                 ("--shard", format!("{shard}/{shards}")),
                 ("--seed", self.settings.seed.to_string()),
             ]);
-            flags.extend(self.corpus.iter().cloned());
+            flags.extend(self.corpus_flag(shard % cells)?);
             self.add(Role::Fleet, shard, flags)?;
         }
         Ok(peers)
@@ -207,7 +271,7 @@ impl Plan<'_> {
     fn add_real_peers(&mut self) -> Result<()> {
         for number in 0..self.settings.real_peers {
             let mut flags = flags([
-                ("--join", self.peer_addresses.join(",")),
+                ("--join", self.join(0)),
                 ("--join-token-file", format!("{}/issued/join-token", self.data)),
                 ("--threads", self.settings.peer_threads.to_string()),
                 ("--name", format!("peer-{number}")),
@@ -219,19 +283,19 @@ impl Plan<'_> {
     }
 
     fn add(&mut self, role: Role, number: usize, flags: Vec<String>) -> Result<&mut Node> {
-        let subcommand = match role {
-            Role::Anchor | Role::Witness => "anchor",
-            Role::Gateway => "gateway",
-            Role::Fleet => "fleet",
-            Role::Peer => "peer",
-        };
-        let name = format!("{subcommand}-{number}");
+        let (name, topology) = (name(role, number), &self.settings.topology);
+        let cell = (role == Role::Anchor).then(|| number / self.settings.anchors);
         let metrics = self.ports.take()?;
-        let mut command = vec![self.program.clone(), subcommand.into()];
+        let mut command = vec![self.program.clone(), subcommand(role).into()];
         command.extend(flags);
         command.extend(["--metrics-listen".into(), metrics.to_string()]);
         Ok(self.nodes.push_mut(Node {
             role,
+            cell: topology.cells.and(cell),
+            site: topology
+                .site_of(number, cell)
+                .filter(|_| !matches!(role, Role::Fleet | Role::Peer)),
+            address: None,
             pid: 0,
             data: None,
             log: format!("{}/logs/{name}.log", self.data).into(),
@@ -240,6 +304,24 @@ impl Plan<'_> {
             command,
         }))
     }
+}
+
+fn subcommand(role: Role) -> &'static str {
+    match role {
+        Role::Anchor | Role::Witness | Role::Directory => "anchor",
+        Role::Gateway => "gateway",
+        Role::Fleet => "fleet",
+        Role::Peer => "peer",
+    }
+}
+
+fn name(role: Role, number: usize) -> String {
+    format!("{}-{number}", if role == Role::Directory { "directory" } else { subcommand(role) })
+}
+
+/// A list for `--anchors`, whose numbers begin at `first`.
+fn numbered<'a>(first: usize, links: impl IntoIterator<Item = &'a String>) -> String {
+    Vec::from_iter((first..).zip(links).map(|(id, link)| format!("{id}={link}"))).join(",")
 }
 
 /// An anchor with the settings of `like`, which joins the anchors at `others`.
@@ -256,6 +338,7 @@ pub(super) fn joining_anchor(
         log: like.log.with_file_name(format!("{name}.log")),
         metrics: format!("http://{metrics}/metrics"),
         data: Some(data.clone()),
+        address: Some(link.clone()),
         name,
         ..like.clone()
     };

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::faults::{FIRST_DIRECTORY_NODE, Host};
+
 /// How to reach a cluster: the contents of `cluster.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -21,7 +23,7 @@ pub struct Manifest {
     pub join_token: String,
     /// The name to ask for.
     pub model: String,
-    /// Anchors, then any witness, then gateways, then fleets or peers.
+    /// Anchors, then any witness or directory, then gateways, then fleets or peers.
     pub nodes: Vec<Node>,
 }
 
@@ -32,9 +34,15 @@ pub struct Node {
     pub name: String,
     /// What it does.
     pub role: Role,
+    /// The cell of an anchor, in a cluster that has a directory.
+    pub cell: Option<usize>,
+    /// Its site, in a cluster that has sites.
+    pub site: Option<usize>,
+    /// Where other nodes link to it, if it keeps a ledger.
+    pub address: Option<String>,
     /// Its process, when this cluster last started it.
     pub pid: u32,
-    /// The folder of an anchor's or a witness's ledger. No other node keeps anything.
+    /// The folder of its ledger. A node with no ledger keeps nothing.
     pub data: Option<PathBuf>,
     /// Where its output goes.
     pub log: PathBuf,
@@ -54,6 +62,17 @@ impl Node {
     pub fn flag_mut(&mut self, name: &str) -> Option<&mut String> {
         self.command.iter_mut().skip_while(|word| *word != name).nth(1)
     }
+
+    /// The machine that it stands for in a fault test.
+    pub(crate) fn host(&self) -> Host {
+        let number = self.name.rsplit('-').next().and_then(|it| it.parse().ok()).unwrap_or(0);
+        match self.role {
+            Role::Anchor | Role::Witness => Host::Anchor(number),
+            Role::Directory => Host::Anchor(FIRST_DIRECTORY_NODE + number),
+            Role::Gateway => Host::Gateway(number as usize),
+            Role::Fleet | Role::Peer => Host::Peers,
+        }
+    }
 }
 
 /// What a node does.
@@ -64,6 +83,8 @@ pub enum Role {
     Anchor,
     /// Holds the ledger and votes.
     Witness,
+    /// Says which cell has each request.
+    Directory,
     /// Holds clients' sockets.
     Gateway,
     /// Runs a share of the simulated peers.

@@ -32,9 +32,7 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
         let _ = fs::remove_dir_all(&issued);
         folder.create_with_authority_key(&[host.to_string()])?;
     }
-    // If the ledgers have been deleted since the last run, this one is to found another cluster.
-    let _ = fs::remove_file(data.join("secrets/cluster-id"));
-    let _ = fs::remove_file(data.join("secrets/anchors"));
+    forget_cluster(&data.join("secrets"));
     create_folder(&issued)?;
     let issue = |file: &str, kind, names: Vec<String>| -> Result<Vec<String>> {
         let path = issued.join(file);
@@ -55,11 +53,34 @@ pub(super) fn ensure(data: &Path, host: IpAddr) -> Result<Issued> {
     })
 }
 
-/// Founds the cluster unless its anchors have a ledger, and records its id for later restarts.
-pub(super) async fn found(data: &Path, anchor: &str) -> Result<()> {
-    let folder = Folder::at(data.join("secrets"));
-    let links = Links::new(Arc::new(Tcp), folder.identity(Role::Anchor)?);
-    // All the anchors share this folder.
+/// Makes the secrets folder of one more cell or of the directory, and returns its path. It begins with
+/// only the certificates.
+pub(super) fn ensure_another(data: &str, name: &str) -> Result<String> {
+    let path = format!("{data}/secrets-{name}");
+    if !Folder::at(&path).exists() {
+        let mut files = Folder::at(format!("{data}/secrets")).files()?;
+        files.retain(|(name, _)| name.ends_with(".pem"));
+        Folder::at(&path).fill(&files)?;
+    }
+    forget_cluster(Path::new(&path));
+    Ok(path)
+}
+
+/// If the ledgers have been deleted since the last run, this one is to found another cluster.
+fn forget_cluster(secrets: &Path) {
+    let _ = fs::remove_file(secrets.join("cluster-id"));
+    let _ = fs::remove_file(secrets.join("anchors"));
+}
+
+/// The links of an operator who has this secrets folder.
+pub(super) fn links(secrets: &str) -> Result<Links> {
+    Ok(Links::new(Arc::new(Tcp), Folder::at(secrets).identity(Role::Anchor)?))
+}
+
+/// Founds a ledger unless its nodes have one, and records its id for later restarts.
+pub(super) async fn found(secrets: &str, anchor: &str) -> Result<()> {
+    let (folder, links) = (Folder::at(secrets), links(secrets)?);
+    // All the ledger's nodes share this folder.
     let command = ledger::founding_command(folder.close()?);
     let (anchors, command) = ([anchor.into()], |_| ready(Ok(Some(command.clone()))));
     let cluster = operator::found(&links, &anchors, &[], command, Duration::MAX).await?;

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use super::Topology;
+
 /// Two dozen peers, a few of them hostile: what a cluster has unless told otherwise.
 pub const SMALL_FLEET: &str = include_str!("../../../../benchmark/fleet-small.json");
 /// The peers of the benchmark's `peak`.
@@ -28,8 +30,10 @@ pub struct Settings {
     pub program: PathBuf,
     /// Holds the anchors' folders, `secrets`, `issued`, `logs` and `cluster.json`.
     pub data: PathBuf,
-    /// How many anchors.
+    /// How many anchors each cell has.
     pub anchors: usize,
+    /// The cells and the sites.
+    pub topology: Topology,
     /// Whether a witness joins them.
     pub witness: bool,
     /// How many gateways.
@@ -67,6 +71,7 @@ impl Settings {
             program: program.into(),
             data: data.into(),
             anchors: 3,
+            topology: Topology::default(),
             witness: false,
             gateways: 1,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
@@ -82,5 +87,10 @@ impl Settings {
             peer_threads: NonZero::<u16>::MIN,
             anchor_flags: Vec::new(),
         }
+    }
+
+    /// How many anchors all the cells have together.
+    pub fn all_anchors(&self) -> usize {
+        self.anchors.saturating_mul(self.topology.cell_count())
     }
 }

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::cluster::{Cluster, Manifest, Pacing, Role, SMALL_FLEET, Settings};
+use crate::cluster::{Cluster, Manifest, Pacing, Role, SMALL_FLEET, Settings, Topology};
 use crate::demo::Demo;
 use anyhow::{Context, Result, bail, ensure};
 
@@ -17,6 +17,8 @@ pub(crate) struct Flags {
     /// How many anchors. A single one has no standby.
     #[arg(long, value_name = "N", default_value_t = 3)]
     anchors: usize,
+    #[command(flatten)]
+    topology: Topology,
     // It is off because one machine loses its power all at once. Turn it on to try a witness out. See
     // journal/witness.md.
     /// Add a witness, which keeps the ledger and votes, and runs no model.
@@ -91,7 +93,8 @@ impl Flags {
             ),
         };
         let has_real_peers = !self.draft_model.is_empty() && self.fleet.is_none();
-        let real_peers = self.peers.unwrap_or(if has_real_peers { self.anchors } else { 0 });
+        let anchors = self.anchors.saturating_mul(self.topology.cell_count());
+        let real_peers = self.peers.unwrap_or(if has_real_peers { anchors } else { 0 });
         let peer_models = match model.as_deref().filter(|_| real_peers > 0) {
             Some(target) => {
                 let share = self.share_model.unwrap_or_default();
@@ -101,7 +104,7 @@ impl Flags {
             None => Vec::new(),
         };
         // The peers together get as many cores as one anchor.
-        let sharers = self.anchors + usize::from(real_peers > 0);
+        let sharers = anchors + usize::from(real_peers > 0);
         let threads = threads.unwrap_or_else(|| usual_threads(model.as_deref(), sharers));
         let largest = peer_models.last().map(PathBuf::as_path);
         let peer_threads = usual_threads(largest, sharers + real_peers);
@@ -122,6 +125,7 @@ impl Flags {
         let given = passed_on.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
         Ok(Settings {
             anchors: self.anchors,
+            topology: self.topology,
             witness: self.witness,
             gateways: self.gateways,
             listen: self.listen,
@@ -165,6 +169,12 @@ fn usual_threads(model: Option<&Path>, sharers: usize) -> NonZero<u16> {
 pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     flags.choice.resolve()?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
+    for (_, model) in flags.topology.cell_model.iter_mut().filter(|_| flags.choice.model.is_some())
+    {
+        let mut file = Some(model.clone());
+        cli::models::resolve("--cell-model", &mut file)?;
+        *model = file.expect("resolving replaces it");
+    }
     let settings = flags.settings()?;
     let mut stop = std::pin::pin!(cli::stop::signal()?);
     eprintln!("Starting the cluster...");

@@ -54,14 +54,14 @@ impl Evening {
     /// every token, so it gets only one patron for each anchor.
     pub(super) fn size(settings: &Settings) -> (usize, usize) {
         if settings.model.is_some() {
-            return (settings.anchors, 0);
+            return (settings.all_anchors(), 0);
         }
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let divisor = if cores >= CORES_FOR_PEAK { 1 } else { 2 };
         let size = |fleet: &str| Fleet::parse(fleet).map_or(0, |fleet| fleet.size());
         let peak = size(FLEET_600) / divisor;
         let needs_peers = settings.fleet.as_deref().is_some_and(|fleet| size(fleet) < peak);
-        (PEAK_PATRONS * settings.anchors / 3 / divisor, if needs_peers { peak } else { 0 })
+        (PEAK_PATRONS * settings.all_anchors() / 3 / divisor, if needs_peers { peak } else { 0 })
     }
 
     pub(super) fn start(mesh: &Cluster, baseline: &Cluster, settings: &Settings) -> Result<Self> {
@@ -75,7 +75,7 @@ impl Evening {
         let (tallies, mut patrons) = (Tallies::default(), JoinSet::new());
         for (cluster, clients, tally) in [
             (mesh, clients, tallies.mesh.clone()),
-            (baseline, clients / settings.anchors, tallies.baseline.clone()),
+            (baseline, clients / settings.all_anchors(), tallies.baseline.clone()),
         ] {
             let manifest = cluster.manifest();
             let client = Client::new(&manifest.urls, &manifest.api_keys).asking_for("default");
