@@ -71,8 +71,8 @@ fn holds(process: &Path, socket: &Path) -> bool {
 fn socket_inode(from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
     use std::io::{Read, Write};
 
-    use nix::libc::{AF_INET, IPPROTO_TCP, NLM_F_REQUEST};
-    use nix::sys::socket::{AddressFamily, SockFlag, SockProtocol, SockType, socket};
+    use nix::libc::{AF_INET, AF_NETLINK, IPPROTO_TCP, NETLINK_SOCK_DIAG, NLM_F_REQUEST};
+    use socket2::{Socket, Type};
 
     const SOCK_DIAG_BY_FAMILY: [u8; 2] = 20_u16.to_ne_bytes();
     const REQUEST_BYTES: u32 = 72;
@@ -95,9 +95,7 @@ fn socket_inode(from: SocketAddr, to: SocketAddr) -> io::Result<u32> {
         &any_interface,
         &no_cookie,
     ];
-    let (flags, protocol) = (SockFlag::SOCK_CLOEXEC, SockProtocol::NetlinkSockDiag);
-    let mut kernel =
-        fs::File::from(socket(AddressFamily::Netlink, SockType::Raw, flags, protocol)?);
+    let mut kernel = Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
     let mut reply = [0; INODE_OFFSET + 4];
     kernel.write_all(&request.concat())?;
     let is_found = kernel.read(&mut reply)? == reply.len() && reply[4..6] == SOCK_DIAG_BY_FAMILY;
