@@ -18,6 +18,7 @@ pub mod page;
 mod privacy;
 pub mod report;
 pub mod serving;
+mod site;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
@@ -27,6 +28,7 @@ pub use ids::{
 pub use load::{LoadReport, MeanPass, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream, StandbyStream};
 pub use privacy::Privacy;
+pub use site::{BadSiteName, Site, vital_sites};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, AnchorId};
+use crate::{Address, AnchorId, Site};
 
 /// A request about the cluster's anchors. Each can be repeated without harm, and is answered with
 /// the list of anchors as it then stands.
@@ -25,6 +25,8 @@ pub struct AnchorInfo {
     pub id: AnchorId,
     /// Where gateways and other anchors reach it.
     pub address: Address,
+    /// The site that it is on.
+    pub site: Site,
     /// It votes in the ledger.
     pub voter: bool,
     /// It leads the ledger.

@@ -18,7 +18,7 @@ use protocol::cluster::Awaited;
 use tokio::time::{Instant, sleep};
 
 use crate::applier::Raft;
-use crate::membership::{policy, rejoin, witness};
+use crate::membership::{description, policy, rejoin};
 use crate::node::Node;
 use crate::raft::{LEASE, MAX_LAG, TICK, Types, contact, instant, is_following};
 use crate::rpc::dispatch::ask_member;
@@ -228,6 +228,6 @@ pub(crate) async fn resume(node: &Node) -> Infallible {
 /// operator who sees it serve may stop the next anchor.
 fn is_needed_as_voter(node: &Node) -> bool {
     let members = node.applier.members();
-    witness::is_mislisted(&node.settings, members.membership())
+    description::is_mislisted(&node.settings, members.membership())
         || policy::awaits_vote(members.membership(), node.settings.id)
 }

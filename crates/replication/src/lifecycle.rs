@@ -22,7 +22,7 @@ use crate::founding::orders::{self, Orders};
 use crate::founding::rivals;
 use crate::machine::ErasedMachine;
 use crate::membership::floor::Floor;
-use crate::membership::{controller, rejoin, silence, witness};
+use crate::membership::{controller, description, rejoin, silence, witness};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::preview::Stored;
@@ -179,7 +179,7 @@ async fn take_part(node: &Node, startup: Startup) -> Result<Infallible, Error> {
         never = follow_membership(node, raft) => Ok(never),
         never = silence::listen(node, raft) => Ok(never),
         never = controller::run(node, raft) => Ok(never),
-        never = witness::announce(node) => Ok(never),
+        never = description::announce(node) => Ok(never),
         never = witness::hand_over(node, raft) => Ok(never),
         never = health::resume(node) => Ok(never),
         never = compact(node, raft, random) => Ok(never),

@@ -99,6 +99,7 @@ impl Node {
         let serving = self.status.borrow().serving && !self.is_vetoed.load(Ordering::Relaxed);
         Report {
             id: self.settings.id,
+            site: self.settings.site.clone(),
             anchors: self.settings.anchors.clone(),
             cluster: self.settings.cluster,
             last_membership: self.settings.last_membership.clone(),
@@ -135,7 +136,8 @@ impl Node {
         self.metrics.voters.set(new.voter_ids().count() as i64);
         let listings = members.nodes().map(|(id, member)| {
             let voter = members.voter_ids().any(|voter| voter == *id);
-            (*id, Listing { address: member.address.clone(), voter, witness: member.witness })
+            let (address, site) = (member.address.clone(), member.site.clone());
+            (*id, Listing { address, site, voter, witness: member.witness })
         });
         let listings: BTreeMap<_, _> = listings.collect();
         self.listings.send_if_modified(|old| std::mem::replace(old, listings) != *old);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
-use protocol::{Address, AnchorId, ClusterId};
+use protocol::{Address, AnchorId, ClusterId, Site};
 
 use crate::Error;
 use crate::storage::inheritance::OldFormats;
@@ -16,6 +16,8 @@ use crate::storage::inheritance::OldFormats;
 pub struct Settings {
     /// This replica.
     pub id: AnchorId,
+    /// The site that it is on. Votes are spread over the sites.
+    pub site: Site,
     /// Every replica of a new cluster, and where it listens. It must include this one.
     pub anchors: BTreeMap<AnchorId, Address>,
     /// Replicas of a running cluster. If there are any, this one joins them.
@@ -57,6 +59,7 @@ impl Settings {
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, model: Fingerprint) -> Self {
         Self {
             id,
+            site: Site::default(),
             anchors,
             join: Vec::new(),
             replace_after: Duration::from_secs(10),

@@ -104,6 +104,7 @@ fn member(old: folder::Member) -> Member {
         removals,
         version,
         extensions,
+        site: Default::default(),
         witness: false,
         locked: false,
     }

@@ -155,6 +155,7 @@ impl World {
     fn report(&self, replica: usize) -> Report {
         let Disk { log, former, pledges, chosen } = &self.replicas[replica].disk;
         Report {
+            site: <_>::default(),
             id: id(replica),
             anchors: BTreeMap::new(),
             cluster: None,

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use openraft::Membership;
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::extensions::Extensions;
@@ -58,6 +58,8 @@ pub(crate) fn awaits_vote(members: &Membership<AnchorId, Member>, id: AnchorId) 
 pub struct Member {
     /// Where the others reach it.
     pub address: Address,
+    /// The site that it is on.
+    pub site: Site,
     /// It has been a member since the founding, and so may be in other replicas' settings.
     pub founder: bool,
     /// A voter that restarts must hear from it.
@@ -84,6 +86,8 @@ pub struct Member {
 pub struct Listing {
     /// Where the others reach it.
     pub address: Address,
+    /// The site that it is on.
+    pub site: Site,
     /// Whether it votes, or only keeps a copy.
     pub voter: bool,
     /// Whether it is a witness, which has no model.

@@ -37,6 +37,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::ancestry::Ancestry;
 use crate::founding::orders::{self, Orders};
 use crate::founding::plan;
+use crate::membership::description;
 use crate::membership::survey::{Admission, Survey};
 use crate::node::Node;
 use crate::rpc::dispatch::through_leader;
@@ -284,7 +285,7 @@ async fn register(node: &Node, survey: &Survey<'_>, new: bool) -> Result<Option<
         id,
         address,
         since: node.log.joining_since(),
-        witness: node.settings.is_witness(),
+        description: description::of(&node.settings),
     };
     let calls = survey.voters().into_iter().map(|(voter, member)| {
         let connection = node.connections.get(voter, &member);

@@ -13,7 +13,7 @@ use crate::membership::controller::set_member;
 use crate::membership::policy::Member;
 use crate::node::Node;
 use crate::raft::{LogId, Members};
-use crate::rpc::messages::{Registered, Registration, Removal};
+use crate::rpc::messages::{Description, Registered, Registration, Removal};
 use crate::versions;
 
 /// The most replicas in a cluster, which bounds every list of anchors. It is far more than one
@@ -50,7 +50,8 @@ pub(crate) async fn register(node: &Node, raft: &Raft, asker: Registration) -> O
         (None, Some(address)) => {
             tracing::info!(address, "{} joins the cluster", asker.id);
             let version = versions::in_force(members.membership());
-            let member = Member { address, version, witness: asker.witness, ..Member::default() };
+            let Description { witness, site } = asker.description;
+            let member = Member { address, site, version, witness, ..Member::default() };
             set_member(raft, &members, asker.id, member).await;
             None
         }
@@ -100,15 +101,15 @@ pub(crate) async fn keep(node: &Node, raft: &Raft, id: AnchorId) -> Option<bool>
     set_member(raft, &members, id, staying).await.then_some(true)
 }
 
-/// Records whether a replica is a witness.
-pub(crate) async fn set_witness(
+/// Records what a replica says of itself.
+pub(crate) async fn describe(
     node: &Node,
     raft: &Raft,
     id: AnchorId,
-    witness: bool,
+    Description { witness, site }: Description,
 ) -> Option<()> {
     let (members, _) = committed_members(node, raft).await?;
-    let member = Member { witness, ..members.get_node(&id)?.clone() };
+    let member = Member { witness, site, ..members.get_node(&id)?.clone() };
     set_member(raft, &members, id, member).await.then_some(())
 }
 

@@ -5,43 +5,14 @@
 //! voter has that log.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{LogIdOptionExt, Membership};
-use protocol::AnchorId;
 use tokio::time::sleep;
 
 use crate::applier::Raft;
 use crate::node::Node;
 use crate::raft::TICK;
-use crate::rpc::dispatch::ask_member;
-use crate::rpc::messages::Request;
-use crate::{Member, Settings};
-
-const BETWEEN_REQUESTS: Duration = Duration::from_millis(100);
-
-/// Whether the membership is wrong about whether this replica is a witness. A founding lists every
-/// replica as an anchor, since it knows only the addresses of some.
-pub(crate) fn is_mislisted(settings: &Settings, members: &Membership<AnchorId, Member>) -> bool {
-    members.get_node(&settings.id).is_some_and(|it| it.witness != settings.is_witness())
-}
-
-/// Has the leader correct that.
-pub(crate) async fn announce(node: &Node) -> Infallible {
-    let (settings, mut members) = (&node.settings, node.members.subscribe());
-    loop {
-        while is_mislisted(settings, &members.borrow_and_update()) {
-            let leader = node.status.borrow().leader;
-            if let Some(leader) = leader {
-                ask_member(node, leader, Request::SetWitness(settings.id, settings.is_witness()))
-                    .await;
-            }
-            sleep(BETWEEN_REQUESTS).await;
-        }
-        _ = members.changed().await;
-    }
-}
 
 /// Hands the leadership on whenever a witness has it. A successor that lacked some of the log would
 /// lose the election, so it is first sent all of it.

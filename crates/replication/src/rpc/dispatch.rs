@@ -92,7 +92,7 @@ pub(crate) async fn ask_raft(node: &Node, request: Request) -> Option<Reply> {
             Reply::Removing(requests::remove(node, raft, id, as_of).boxed().await?)
         }
         Request::Keep(id) => Reply::Kept(requests::keep(node, raft, id).boxed().await?),
-        Request::SetWitness(id, witness) => requests::set_witness(node, raft, id, witness)
+        Request::Describe(id, description) => requests::describe(node, raft, id, description)
             .boxed()
             .await
             .map(|()| Reply::Received)?,

@@ -11,7 +11,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use protocol::cluster::{LedgerId, MembershipId};
-use protocol::{Address, AnchorId, ClusterId};
+use protocol::{Address, AnchorId, ClusterId, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{Ancestry, LogSummary};
@@ -82,8 +82,8 @@ pub(crate) enum Request {
     Digest(u64),
     /// Asks for the newest version of the machine that the receiver can run.
     NewestVersion,
-    /// Asks for it to be recorded whether this replica is a witness.
-    SetWitness(AnchorId, bool),
+    /// Asks for a replica's description of itself to be recorded.
+    Describe(AnchorId, Description),
     /// Asks the leader to commit an entry that changes nothing.
     ProposeBlank,
 }
@@ -116,6 +116,7 @@ pub(crate) enum Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub(crate) id: AnchorId,
+    pub(crate) site: Site,
     /// The anchors that its settings list.
     pub(crate) anchors: BTreeMap<AnchorId, Address>,
     pub(crate) cluster: Option<ClusterId>,
@@ -215,7 +216,14 @@ pub(crate) struct Registration {
     pub(crate) address: Option<Address>,
     /// The index of the membership that was in force when its disk first took part, if it has.
     pub(crate) since: Option<u64>,
+    pub(crate) description: Description,
+}
+
+/// What the membership records of a replica, and only that replica's settings can say.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Description {
     pub(crate) witness: bool,
+    pub(crate) site: Site,
 }
 
 /// The leader's answer to a [`Registration`].
