@@ -14,7 +14,7 @@ use protocol::operating::AdminError;
 use protocol::page::{PageChange, PageRefusal};
 use protocol::serving::{Opened, Refusal, StreamAction};
 use protocol::{
-    AccountId, Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, StreamId,
+    AccountId, Address, AnchorId, Append, JoinTokenId, LoadReport, PeerSupply, Site, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +122,7 @@ pub(crate) struct Session(pub u64);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Join {
     pub anchor: AnchorId,
+    pub site: Site,
     pub peer_address: Address,
     pub cache_tokens: u64,
     /// The process did not restart: it was evicted for being silent, and is joining again.

@@ -194,9 +194,10 @@ impl Ledger {
     /// The cluster's witnesses, by id.
     pub fn witnesses(&self) -> Vec<Witness> {
         let listings = self.listings().borrow().clone();
-        let describe = |(id, Listing { address, voter, .. })| Witness {
+        let describe = |(id, Listing { address, site, voter, .. })| Witness {
             id,
             address,
+            site,
             voter,
             answering: self.replica.hears(id),
         };
@@ -211,9 +212,10 @@ impl Ledger {
         let state = self.local.state();
         let Usage { reserved_tokens, capacity_tokens, .. } = planner.usage(&state);
         let slowness = planner.slowness(&state);
-        let listed = |(id, Listing { address, voter, .. })| Listed {
+        let listed = |(id, Listing { address, site, voter, .. })| Listed {
             id,
             address,
+            site,
             voter,
             draining: state.anchors().is_draining(id),
             slowness: slowness.get(&id).copied(),

@@ -163,6 +163,7 @@ impl Heartbeater {
         let kept_copies = after_eviction || self.settings.kept_copies;
         Join {
             anchor,
+            site: self.settings.site.clone(),
             peer_address: peer_address.clone(),
             cache_tokens,
             after_eviction,

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
-use protocol::{Address, AnchorId, ClusterId};
+use protocol::{Address, AnchorId, ClusterId, Site};
 use replication::OldFormats;
 
 use crate::command::founding_command;
@@ -21,6 +21,8 @@ const LONGEST_STAY_ON_DISK: Duration = Duration::from_secs(15 * 60);
 pub struct Settings {
     /// This anchor.
     pub id: AnchorId,
+    /// The site that it is on.
+    pub site: Site,
     /// Every anchor of a new cluster, and where the others reach it. It must include this one.
     pub anchors: BTreeMap<AnchorId, Address>,
     /// Anchors of a running cluster. If there are any, this one joins them.
@@ -93,6 +95,7 @@ impl Settings {
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, cache_tokens: u64) -> Self {
         Self {
             id,
+            site: Site::default(),
             anchors,
             join: Vec::new(),
             cluster: None,
@@ -130,6 +133,7 @@ impl Settings {
             // Erased text is gone from the disk after two compactions at most. A third of the time
             // is left over for writing them.
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
+            site: self.site.clone(),
             join: self.join.clone(),
             cluster: self.cluster,
             last_membership: self.last_membership.clone(),

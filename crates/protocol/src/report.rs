@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::counts::{Count, Counts};
 use crate::cluster::Awaited;
+use crate::site::Site;
 use crate::{Address, AnchorId, JoinTokenId, Privacy};
 
 /// The most peers of one [`PeerState`] that a report lists. The rest are only counted.
@@ -92,6 +93,8 @@ pub struct Listed {
     pub id: AnchorId,
     /// Where the others reach it.
     pub address: Address,
+    /// The site that it is on.
+    pub site: Site,
     /// Whether it counts towards a quorum.
     pub voter: bool,
     /// The operator wants it to have no streams and no peers.
@@ -107,6 +110,8 @@ pub struct Witness {
     pub id: AnchorId,
     /// Where the anchors reach it.
     pub address: Address,
+    /// The site that it is on.
+    pub site: Site,
     /// Whether it counts towards a quorum.
     pub voter: bool,
     /// It has answered in the last few seconds.

@@ -19,7 +19,7 @@ use cost::{Charged, Cost, Pacing, TransferCost};
 use link::Tcp;
 use model::{Fingerprint, Model};
 use prometheus_client::registry::Registry;
-use protocol::{Address, AnchorId, ClusterId, Privacy};
+use protocol::{Address, AnchorId, ClusterId, Privacy, Site};
 use replication::Folder;
 use secrets::Role;
 use tokio::runtime::Runtime;
@@ -52,6 +52,10 @@ pub(crate) struct Flags {
     /// With --join: where the others reach this anchor's --listen
     #[arg(long, value_name = "HOST:PORT", requires = "join")]
     pub address: Option<Address>,
+    /// The site that this server is on. Give it to every server of a cluster that spans several, which
+    /// then survives the loss of any one of three or more
+    #[arg(long, value_name = "NAME")]
+    pub site: Option<Site>,
     /// Where to listen for gateways and other anchors
     #[arg(long, value_name = "ADDR")]
     pub listen: SocketAddr,
@@ -474,6 +478,7 @@ impl Flags {
         let usual_peer_address = self.peer_listen.map(|it| format!("{host}:{}", it.port()));
         let tried = self.model_folder.as_ref().map(ModelFolder::tried_models).transpose();
         Ok(ledger::Settings {
+            site: self.site.clone().unwrap_or_default(),
             join,
             cluster,
             export: export.context("cannot use --secrets")?,

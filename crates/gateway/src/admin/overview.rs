@@ -311,7 +311,7 @@ fn ledger(Report { ledger, .. }: &Report) -> Ledger {
 }
 
 fn anchor(
-    &Listed { id, ref address, voter, draining, slowness }: &Listed,
+    &Listed { id, ref address, voter, draining, slowness, .. }: &Listed,
     reports: &[Report],
 ) -> Anchor {
     let report = reports.iter().find(|report| report.anchor == id);

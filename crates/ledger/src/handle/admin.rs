@@ -27,6 +27,7 @@ impl Ledger {
             AnchorInfo {
                 id,
                 address: listing.address,
+                site: listing.site,
                 voter: listing.voter,
                 leader: leader == Some(id),
                 witness: listing.witness,

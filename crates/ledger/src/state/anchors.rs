@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use protocol::integrity::checksum;
 use protocol::operating::AdminError;
-use protocol::{Address, AnchorId, PeerSupply, StreamId};
+use protocol::{Address, AnchorId, PeerSupply, Site, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub use self::roster::Roster;
@@ -24,6 +24,8 @@ use crate::command::{
 pub struct Member {
     /// Which anchor.
     pub id: AnchorId,
+    /// The site that it is on.
+    pub site: Site,
     /// Where peers reach it.
     pub peer_address: Address,
     /// It has joined, and has neither left nor been evicted since.
@@ -170,10 +172,11 @@ impl Anchors {
 
     /// Begins a session. The anchor stays drained if it was.
     pub(super) fn join(&mut self, join: Join, now: Duration) -> Session {
-        let Join { anchor: id, peer_address, cache_tokens, after_eviction, .. } = join;
+        let Join { anchor: id, site, peer_address, cache_tokens, after_eviction, .. } = join;
         let anchor = self.list(id);
         let Member { draining, streams, .. } = anchor.member;
-        anchor.member = Member { id, peer_address, alive: true, draining, leaving: false, streams };
+        anchor.member =
+            Member { id, site, peer_address, alive: true, draining, leaving: false, streams };
         (anchor.cache_tokens, anchor.after_eviction) = (cache_tokens, after_eviction);
         (anchor.heard, anchor.load, anchor.peers) = (now, Load::default(), PeerSupply::default());
         anchor.returned = (anchor.session != Session::default()).then_some(now);

@@ -97,7 +97,7 @@ fn anchor_row(Anchor { id, address, role, voter, activity, .. }: &Anchor) -> Row
     [id.to_string(), address.clone(), role.into()].into_iter().chain(figures).collect()
 }
 
-fn witness_row(Witness { id, address, voter, answering }: &Witness) -> Row {
+fn witness_row(Witness { id, address, voter, answering, .. }: &Witness) -> Row {
     let role = match (answering, voter) {
         (false, _) => "witness, SILENT",
         (true, false) => "witness, no vote",
