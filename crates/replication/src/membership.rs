@@ -1,6 +1,6 @@
 //! Who belongs to the cluster, who votes, and how a replica takes part again after a restart.
 //!
-//! `policy` says who should vote, and `controller` has the leader bring that about. `rejoin` adds a
+//! `spread` says how many should vote on each site, `policy` says who, and `controller` has the leader bring that about. `rejoin` adds a
 //! rule that Raft lacks, by which a replica that cannot trust its disk may vote again. `lost_disks`
 //! keeps it from serving again after it was retired and erased. `requests` answers those who ask to
 //! join or to leave, and `silence` decides when a voter is gone. `witness` has what a replica with no
@@ -15,5 +15,6 @@ pub(crate) mod policy;
 pub(crate) mod rejoin;
 pub(crate) mod requests;
 pub(crate) mod silence;
+pub(crate) mod spread;
 mod survey;
 pub(crate) mod witness;

@@ -80,7 +80,9 @@ async fn try_to_found<F: Future<Output = Result<Option<Vec<u8>>, Refusal>>>(
         _ => members_that_answer(&answers),
     };
     let members = members.ok_or(Refusal::TooFew)?;
+    // The lowest ids must answer wherever the votes go, so that any two foundings have anchors in common.
     require(members.voter_ids(), &answers)?;
+    let members = plan::on_their_sites(&members, reports());
     // Choose the founding anchor by a fixed rule, so that two operators who run this at once found
     // one cluster. Avoid an anchor whose model differs from most others': it will be refused, and
     // must not be the only one that has the first entry.

@@ -7,7 +7,8 @@ use openraft::{LogIdOptionExt, Membership};
 use protocol::{Address, AnchorId, ClusterId};
 
 use crate::ancestry::{Ancestor, Ancestry, Replacement};
-use crate::membership::policy::{Member, has_witness, voters_among};
+use crate::membership::policy::{Member, has_witness};
+use crate::membership::spread::Spread;
 use crate::raft::{Ballot, Command, LogId};
 use crate::rpc::messages::{Founding, Report};
 
@@ -19,18 +20,42 @@ pub(crate) fn founders(anchors: &BTreeMap<AnchorId, Address>) -> Membership<Anch
     with_voters(members.collect(), anchors.keys().copied().collect())
 }
 
-/// Gives the votes to the first of the `candidates`.
+/// The same founders, with the sites of those that have reported, and the votes spread over those.
+pub(crate) fn on_their_sites<'a>(
+    founders: &Membership<AnchorId, Member>,
+    reports: impl Iterator<Item = &'a Report>,
+) -> Membership<AnchorId, Member> {
+    let mut members = BTreeMap::from_iter(founders.nodes().map(|(id, it)| (*id, it.clone())));
+    let mut present = BTreeSet::new();
+    for report in reports {
+        if let Some(member) = members.get_mut(&report.id) {
+            member.site = report.site.clone();
+            present.insert(report.id);
+        }
+    }
+    with_voters(members, present.into_iter().collect())
+}
+
+/// Gives the votes to the first of the `candidates` whose sites have room for another.
 pub(crate) fn with_voters(
     mut members: BTreeMap<AnchorId, Member>,
-    mut candidates: Vec<AnchorId>,
+    candidates: Vec<AnchorId>,
 ) -> Membership<AnchorId, Member> {
-    candidates.truncate(voters_among(candidates.len(), has_witness(members.values())));
+    let site = |id: &AnchorId| &members[id].site;
+    let spread = Spread::among(candidates.iter().map(site), has_witness(members.values()));
+    let mut voters = BTreeSet::new();
+    for id in candidates {
+        let beside_it = voters.iter().filter(|voter| site(voter) == site(&id)).count();
+        if voters.len() < spread.voters && beside_it < spread.most_on_a_site {
+            voters.insert(id);
+        }
+    }
     for (id, member) in &mut members {
-        member.consulted = candidates.contains(id);
+        member.consulted = voters.contains(id);
         member.ever_consulted |= member.consulted;
         member.locked = false;
     }
-    Membership::new(vec![candidates.into_iter().collect()], members).expect("voters are members")
+    Membership::new(vec![voters], members).expect("voters are members")
 }
 
 /// Why a recovery has no source.

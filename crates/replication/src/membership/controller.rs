@@ -78,24 +78,14 @@ fn inspect(
             _ => Health::Behind,
         }
     };
-    let replicas =
-        members.nodes().map(|(id, &Member { consulted, leaving, witness, locked, .. })| {
-            let voter = votes(id);
-            // A learner that the machine does not accept yet counts as one that is still catching up.
-            let may_vote = voter || witness || node.applier.may_vote(*id);
-            let best = if may_vote { Health::Leading } else { Health::Behind };
-            (
-                *id,
-                MemberState {
-                    voter,
-                    consulted,
-                    leaving,
-                    witness,
-                    locked,
-                    health: health(id).min(best),
-                },
-            )
-        });
+    let replicas = members.nodes().map(|(id, member)| {
+        let Member { consulted, leaving, witness, locked, .. } = *member;
+        let (site, voter) = (member.site.clone(), votes(id));
+        // A learner that the machine does not accept yet counts as one that is still catching up.
+        let may_vote = voter || witness || node.applier.may_vote(*id);
+        let health = health(id).min(if may_vote { Health::Leading } else { Health::Behind });
+        (*id, MemberState { site, voter, consulted, leaving, witness, locked, health })
+    });
     Some(replicas.collect())
 }
 

@@ -10,25 +10,14 @@
 //! beside a quorum of any other list of voters. So they are locked only once their list is committed,
 //! and an entry that unlocks them is committed before the list changes again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use openraft::Membership;
-use protocol::{Address, AnchorId, Site};
+use protocol::{Address, AnchorId, Site, vital_sites};
 use serde::{Deserialize, Serialize};
 
 use crate::extensions::Extensions;
-
-/// How many of `replicas` should vote. An even number survives no more failures than the odd number
-/// below it, so it is used only where a witness asks for it. More than six would slow every commit.
-pub(crate) fn voters_among(replicas: usize, has_witness: bool) -> usize {
-    let fewest = fewest_voters(has_witness);
-    if replicas < fewest + 2 { replicas.min(fewest) } else { fewest + 2 }
-}
-
-/// How many voters it takes to keep a cluster's promises through one failure.
-fn fewest_voters(has_witness: bool) -> usize {
-    if has_witness { 4 } else { 3 }
-}
+use crate::membership::spread::{Spread, fewest_voters};
 
 /// Whether any two quorums of this many voters share two, although a quorum is not all of them.
 fn can_be_locked(voters: usize) -> bool {
@@ -48,7 +37,10 @@ pub(crate) fn is_locked(members: &Membership<AnchorId, Member>) -> bool {
 pub(crate) fn awaits_vote(members: &Membership<AnchorId, Member>, id: AnchorId) -> bool {
     let Some(own) = members.get_node(&id).filter(|own| !own.leaving) else { return false };
     let voters = Vec::from_iter(members.voter_ids());
-    let are_too_few = voters.len() < fewest_voters(has_witness(members.nodes().map(|it| it.1)));
+    // Voters that survive the loss of any site are enough, since one more might not.
+    let sites = voters.iter().filter_map(|id| members.get_node(id)).map(|voter| &voter.site);
+    let are_too_few = voters.len() < fewest_voters(has_witness(members.nodes().map(|it| it.1)))
+        && !vital_sites(sites).is_empty();
     (are_too_few && !voters.contains(&id))
         || (own.witness && can_be_locked(voters.len()) && !is_locked(members))
 }
@@ -109,8 +101,9 @@ pub(crate) enum Health {
 }
 
 /// What the choice of the next change needs to know about one replica.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct MemberState {
+    pub(crate) site: Site,
     pub(crate) voter: bool,
     pub(crate) consulted: bool,
     pub(crate) leaving: bool,
@@ -135,7 +128,7 @@ pub(crate) enum Change {
     TransferLeadership,
 }
 
-/// The next step towards the right number of healthy voters and no one leaving.
+/// The next step towards the right number of healthy voters on each site, and no one leaving.
 pub(crate) fn next_change(replicas: &BTreeMap<AnchorId, MemberState>) -> Option<Change> {
     let has_witness = replicas.values().any(|it| it.witness && !it.leaving);
     let is_locked = replicas.values().any(|it| it.locked);
@@ -155,30 +148,39 @@ fn change_of_members(
 ) -> Option<Change> {
     let those = |are: fn(&MemberState) -> bool| replicas.iter().filter(move |(_, it)| are(it));
     let voters = those(|it| it.voter).count();
-    let staying = those(|it| it.voter && !it.leaving).count();
+    let stays: fn(&MemberState) -> bool = |it| it.voter && !it.leaving;
+    let staying = those(stays).count();
     let spares = || those(|it| !it.voter && !it.leaving && it.health >= Health::Following);
-    let spare = spares().min_by_key(|(_, it)| !it.consulted);
-    let wanted = voters_among(staying + spares().count(), has_witness);
+    let candidates = those(stays).chain(spares()).map(|(_, it)| &it.site);
+    let Spread { voters: wanted, most_on_a_site } = Spread::among(candidates, has_witness);
+    let on = |site: &Site, are| those(are).filter(|(_, it)| it.site == *site).count();
+    let spare = spares()
+        .filter(|(_, it)| on(&it.site, stays) < most_on_a_site)
+        .min_by_key(|(_, it)| (!it.consulted, on(&it.site, |it| it.voter)));
+    // A vote that has to move to another site is given there before it is taken away.
+    let sites = BTreeSet::from_iter(those(stays).map(|(_, it)| &it.site));
+    let well_placed: usize = sites.iter().map(|site| on(site, stays).min(most_on_a_site)).sum();
 
     // A voter that is gone makes a quorum harder to reach, and blocks every other voter's restart.
     // So it is demoted first, whether or not there is a replacement. One that is only away keeps
     // its vote if just two voters would be left, since once it is back it can stand in for either.
     // Locked voters block no restart, so one of those loses its vote only to a replacement.
+    let has_spare = spares().next().is_some();
     let is_gone = |health| match health {
-        Health::Lost | Health::Away if has_witness && can_be_locked(voters) => spare.is_some(),
-        Health::Away => voters > 3 || spare.is_some(),
+        Health::Lost | Health::Away if has_witness && can_be_locked(voters) => has_spare,
+        Health::Away => voters > 3 || has_spare,
         health => health == Health::Lost,
     };
     let absent = those(|it| it.voter && it.health < Health::Following)
         .find(|(_, it)| it.leaving || is_gone(it.health));
-    let replacement = spare.filter(|_| staying < wanted);
+    let replacement = spare.filter(|_| well_placed < wanted);
     // Fewer voters survive fewer failures, so a living voter that is leaving waits for a replacement
     // that is still catching up.
     let is_replacement_coming = staying < fewest_voters(has_witness)
         && those(|it| !it.voter && !it.leaving && it.health == Health::Behind).next().is_some();
     let surplus = those(|it| it.voter)
         .filter(|(_, it)| (it.leaving && !is_replacement_coming) || staying > wanted)
-        .min_by_key(|(_, it)| (!it.leaving, it.health));
+        .min_by_key(|(_, it)| (!it.leaving, on(&it.site, stays) <= most_on_a_site, it.health));
 
     let demotion = |(&id, it): (&AnchorId, &MemberState)| {
         let healthy = those(|it| it.voter && it.health >= Health::Following);
@@ -211,7 +213,13 @@ mod tests {
     /// The changes that are made to a cluster which is written with one word for each replica: `L`
     /// for the leader, `V` for a voter or `-` for a learner, followed by `x` if it is leaving, `?`
     /// if it is behind, `~` if it is away or `!` if it is lost. A witness has a `w`, and a locked voter a `#`.
+    /// A digit names its site.
     fn changes(cluster: &str) -> Vec<Change> {
+        settle(cluster).0
+    }
+
+    /// Those changes, and the sites of the voters after them, in the order of the words.
+    fn settle(cluster: &str) -> (Vec<Change>, String) {
         let state = |word: &str| {
             let voter = !word.starts_with('-');
             let healths = [
@@ -223,7 +231,9 @@ mod tests {
             let health = healths.into_iter().find(|(sign, _)| word.contains(*sign));
             let health = health.map_or(Health::Following, |(_, health)| health);
             let [leaving, witness, locked] = ['x', 'w', '#'].map(|sign| word.contains(sign));
-            MemberState { voter, consulted: voter, leaving, witness, locked, health }
+            let site =
+                word.replace(|it: char| !it.is_ascii_digit(), "").parse().unwrap_or_default();
+            MemberState { site, voter, consulted: voter, leaving, witness, locked, health }
         };
         let mut replicas: BTreeMap<_, _> =
             (0..).map(AnchorId).zip(cluster.split(' ').map(state)).collect();
@@ -244,7 +254,7 @@ mod tests {
             }
             assert!(replicas.values().all(|it| it.consulted || !it.voter));
         }
-        changes
+        (changes, replicas.values().filter(|it| it.voter).map(|it| it.site.as_str()).collect())
     }
 
     const IDS: [AnchorId; 5] = [AnchorId(0), AnchorId(1), AnchorId(2), AnchorId(3), AnchorId(4)];
@@ -312,6 +322,36 @@ mod tests {
         let replacement = [Unlock, Demote(b), StopConsulting(b), Consult(e), Promote(e), Lock];
         assert_eq!(changes("L# V!# V# Vw# -"), replacement);
         assert_eq!(changes("L# V# V# Vwx#"), [Unlock, Demote(d), StopConsulting(d), Remove(d)]);
+    }
+
+    #[test]
+    fn a_vote_is_given_on_a_third_site_before_it_is_taken_from_a_site_with_too_many() {
+        let (b, f) = (IDS[1], AnchorId(5));
+        let moves = [Consult(f), Promote(f), Demote(b), StopConsulting(b)];
+        assert_eq!(changes("L1 V1 V1 V2 V2 -3 -3 -2"), moves);
+        assert_eq!(changes("L1 V1 V1 V2 V2 -2 -3?"), []);
+    }
+
+    #[test]
+    fn a_dead_voter_is_replaced_so_that_any_site_may_still_be_lost() {
+        assert_eq!(settle("L1 V1 V2 V2 V3! -1 -2 -3").1, "11223");
+        assert_eq!(settle("L1# V1# V2# V2# V3!# V3w# -1 -3").1, "112233");
+        assert_eq!(settle("L1 V1! V2 V2 V3").1, "123");
+        assert_eq!(settle("V1! V1! L2 V2 V3 -1! -2 -3 -3").1, "22323");
+    }
+
+    #[test]
+    fn on_three_or_more_sites_of_any_sizes_the_voters_come_to_survive_the_loss_of_each() {
+        for (sizes, witness) in (0..4usize.pow(4)).flat_map(|it| [(it, ""), (it, "w")]) {
+            let sizes = [1 + sizes % 4, 1 + sizes / 4 % 4, 1 + sizes / 16 % 4, sizes / 64];
+            let sites = Vec::from_iter((0..4).flat_map(|site| vec![site; sizes[site]]));
+            let role = |place| ["L", "V", "V", "V", "V"].get(place).unwrap_or(&"-");
+            let words =
+                sites.iter().enumerate().map(|(place, site)| format!("{}{site}", role(place)));
+            let (_, voters) = settle(&(Vec::from_iter(words).join(" ") + witness));
+            let most = voters.chars().map(|site| voters.matches(site).count()).max();
+            assert!(2 * most.unwrap() < voters.len(), "{sizes:?}{witness}: {voters}");
+        }
     }
 
     #[test]

@@ -24,6 +24,7 @@ mod removals;
 mod replays;
 mod restored_pilots;
 mod returning_voters;
+mod sites;
 mod snapshots;
 mod sockets;
 mod splits;
