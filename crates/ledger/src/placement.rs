@@ -19,6 +19,7 @@ mod prefix_index;
 mod private_chats;
 mod private_streams;
 mod round_timer;
+mod sites;
 mod slowness;
 mod standbys;
 pub(crate) mod storage_quota;
@@ -40,6 +41,7 @@ use self::model_change::ModelChangeTimer;
 use self::prefix_index::PrefixIndex;
 use self::private_chats::PrivateChats;
 use self::round_timer::{LONGEST_TICK, RoundTimer};
+use self::sites::{FAR_SHARE_OF_PEERS, are_apart};
 use self::storage_quota::Storage;
 pub(crate) use self::tombstones::Tombstones;
 use self::tpot_estimate::Gains;
@@ -256,8 +258,13 @@ impl Planner {
         plan.decisions
     }
 
+    /// The shares by which this anchor gives its peers away.
     pub(crate) fn peer_shares(&mut self, state: &State) -> Vec<PeerShare> {
-        self.run_policy(state, |planner| planner.begin(state).peer_shares()).unwrap_or_default()
+        let shares = self.run_policy(state, |planner| planner.begin(state).peer_shares());
+        let mut shares = shares.unwrap_or_default();
+        let is_far = |share: &&mut PeerShare| are_apart(state, self.settings.id, share.anchor);
+        shares.iter_mut().filter(is_far).for_each(|share| share.weight *= FAR_SHARE_OF_PEERS);
+        shares
     }
 
     /// For each available anchor, how many times as long as the fastest anchor's its passes take.

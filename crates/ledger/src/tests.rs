@@ -24,6 +24,7 @@ mod records;
 mod revocation;
 mod routing;
 mod sealing;
+mod sites;
 mod slow_anchors;
 mod storage;
 mod tombstones;

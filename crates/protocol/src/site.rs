@@ -23,6 +23,12 @@ impl Site {
         !self.0.is_empty()
     }
 
+    /// Whether the two are known to be different sites. A server with no site counts as near to all, so
+    /// that a cluster on one site keeps its room and its standbys while its servers are given the name.
+    pub fn is_apart_from(&self, other: &Self) -> bool {
+        self.is_named() && other.is_named() && self != other
+    }
+
     /// Its name, which is empty if it has none.
     pub fn as_str(&self) -> &str {
         &self.0

@@ -14,6 +14,7 @@ use super::Plan;
 use super::arrivals::ARRIVAL_WINDOW;
 use super::loads::{AnchorLoad, Holding, discount};
 use super::prefix_index::Digest;
+use super::sites::are_apart;
 use super::tpot_estimate::{Offer, best_offer};
 use crate::StreamRequest;
 use crate::decision::Destination;
@@ -142,9 +143,10 @@ impl Plan<'_> {
             (true, false) => Limit::KvShare,
             (true, true) => Limit::Prefill,
         }))?;
-        // The owner can fetch blocks from the anchor that has most of the prompt, if that is another.
+        // The owner can fetch blocks from the anchor on its site that has most of the prompt, if that is another.
         let cached = |anchor| self.tokens_at(anchor, prompt, earlier).0;
-        let warmest = self.loads.anchors.keys().copied().max_by_key(|&anchor| cached(anchor));
+        let near = self.loads.anchors.keys().filter(|&&it| !are_apart(self.state, it, owner));
+        let warmest = near.copied().max_by_key(|&anchor| cached(anchor));
         let cached_at = warmest.filter(|&it| cached(it) > cached(owner));
         Ok(Destination { cached_at, ..self.destination(owner, prefill) })
     }

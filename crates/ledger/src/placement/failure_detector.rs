@@ -97,7 +97,7 @@ impl FailureDetector {
         let overdue = alive().filter(|anchor| self.silence(anchor, now) >= LEASE / 2).count();
         // If more anchors are silent than the cluster is built to lose, the network is the likelier
         // cause, so every anchor gets the longest lease.
-        let spare = failures_to_survive(state.anchors().iter().count());
+        let spare = failures_to_survive(state);
         self.missed_rounds.observe(state, round.elapsed, spare);
         let lease =
             |anchor| if overdue > spare { LONGEST_LEASE } else { self.lease(state, anchor) };

@@ -50,7 +50,7 @@ impl Plan<'_> {
         // every stream leaves room for one in the KV cache. Asking that of smaller accounts would
         // refuse ordinary traffic that the anchors serve well.
         let listed = self.loads.anchors.len();
-        let survivors = listed - failures_to_survive(listed);
+        let survivors = listed - failures_to_survive(self.state);
         // The loss of more anchors is brief or an outage, and the KV cache limits admission then.
         let anchors =
             if own > work - own { survivors } else { survivors.max(self.steady_anchors()) };

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use protocol::{AccountId, AnchorId, LoadReport, PeerSupply, Privacy};
 
 use super::prefix_index::PrefixIndex;
+use super::sites::largest_site;
 use crate::StreamRequest;
 use crate::decision::Destination;
 use crate::state::{Anchor, Owned, Running, State, Sum};
@@ -185,7 +186,7 @@ impl Loads {
     /// A stream cannot be split, so every survivor but one may be left with just too little for it.
     pub(super) fn fragmentation(&self, reservation: u64) -> u64 {
         let anchors = self.available().count();
-        let spare = failures_to_survive(self.anchors.len());
+        let spare = unrelated_failures(self.anchors.len());
         let survivors = anchors.min(self.anchors.len() - spare) as u64;
         survivors.saturating_sub(1) * (self.largest.max(reservation) - self.block_tokens.max(1))
     }
@@ -349,19 +350,26 @@ pub(super) fn resuming_tokens(stream: &Running) -> u64 {
 }
 
 /// The KV cache that would be left if the largest anchors failed, as many as the cluster is meant
-/// to survive. Anchors that are already dead count among those failures.
+/// to survive, or if the largest site did. Anchors that are already dead count among those failures.
 fn capacity(state: &State) -> u64 {
     let anchors = || state.anchors().iter().filter(|anchor| !anchor.member.draining);
     let mut caches: Vec<u64> = anchors().map(|anchor| anchor.cache_tokens).collect();
+    let sum = |caches: &[u64]| caches.iter().copied().fold(0, u64::saturating_add);
+    let without_a_site = sum(&caches) - largest_site(anchors(), |anchor| anchor.cache_tokens);
     caches.sort_unstable();
-    caches.truncate(caches.len() - failures_to_survive(caches.len()));
+    caches.truncate(caches.len() - unrelated_failures(caches.len()));
     let working = anchors().filter(|it| it.member.is_available()).map(|it| it.cache_tokens);
-    caches.into_iter().fold(0, u64::saturating_add).min(working.fold(0, u64::saturating_add))
+    sum(&caches).min(without_a_site).min(working.fold(0, u64::saturating_add))
 }
 
-/// How many anchors the cluster is meant to survive losing at once: as many as the voters can lose,
-/// or a tenth of a large cluster.
-pub(super) fn failures_to_survive(anchors: usize) -> usize {
+/// How many anchors the cluster is meant to survive losing at once.
+pub(super) fn failures_to_survive(state: &State) -> usize {
+    let anchors = || state.anchors().iter();
+    unrelated_failures(anchors().count()).max(largest_site(anchors(), |_| 1) as usize)
+}
+
+/// The same, wherever those anchors are: as many as the voters can lose, or a tenth of a large cluster.
+fn unrelated_failures(anchors: usize) -> usize {
     match anchors {
         0 | 1 => 0,
         2..=4 => 1,

@@ -14,6 +14,7 @@ use protocol::{AnchorId, StreamId};
 use super::Plan;
 use super::crashing_streams::distrust;
 use super::loads::resuming_tokens;
+use super::sites::{are_apart, is_on_failing_site};
 use crate::Placement;
 use crate::decision::Decision;
 use crate::state::{Running, State};
@@ -178,7 +179,8 @@ impl Plan<'_> {
     /// Chooses a stream's next owner. The first choice is its standby, if the stream is fully
     /// mirrored there, and the next is an anchor that still has most of an earlier copy. Otherwise
     /// it is the anchor that would resume the stream soonest, with a preference for the standby,
-    /// which may have part of a copy. An anchor that keeps failing under the stream comes last.
+    /// which may have part of a copy. A stream whose owner can still send its KV blocks stays on that
+    /// site. An anchor or a site that keeps failing under the stream comes last.
     pub(super) fn new_owner(&self, stream: &Running) -> Option<AnchorId> {
         let room = self.loads.holding(stream).reserved;
         let able = self.loads.available().filter(|(_, anchor)| anchor.has_room(room));
@@ -188,10 +190,14 @@ impl Plan<'_> {
             let head_start = if is_standby { stream.text_tokens() } else { 0 };
             let wait = self.resumes_after(id, stream) - head_start.min(self.price(stream, id));
             let lacks_most = 2 * stream.copied_tokens(id) < stream.text_tokens();
+            let forgoes_blocks =
+                stream.wait.is_none() && are_apart(self.state, stream.placement.owner, id);
             (
                 distrust(stream, id),
+                is_on_failing_site(self.state, stream, id),
                 !(is_standby && stream.mirrored),
                 lacks_most,
+                forgoes_blocks,
                 (wait as f64 * anchor.slowness) as u64,
                 anchor.holding.streams,
             )
@@ -222,10 +228,11 @@ impl Plan<'_> {
     pub(super) fn migrate(&mut self, stream: &Running, owner: AnchorId) {
         let mut to = self.destination(owner, self.price(stream, owner));
         to.trial = self.trial(stream);
-        to.cached_at = match stream.orphaned {
+        let cached_at = match stream.orphaned {
             true => stream.placement.standby.filter(|&standby| standby != owner),
             false => Some(stream.placement.owner),
         };
+        to.cached_at = cached_at.filter(|&source| !are_apart(self.state, source, owner));
         self.loads.migrate(stream, &to);
         let (stream, epoch) = (stream.request.stream, stream.epoch);
         self.decisions.push(Decision::Migrate { stream, epoch, to });

@@ -3,6 +3,7 @@
 use protocol::AnchorId;
 
 use super::Plan;
+use super::sites::are_apart;
 use crate::Placement;
 use crate::decision::{Decision, Destination};
 use crate::state::Running;
@@ -59,14 +60,15 @@ impl Plan<'_> {
         is_uneven && load.available && load.unmirrored < UNMIRRORED_TOKENS
     }
 
-    /// The best standby for a stream of `owner`: the other anchor with the least burden. The copies
-    /// that an anchor gets from all owners count too. Otherwise every owner would pick the emptiest
+    /// The best standby for a stream of `owner`: the other anchor on its site with the least burden. The
+    /// copies that an anchor gets from all owners count too. Otherwise every owner would pick the emptiest
     /// anchor, whose traffic would then grow with the size of the cluster.
     fn standby_for(&self, owner: AnchorId) -> Option<AnchorId> {
         let received = |standby| -> u64 {
             self.loads.anchors.values().filter_map(|it| it.copies.get(&standby)).sum()
         };
-        let others = self.loads.available().map(|(id, _)| id).filter(|&id| id != owner);
+        let is_neighbour = |&id: &AnchorId| id != owner && !are_apart(self.state, id, owner);
+        let others = self.loads.available().map(|(id, _)| id).filter(is_neighbour);
         others.min_by_key(|&standby| self.burden(owner, standby) + received(standby) / 2)
     }
 
