@@ -249,6 +249,8 @@ pub enum Harm {
     /// One anchor, while another has already been dead for 15 s. The fault's `until` is when this
     /// one is started again.
     Restart,
+    /// All the anchors of one site, in a cluster on three or more.
+    Site,
     /// So many anchors that nothing can safely be committed.
     Quorum,
     /// The gateway at this place in the list of URLs, with its connections.

@@ -27,7 +27,7 @@ use serde_json::Value;
 use stand_in::{Target, Weights};
 
 use self::monitor::{Monitor, Seen};
-pub use self::nodes::{CHANGING_KEY_SEEDS, WITNESS_SEEDS};
+pub use self::nodes::{CHANGING_KEY_SEEDS, SITE_SEEDS, WITNESS_SEEDS};
 pub use self::scenario::{ABSENT_GATEWAY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS};
 use crate::check::{Evidence, Rule, Violation, check};
 use crate::history::{Chat, History, Reply};

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::process::Command;
 
 use draftmesh_lab::simulation::{
-    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS, Outcome,
+    ABSENT_GATEWAY_SEEDS, CHANGING_KEY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS, Outcome, SITE_SEEDS,
     WITNESS_SEEDS, run_all,
 };
 
@@ -71,6 +71,20 @@ fn short_stalls_and_long_round_trips_cause_few_elections_and_delay_no_repair() {
         let name = format!("elections and evictions for {cause}");
         let worst = outcomes.iter().filter_map(|outcome| outcome.evidence.get(&name)).max();
         assert!(*worst.unwrap() <= most, "{worst:?} {name} in one run");
+    }
+}
+
+#[test]
+fn a_cluster_on_three_sites_keeps_its_promises_however_one_of_them_is_lost() {
+    let first = SITE_SEEDS.start;
+    let outcomes = outcomes(first..first + 12, std::thread::available_parallelism().unwrap());
+    for outcome in &outcomes {
+        assert!(outcome.violation.is_none(), "{outcome}");
+    }
+    let losses =
+        ["Killed", "WithoutPower", "Paused", "CutOff"].map(|it| format!("sites lost: {it}"));
+    for evidence in losses.iter().map(String::as_str).chain(["restarts beside a lost site"]) {
+        assert!(outcomes.iter().any(|it| it.evidence.contains_key(evidence)), "no {evidence}");
     }
 }
 

@@ -20,6 +20,8 @@ const REFUSAL: Millis = 5_000;
 const FAILOVER: Millis = 1_000;
 /// The longest gap that short stalls may cause.
 const STALLED: Millis = 2_500;
+/// The longest gap that the loss of a site may cause.
+const SITE_FAILOVER: Millis = 8_000;
 /// The others wait for a silent anchor until its lease runs out, which takes at most this long.
 const LONGEST_LEASE: Millis = 2_000;
 /// After a fault, most streams have a copy of their KV cache on a standby again within this time.
@@ -97,11 +99,15 @@ fn time_covered<'a>(spans: impl Iterator<Item = &'a RangeInclusive<Millis>>) -> 
 /// At the peak, the limit of one second holds only if the other anchors learn of the loss at once
 /// and already have copies of the streams' KV caches. A silent anchor, or a fault within the last
 /// 10 s, adds a lease. An outage, or two faults within 2 s, allows the longest pause. Overload allows
-/// that too, and near a fault any gap that a client will wait out. Stalls have a limit of their own.
+/// that too, and near a fault any gap that a client will wait out. Stalls and the loss of a site have
+/// limits of their own.
 fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
     let mut present = history.faults.iter().filter(|it| it.touches(gap)).peekable();
     let only_stalls = present.peek().is_some() && present.all(|it| it.harm == Harm::Stalls);
+    let lost_a_site = history.harmed(&[Harm::Site], gap.clone());
     match history.setup.load {
+        Load::Tiny | Load::Quiet if lost_a_site => return FAILOVER + LONGEST_LEASE,
+        Load::Peak if lost_a_site => return SITE_FAILOVER,
         Load::Tiny | Load::Quiet | Load::Peak if only_stalls => return STALLED,
         Load::Tiny | Load::Quiet => return FAILOVER,
         _ if gap.end().saturating_sub(*gap.start()) <= FAILOVER => return FAILOVER,

@@ -31,6 +31,9 @@ use crate::history::Setup;
 pub const CHANGING_KEY_SEEDS: Range<u64> = 2_000_000..3_000_000;
 /// The seeds whose clusters have three anchors and a witness.
 pub const WITNESS_SEEDS: Range<u64> = 9_000_000..10_000_000;
+/// The seeds whose clusters have two or three anchors on each of three sites.
+pub const SITE_SEEDS: Range<u64> = 10_000_000..11_000_000;
+pub(super) const SITES: u32 = 3;
 pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 pub(super) const OPERATOR_KEY: &str = "yew";
 const JOIN_TOKEN: &str = "join";
@@ -86,6 +89,15 @@ pub(super) fn witness_of(setup: Setup) -> Option<u32> {
     WITNESS_SEEDS.contains(&setup.seed).then_some(WITNESS)
 }
 
+/// The site of a machine, in a cluster that has sites.
+pub(super) fn site_of(host: Host) -> u32 {
+    match host {
+        Host::Anchor(id) => id % SITES,
+        Host::Gateway(number) => number as u32 % SITES,
+        Host::Peers => unreachable!("the peers are on no site"),
+    }
+}
+
 fn anchor_settings(
     setup: Setup,
     id: u32,
@@ -105,6 +117,7 @@ fn anchor_settings(
     // Any restart may be an upgrade or a downgrade, to a release that places streams differently.
     let placement = if seed % 5 < 2 { ledger::Policy::rival() } else { Default::default() };
     let found = launch.is_first;
+    let site = site_of(node).to_string().parse().ok().filter(|_| SITE_SEEDS.contains(&setup.seed));
     // Each run of an anchor has its own sizes, so that copies also fall behind and run out of room.
     let link_gbit = [25.0, 25.0, 10.0, 0.1][seed as usize % 4];
     let kv_cache = KvCacheSettings {
@@ -115,6 +128,7 @@ fn anchor_settings(
     };
     anchor::Settings {
         ledger: ledger::Settings {
+            site: site.unwrap_or_default(),
             peer_address,
             retention,
             seed,

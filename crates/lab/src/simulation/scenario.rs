@@ -7,6 +7,7 @@ mod absent_gateways;
 mod changing_keys;
 mod delays;
 mod late_readers;
+mod sites;
 mod witness;
 
 use std::mem::ManuallyDrop;
@@ -23,7 +24,7 @@ pub use self::delays::DELAY_SEEDS;
 pub use self::late_readers::LATE_READER_SEEDS;
 use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
-use super::nodes::{CHANGING_KEY_SEEDS, WITNESS_SEEDS, witness_of};
+use super::nodes::{CHANGING_KEY_SEEDS, SITE_SEEDS, SITES, WITNESS_SEEDS, witness_of};
 use super::panics;
 use crate::check::SAMPLE;
 use crate::faults::{InForce, Kind, Plan, Step, line_up};
@@ -50,7 +51,11 @@ struct Scenario {
 
 pub(super) fn run(seed: u64, monitor: Monitor) {
     let mut rng = StdRng::seed_from_u64(seed);
-    let anchors = if rng.random_ratio(1, 8) && !WITNESS_SEEDS.contains(&seed) { 5 } else { 3 };
+    let anchors = match rng.random_ratio(1, 8) {
+        _ if SITE_SEEDS.contains(&seed) => SITES * rng.random_range(2..=3),
+        true if !WITNESS_SEEDS.contains(&seed) => 5,
+        _ => 3,
+    };
     // The retention time is short, since it also decides how often the ledger takes a snapshot.
     let retention = 1_000 * rng.random_range(6..20);
     let setup = Setup {
@@ -70,6 +75,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
         _ if CHANGING_KEY_SEEDS.contains(&seed) => scenario.play_changing_keys(),
         _ if DELAY_SEEDS.contains(&seed) => scenario.play_delays(),
         _ if LATE_READER_SEEDS.contains(&seed) => scenario.play_late_readers(),
+        _ if SITE_SEEDS.contains(&seed) => scenario.play_sites(),
         _ => scenario.play(),
     };
     scenario.record_faults(now());
