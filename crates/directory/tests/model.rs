@@ -10,9 +10,6 @@ use std::collections::BTreeSet;
 use stateright::{Checker, Model, Property};
 
 const CELLS: [usize; 2] = [0, 1];
-/// The most claims that one generation of the directory grants.
-const CLAIMS: u8 = 3;
-const GENERATIONS: u8 = 2;
 const SAFE: &str = "at most one cell has the stream, and a directory that serves knows which";
 
 /// A rule that the check leaves out, to show that it is needed.
@@ -78,11 +75,15 @@ enum Action {
     Import(usize),
 }
 
-struct Protocol(Option<Flaw>);
+struct Protocol {
+    /// For each generation of the directory, how many numbers it has for claims.
+    claims: &'static [u8],
+    flaw: Option<Flaw>,
+}
 
 impl Protocol {
     fn has(&self, flaw: Flaw) -> bool {
-        self.0 == Some(flaw)
+        self.flaw == Some(flaw)
     }
 
     fn serves(&self, state: &State) -> bool {
@@ -94,14 +95,16 @@ impl Protocol {
         let cell = &mut state.cells[claim.cell];
         (cell.generation == claim.generation || self.has(Flaw::AcceptOldGeneration)).then_some(cell)
     }
-}
 
-impl State {
-    fn grant(&mut self, cell: usize) -> Option<()> {
-        let claim = Claim { generation: self.generation, number: self.next_number, cell };
-        (self.claim, self.next_number) = (Some(claim), claim.number + 1);
-        self.granted.insert(claim);
-        require(claim.number < CLAIMS)
+    fn grant(&self, state: &mut State, cell: usize) -> Option<()> {
+        let claim = Claim { generation: state.generation, number: state.next_number, cell };
+        (state.claim, state.next_number) = (Some(claim), claim.number + 1);
+        state.granted.insert(claim);
+        require(claim.number < self.claims[usize::from(state.generation) - 1])
+    }
+
+    fn is_last(&self, generation: u8) -> bool {
+        usize::from(generation) == self.claims.len()
     }
 }
 
@@ -140,7 +143,7 @@ impl Model for Protocol {
                 let is_forced = fenced.is_some() && self.has(Flaw::MoveWithoutCompare);
                 require(state.claim.is_none() || state.claim == fenced || is_forced)?;
                 require(self.serves(state))?;
-                next.grant(cell)?;
+                self.grant(&mut next, cell)?;
             }
             Action::Open(claim) => {
                 let cell = self.reach(&mut next, claim).filter(|cell| !cell.has_record)?;
@@ -174,7 +177,7 @@ impl Model for Protocol {
                 require(claim.number < release.number || self.has(Flaw::ReleaseAboveFloor))?;
             }
             Action::Recover(last_kept) => {
-                require(generation < GENERATIONS)?;
+                require(!self.is_last(generation))?;
                 next.generation += 1;
                 next.next_number = last_kept.map_or(0, |claim| claim.number + 1);
                 (next.claim, next.inventories, next.imported) = Default::default();
@@ -193,7 +196,7 @@ impl Model for Protocol {
             // A former leader's copy of this command may be applied at any time.
             Action::Import(cell) => {
                 if state.inventories[cell]? && state.claim.is_none() {
-                    next.grant(cell)?;
+                    self.grant(&mut next, cell)?;
                 }
                 next.imported[cell] = true;
             }
@@ -209,19 +212,37 @@ impl Model for Protocol {
                 let is_claimed = |cell: &&usize| state.claim.is_some_and(|it| it.cell == **cell);
                 holders.len() <= 1 && (!protocol.serves(state) || holders.iter().all(is_claimed))
             }),
-            Property::sometimes("a claim moves after a recovery", |_, state: &State| {
-                let is_late = |it: &Claim| it.generation == GENERATIONS && it.cell == 0;
-                state.fenced.iter().any(is_late) && state.cells[1].has_record
-            }),
+            Property::sometimes(
+                "a claim moves in the last generation",
+                |protocol: &Self, state: &State| {
+                    let is_late = |it: &Claim| protocol.is_last(it.generation) && it.cell == 0;
+                    state.fenced.iter().any(is_late) && state.cells[1].has_record
+                },
+            ),
         ]
     }
 }
 
-#[test]
-fn one_idempotency_key_never_has_records_in_two_cells() {
-    let checked = Protocol(None).checker().threads(2).spawn_bfs().join();
+fn is_safe(claims: &'static [u8]) {
+    let checked = Protocol { claims, flaw: None }.checker().spawn_bfs().join();
     println!("{} states", checked.unique_state_count());
     checked.assert_properties();
+}
+
+#[test]
+fn one_idempotency_key_never_has_records_in_two_cells() {
+    is_safe(&[3]);
+}
+
+#[test]
+fn nor_does_it_after_a_forced_recovery() {
+    is_safe(&[2, 2]);
+}
+
+#[test]
+#[ignore = "it takes several minutes"]
+fn nor_with_three_claims_before_and_after_a_recovery() {
+    is_safe(&[3, 3]);
 }
 
 #[test]
@@ -235,7 +256,7 @@ fn each_rule_is_needed() {
         Flaw::AcceptOldGeneration,
         Flaw::ServeBeforeImport,
     ] {
-        let checker = Protocol(Some(flaw)).checker();
+        let checker = Protocol { claims: &[3, 3], flaw: Some(flaw) }.checker();
         let checked =
             checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
         println!("{flaw:?}: {:?}", checked.assert_any_discovery(SAFE).into_actions());

@@ -1,0 +1,113 @@
+//! What a gateway and an operator see of two cells and their directory.
+
+mod service;
+
+use std::time::Duration;
+
+use protocol::cells::Routing;
+use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::keys::KeyRefusal;
+use protocol::serving::{OpenStream, Refusal};
+use protocol::{CellId, Privacy};
+use replication::operator::{plan_recovery, recover};
+use tokio::time::Instant;
+
+use self::service::*;
+
+fn cell_of(routing: Routing) -> u16 {
+    routing.claim.unwrap().cell.0
+}
+
+#[test]
+fn a_running_cluster_becomes_the_first_cell_with_its_streams_private_chats_and_keys() {
+    Service::apart().run(async {
+        let first = OpenStream { privacy: Privacy::Private, ..opening(1, None) };
+        let created = open(0, first.clone()).await.unwrap().created;
+        add(0).await;
+        add(1).await;
+        assert_eq!(cell_of(route(1, 1, None).await), 0);
+        assert_eq!(open(0, first).await.unwrap().created, created);
+        assert_eq!(open(0, opening(2, None)).await, Err(Refusal::Fenced));
+
+        let routing = route(2, 1, None).await;
+        assert_eq!(open(1, opening(2, Some(routing))).await.unwrap().privacy, Privacy::Private);
+        assert_eq!(revoke(0).await, Err(KeyRefusal::AskDirectory));
+        assert_eq!(revoke(DIRECTORY).await, Ok(()));
+        for cell in 0..2 {
+            assert_eq!(
+                open(cell, opening(3, Some(Routing::default()))).await,
+                Err(Refusal::Revoked)
+            );
+        }
+    });
+}
+
+#[test]
+fn a_revocation_names_a_cell_that_is_down_and_reaches_it_when_it_returns() {
+    let mut service = Service::joined();
+    service.cut_power(nodes(1));
+    for _ in 0..2 {
+        assert_eq!(service.run(revoke(DIRECTORY)), Err(KeyRefusal::Unconfirmed(vec![CellId(1)])));
+    }
+    service.restart(nodes(1));
+    service.run(eventually(async || {
+        let refusal = open(1, opening(1, Some(Routing::default()))).await.err();
+        refusal.filter(|it| *it == Refusal::Revoked)
+    }));
+}
+
+#[test]
+fn a_claim_that_was_never_used_is_released_and_its_late_request_starts_nothing() {
+    Service::joined().run(async {
+        let (used, unused) = (route(1, 0, None).await, route(2, 0, None).await);
+        open(0, opening(1, Some(used))).await.unwrap();
+        until(|service| service.claims == 1).await;
+        assert_eq!(route(1, 1, None).await, used, "its tombstone keeps the claim");
+        assert_eq!(cell_of(route(2, 1, None).await), 1);
+        assert_eq!(open(0, opening(2, Some(unused))).await, Err(Refusal::Fenced));
+    });
+}
+
+#[test]
+fn a_cell_that_is_removed_stays_until_its_replies_expire_and_can_be_added_again() {
+    Service::joined().run(async {
+        let (routing, began) = (route(1, 1, None).await, Instant::now());
+        open(1, opening(1, Some(routing))).await.unwrap();
+        operate(CellsRequest::Change(CellId(1), CellChange::Remove)).await.unwrap();
+        until(|service| service.layout.has_forgotten(CellId(1))).await;
+        assert!(began.elapsed() > RETENTION);
+        assert_eq!(route(1, 0, None).await, routing);
+
+        let added = operate(CellsRequest::Add(addresses(1))).await.unwrap().added;
+        assert_eq!(added, Some(CellId(2)));
+        assert!(open(1, opening(2, Some(route(2, 2, None).await))).await.is_ok());
+    });
+}
+
+#[test]
+fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_chats_that_it_missed()
+{
+    let (mut service, directory) = (Service::apart(), nodes(DIRECTORY));
+    let (survivor, lost) =
+        (directory.start..directory.start + 1, directory.start + 1..directory.end);
+    service.run(add(0));
+    let old = service.disks[survivor.start as usize].copy();
+    let late = service.run(async {
+        add(1).await;
+        let routing = Some(route(1, 1, None).await);
+        open(1, OpenStream { privacy: Privacy::Trusted, ..opening(1, routing) }).await.unwrap();
+        route(2, 1, None).await
+    });
+    service.cut_power(lost);
+    service.cut_power(survivor.clone());
+    service.disks[survivor.start as usize].roll_back(&old);
+    service.restart(survivor);
+    service.run(async move {
+        let (links, nodes) = (links(), addresses(DIRECTORY));
+        let plan = eventually(async || plan_recovery(&links, &nodes).await.ok()).await;
+        recover(&links, &nodes, &plan, Duration::from_secs(30)).await.unwrap();
+        let routing = route(1, 0, None).await;
+        assert_eq!((cell_of(routing), routing.chat_privacy), (1, Some(Privacy::Trusted)));
+        assert_eq!(open(1, opening(2, Some(late))).await, Err(Refusal::Unavailable));
+    });
+}

@@ -1,0 +1,231 @@
+//! Two cells and a directory on a simulated network, and a client that plays their gateway and operator.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cost::{Charged, Cost, Pacing};
+use draftmesh_anchor::{
+    Anchor, Error, KvCacheSettings, ModelThread, Models, Settings, Voter, VoterSettings,
+};
+use ledger::Role;
+use link::{Identity, Links, Purpose, Simulated};
+use model::{Chat, Message, SimulatedClock};
+use prometheus_client::registry::Registry;
+use protocol::cells::operating::{CellsError, CellsRequest, ServiceStatus};
+use protocol::cells::{Claim, ClaimRequest, RouteRequest, Routing, Stage};
+use protocol::export::Export;
+use protocol::keys::{Grant, KeyAction, KeyLimits, KeyRefusal, Kind};
+use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, ToGateway};
+use protocol::{Address, AnchorId, CellId, StreamId};
+use replication::MemoryDisk;
+use secrets::remote::Reading;
+use stand_in::{Target, Weights};
+use tokio::time::sleep;
+
+/// The first two groups of three nodes are the cells of those numbers, and this one is the directory.
+pub(crate) const DIRECTORY: u16 = 2;
+pub(crate) const RETENTION: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Service {
+    pub sim: turmoil::Sim<'static>,
+    pub disks: [MemoryDisk; 9],
+    clients: usize,
+}
+
+impl Service {
+    /// Starts every node. The directory has no cells yet.
+    pub(crate) fn apart() -> Self {
+        let mut sim = turmoil::Builder::new()
+            .rng_seed(1)
+            .simulation_duration(Duration::from_secs(150))
+            .max_message_latency(Duration::from_millis(2))
+            .tcp_capacity(1 << 16)
+            .build();
+        let disks: [MemoryDisk; 9] = Default::default();
+        for (id, disk) in (0..).zip(disks.clone()) {
+            let starts = RefCell::new(0..);
+            sim.host(host(id), move || node(id, starts.borrow_mut().next().unwrap(), disk.clone()));
+        }
+        Self { sim, disks, clients: 0 }
+    }
+
+    /// Returns once both cells serve.
+    pub(crate) fn joined() -> Self {
+        let mut service = Self::apart();
+        (0..2).for_each(|cell| service.run(add(cell)));
+        service
+    }
+
+    pub(crate) fn run<T: 'static>(&mut self, script: impl Future<Output = T> + 'static) -> T {
+        let result = Rc::new(RefCell::new(None));
+        let slot = result.clone();
+        self.clients += 1;
+        self.sim.client(format!("client-{}", self.clients), async move {
+            slot.replace(Some(script.await));
+            Ok(())
+        });
+        self.sim.run().unwrap();
+        result.take().unwrap()
+    }
+
+    pub(crate) fn cut_power(&mut self, ids: Range<u32>) {
+        for id in ids {
+            self.disks[id as usize].lose_power();
+            self.sim.crash(host(id));
+        }
+    }
+
+    pub(crate) fn restart(&mut self, ids: Range<u32>) {
+        ids.for_each(|id| self.sim.bounce(host(id)));
+    }
+}
+
+/// Runs one node, and starts it again whenever its ledger asks for that.
+async fn node(id: u32, start: u64, disk: MemoryDisk) -> turmoil::Result {
+    let (group, cost) = ((id / 3) as u16, Cost::reference());
+    for restart in 0.. {
+        let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
+        let ledger = ledger::Settings {
+            role: if group == DIRECTORY { Role::Directory } else { Role::Anchor },
+            retention: RETENTION,
+            seed: 10_000 * start + 100 * restart + u64::from(id),
+            found: start + restart == 0,
+            export: Export::of((group == 0).then(key)),
+            ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
+        };
+        match run(ledger, cost, Arc::new(disk.clone())).await {
+            Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
+            ended => ended?,
+        }
+    }
+    Ok(())
+}
+
+async fn run(ledger: ledger::Settings, cost: Cost, disk: Arc<MemoryDisk>) -> Result<(), Error> {
+    let (listen, identity) = (ledger.anchors[&ledger.id].clone(), Identity::unchecked());
+    let (network, registry, never) =
+        (Arc::new(Simulated), &mut Registry::default(), std::future::pending::<()>());
+    if ledger.role == Role::Directory {
+        let settings = VoterSettings { ledger, listen, identity, secrets: None };
+        return Voter::start(settings, network, disk, registry).await?.run(never).await;
+    }
+    let clock = SimulatedClock::default();
+    let models = Models::new(Box::new(Target::new(Weights::built_in())), ledger.seed)
+        .wrapped(|model| Charged::new(model, cost, Pacing::Simulated(clock.clone())));
+    let settings = Settings {
+        peer_listen: format!("{}:7001", ledger.id),
+        model_name: "stand-in".into(),
+        kv_cache: KvCacheSettings::new(cost.cache_tokens, 0.0),
+        model_thread: ModelThread::Simulated(clock),
+        policy: Default::default(),
+        max_peers: 1,
+        ledger,
+        listen,
+        identity,
+        host_file: None,
+        secrets: None,
+        model_changes: None,
+        draft_models: None,
+        instructions: None,
+    };
+    Anchor::start(settings, models, network, disk, registry).await?.run(never).await
+}
+
+pub(crate) fn nodes(group: u16) -> Range<u32> {
+    3 * u32::from(group)..3 * u32::from(group + 1)
+}
+
+fn host(id: u32) -> String {
+    AnchorId(id).to_string()
+}
+
+pub(crate) fn addresses(group: u16) -> Vec<Address> {
+    nodes(group).map(|id| format!("{}:7000", host(id))).collect()
+}
+
+pub(crate) fn links() -> Links {
+    Links::new(Arc::new(Simulated), Identity::unchecked())
+}
+
+/// The API key named "key", which only the first cell is founded with.
+pub(crate) fn key() -> Grant {
+    Grant::new("key", Kind::ApiKey, KeyLimits::default(), "key")
+}
+
+/// A turn of the one chat that these tests hold.
+pub(crate) fn opening(stream: u128, routing: Option<Routing>) -> OpenStream {
+    let question = Message::new(model::Role::User, "When do you close?");
+    let chat = Chat { max_tokens: Some(20), ..Chat::new(vec![question]) };
+    OpenStream { routing, ..OpenStream::new(StreamId(stream), key().caller(), chat) }
+}
+
+/// Sends a gateway's request to the first node of a group once that serves, and returns the answer.
+async fn ask<T>(group: u16, request: FromGateway, answer: impl Fn(ToGateway) -> Option<T>) -> T {
+    let attempt = async || {
+        let link = links().dial(&addresses(group)[0], Purpose::Gateway).await?;
+        let (mut sender, mut receiver) = link.split();
+        while !matches!(receiver.recv().await?, ToGateway::Status(it) if it.serving) {}
+        sender.send(&request).await?;
+        loop {
+            if let Some(answer) = answer(receiver.recv().await?) {
+                return Ok::<_, link::Error>(answer);
+            }
+        }
+    };
+    eventually(async || attempt().await.ok()).await
+}
+
+pub(crate) async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    loop {
+        match attempt().await {
+            Some(outcome) => return outcome,
+            None => sleep(POLL).await,
+        }
+    }
+}
+
+pub(crate) async fn open(cell: u16, opening: OpenStream) -> Result<Opened, Refusal> {
+    let answer = |it| if let ToGateway::Opened { outcome, .. } = it { Some(outcome) } else { None };
+    ask(cell, FromGateway::Open { request_id: 0, opening }, answer).await.map(|mut it| it.remove(0))
+}
+
+/// Asks for a claim on `cell`, and for the level of the chat, until the directory answers.
+pub(crate) async fn route(stream: u128, cell: u16, fenced: Option<Claim>) -> Routing {
+    let claim = Some(ClaimRequest { stream: StreamId(stream), cell: Some(CellId(cell)), fenced });
+    let opening = opening(stream, None);
+    let request = RouteRequest { account: opening.account, claim, turn: Some(opening.turn()) };
+    let answer = |it| if let ToGateway::Routed { outcome, .. } = it { Some(outcome) } else { None };
+    let question = FromGateway::Route { request_id: 0, request };
+    eventually(async || ask(DIRECTORY, question.clone(), answer).await.ok()).await
+}
+
+pub(crate) async fn operate(request: CellsRequest) -> Result<ServiceStatus, CellsError> {
+    let attempt = async {
+        let link = links().dial(&addresses(DIRECTORY)[0], Purpose::Directory).await?;
+        let (mut sender, mut receiver) = link.split();
+        sender.send(&request).await?;
+        receiver.recv().await
+    };
+    attempt.await.unwrap_or(Err(CellsError::Unavailable))
+}
+
+pub(crate) async fn until(condition: impl Fn(&ServiceStatus) -> bool) {
+    eventually(async || operate(CellsRequest::List).await.ok().filter(&condition)).await;
+}
+
+pub(crate) async fn add(cell: u16) {
+    let added = eventually(async || operate(CellsRequest::Add(addresses(cell))).await.ok()).await;
+    assert_eq!(added.added, Some(CellId(cell)));
+    until(|service| service.layout.stage(CellId(cell)) == Some(Stage::Serving)).await;
+}
+
+/// Asks a group to revoke the key, as `draftmesh secrets` would.
+pub(crate) async fn revoke(group: u16) -> Result<(), KeyRefusal> {
+    let read = async || Reading::of_first(&links(), &addresses(group), None).await.ok();
+    let mut reading = eventually(read).await;
+    reading.send(reading.request_for(KeyAction::Revoke("key".into()))).await.unwrap()
+}
