@@ -18,7 +18,7 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::drafting::TicketKey;
 use protocol::report::{LedgerReport, Listed, Witness};
-use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply, digest};
+use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply, Site, digest};
 use replication::{Disk, Listing, Status};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -166,6 +166,11 @@ impl Ledger {
     /// See [`Settings::role`].
     pub fn role(&self) -> Role {
         self.settings.role
+    }
+
+    /// The site that this anchor is on.
+    pub fn site(&self) -> &Site {
+        &self.settings.site
     }
 
     /// See [`Replica::is_lone`].

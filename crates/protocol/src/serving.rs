@@ -22,8 +22,8 @@ use crate::keys::{Grant, KeyChange, KeyRefusal};
 use crate::page::{Page, PageChange, PageRefusal};
 use crate::report::{GatewayReport, Report};
 use crate::{
-    AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, StreamId,
-    digest,
+    AccountId, Address, AnchorId, CallerId, ChatId, ChatTurn, Epoch, Position, Privacy, Site,
+    StreamId, digest,
 };
 
 /// A message from a gateway to an anchor.
@@ -353,6 +353,8 @@ pub enum ToGateway {
 pub struct Status {
     /// Which anchor this is.
     pub anchor: AnchorId,
+    /// The site that it is on.
+    pub site: Site,
     /// A random number that changes whenever it restarts.
     pub boot_id: u64,
     /// The name of the model that it serves.

@@ -42,7 +42,7 @@ impl Announcements {
             watched
         }
         Self {
-            status: Status { boot_id: ledger.boot_id(), ..status },
+            status: Status { boot_id: ledger.boot_id(), site: ledger.site().clone(), ..status },
             review_membership: Instant::now(),
             grants: unseen(ledger.grants()),
             page: unseen(ledger.page()),

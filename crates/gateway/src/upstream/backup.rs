@@ -27,8 +27,10 @@ impl Backup {
         if self.0.as_ref().is_some_and(is_fit) {
             return;
         }
-        // Starting after `via` gives each anchor the backups of one other.
-        let chosen = serving(connections, via.0 + 1).find(is_fit);
+        // Starting after `via` gives each anchor the backups of one other. Links to the same site are
+        // likely to fail together, so another site comes first.
+        let shares_site = |it: &ConnectionId| connections[it.0].site() == connections[via.0].site();
+        let chosen = serving(connections, via.0 + 1).filter(is_fit).min_by_key(shares_site);
         self.end(stream, connections);
         if let Some(connection) = chosen {
             connections[connection.0].send(FromGateway::Backup { stream, from, key });

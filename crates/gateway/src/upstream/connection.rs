@@ -6,7 +6,7 @@ use std::time::Duration;
 use link::{Error, Link, Links, Purpose};
 use protocol::keys::Grants;
 use protocol::serving::{FromGateway, Status, ToGateway};
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, Site};
 use tokio::sync::{mpsc, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -48,6 +48,10 @@ impl AnchorConnection {
             .as_ref()
             .filter(|status| status.serving && !self.is_removed)
             .map(|status| status.anchor)
+    }
+
+    pub(super) fn site(&self) -> Option<&Site> {
+        self.status.as_ref().map(|status| &status.site)
     }
 
     pub(super) fn boot_id(&self) -> Option<u64> {

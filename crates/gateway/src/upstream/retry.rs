@@ -46,6 +46,7 @@ async fn retry(
 ) -> Result<Outcome, Refusal> {
     let (sender, mut news) = mpsc::unbounded_channel();
     let (began, mut unanswered, mut lost) = (Instant::now(), Vec::new(), Vec::new());
+    let mut silent = Vec::new();
     loop {
         let mut retry_at = Some(Instant::now() + RETRY_AFTER);
         lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
@@ -55,7 +56,8 @@ async fn retry(
         }
         if unanswered.len() < MAX_UNANSWERED
             && lost.len() < MAX_LOST
-            && let Some(connection) = upstream.router().ask(&request, next, &unanswered, &sender)
+            && let Some(connection) =
+                upstream.router().ask(&request, next, &unanswered, &mut silent, &sender)
         {
             unanswered.push(connection);
             next = connection.0 + 1;
@@ -74,7 +76,7 @@ async fn retry(
                     continue;
                 }
                 News::Lost(boot_id) => lost.push(boot_id),
-                News::Answered(Err(Refusal::Unavailable)) => {}
+                News::Answered(Err(Refusal::Unavailable)) => silent.retain(|it| it.0 != connection),
                 News::Answered(outcome) => return outcome,
             }
             unanswered.retain(|&asked| asked != connection);

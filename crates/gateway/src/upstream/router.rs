@@ -10,7 +10,7 @@ use std::sync::Arc;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
 use protocol::serving::{FromGateway, Opened, Refusal, ToGateway};
-use protocol::{Address, AnchorId, ClusterId, StreamId};
+use protocol::{Address, AnchorId, ClusterId, Site, StreamId};
 use secrets::Keyring;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -261,14 +261,25 @@ impl AnchorRouter {
     }
 
     /// Sends `request` on the first serving connection from `first` onward that has not been `asked`.
+    ///
+    /// `silent` holds the attempts that have had no answer, and this one is added. Their sites are not asked
+    /// again while another is linked, or the request would seem to have crashed two anchors of a lost site.
     pub(super) fn ask(
         &mut self,
         request: impl Fn(u64) -> FromGateway,
         first: usize,
         asked: &[ConnectionId],
+        silent: &mut Vec<(ConnectionId, Site)>,
         answers: &Asker,
     ) -> Option<ConnectionId> {
-        let connection = serving(&self.connections, first).find(|it| !asked.contains(it))?;
+        let is_elsewhere = |it: &AnchorConnection| {
+            it.site().is_some_and(|site| silent.iter().all(|(_, other)| site.is_apart_from(other)))
+        };
+        let has_choice = self.connections.iter().any(is_elsewhere);
+        let connection = serving(&self.connections, first)
+            .filter(|it| !has_choice || is_elsewhere(&self.connections[it.0]))
+            .find(|it| !asked.contains(it))?;
+        silent.extend(self.connections[connection.0].site().map(|it| (connection, it.clone())));
         let request_id = self.next_request_id;
         self.next_request_id += 1;
         self.unanswered.insert(request_id, (connection, answers.clone()));

@@ -120,6 +120,24 @@ async fn such_a_request_reaches_no_more_though_the_anchors_restart_at_once() {
     assert!(matches!(rig.all_heard().await[..], [(_, FromGateway::Cancel(_))]));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_request_is_not_blamed_for_the_loss_of_a_site() {
+    let mut rig = Rig::start().await;
+    let on_site = |rig: &Rig, anchor: usize, serving| {
+        let site = ["east", "east", "west"][anchor].parse().unwrap();
+        rig.say(anchor, ToGateway::Status(Status { site, ..status(anchor, serving) }));
+    };
+    // The third anchor has noticed that its leader is gone, before the gateway has.
+    (0..3).for_each(|anchor| on_site(&rig, anchor, anchor < 2));
+    settle().await;
+    (0..2).for_each(|anchor| rig.set_health(anchor, Health::Paused));
+    let response = rig.ask(&[], json!({}));
+    sleep(Duration::from_secs(1)).await;
+    on_site(&rig, 2, true);
+    rig.admit().await;
+    assert_eq!(response.await.unwrap().status, 200);
+}
+
 /// Bug 189.
 #[tokio::test(start_paused = true)]
 async fn a_request_outlasts_a_short_stall_that_breaks_every_link() {

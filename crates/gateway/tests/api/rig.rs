@@ -288,6 +288,7 @@ fn address(anchor: usize) -> Address {
 pub(crate) fn status(anchor: usize, serving: bool) -> Status {
     let (anchor, model) = (AnchorId(anchor as u32), "stand-in".into());
     Status {
+        site: Default::default(),
         anchor,
         boot_id: anchor.0.into(),
         model,
