@@ -89,6 +89,9 @@ since changed; [a table below](#old-words) translates them.
 - [resuming.md](resuming.md): why each token is one event, so that any gateway can resume a reply.
 - [responses.md](responses.md): the Responses API, with nothing kept in a gateway.
 
+## Cells
+- [directory.md](directory.md): why the directory is a ledger with no model, and how claims and fences keep a request in one cell.
+
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.

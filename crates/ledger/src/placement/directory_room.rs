@@ -22,7 +22,7 @@ pub(crate) fn check_room_in_directory(
 ) -> Result<(), Refusal> {
     if let Some((directory, _)) = state.directory().zip(state.new_claim(request)?) {
         let charges = [directory.claims().charges()];
-        let room = Room { capacity: settings.storage_bytes / 4, charges };
+        let room = Room { capacity: settings.storage_bytes / 2, charges };
         if room.for_admission(request.account) < BYTES_PER_CLAIM {
             return Err(FULL);
         }

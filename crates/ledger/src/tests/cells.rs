@@ -326,7 +326,7 @@ fn the_first_cells_page_becomes_the_services_and_outranks_a_later_cells() {
 #[test]
 fn one_key_can_fill_half_the_room_for_claims_and_can_still_find_those_that_it_has() {
     let mut directory = Cluster::directory();
-    directory.settings.storage_bytes = 4 * 100 * BYTES_PER_CLAIM;
+    directory.settings.storage_bytes = 2 * 100 * BYTES_PER_CLAIM;
     let check = |it: &Cluster, request| check_room_in_directory(&it.state, &it.settings, &request);
     for stream in 0..50 {
         assert_eq!(check(&directory, claiming(stream, FIRST, None)), Ok(()));
@@ -336,4 +336,23 @@ fn one_key_can_fill_half_the_room_for_claims_and_can_still_find_those_that_it_ha
     assert!(matches!(check(&directory, next), Err(Refusal::Full { limit: Limit::Claims, .. })));
     assert_eq!(check(&directory, RouteRequest { account: AccountId(1), ..next }), Ok(()));
     assert_eq!(check(&directory, claiming(0, FIRST, None)), Ok(()));
+}
+
+/// 120 anchors start 1,400 streams a second, and each claim lasts three quarters of an hour.
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "it measures memory, so it must run alone"]
+fn the_claims_of_120_anchors_take_no_more_memory_than_they_are_charged() {
+    use std::time::Instant;
+
+    use super::memory::{resident_kib, scattered};
+
+    const CLAIMS: u64 = 1400 * 45 * 60;
+    let (mut directory, before, began) = (Cluster::directory(), resident_kib(), Instant::now());
+    (0..CLAIMS).for_each(|number| _ = directory.claim(scattered(number), FIRST, None));
+    let (bytes, granted) = ((resident_kib() - before) * 1024 / CLAIMS, Instant::now());
+    println!("{bytes} bytes and {:?} for each claim", (granted - began) / CLAIMS as u32);
+    let snapshot_mib = protocol::encoded_len(&directory.state) >> 20;
+    println!("a snapshot of {snapshot_mib} MiB in {:?}", granted.elapsed());
+    assert!(bytes <= BYTES_PER_CLAIM);
 }

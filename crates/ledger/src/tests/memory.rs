@@ -16,14 +16,14 @@ const SCALE: u64 = 16;
 const OWN_MIB: u64 = 1536 - 740;
 const IS_CHILD: &str = "DRAFTMESH_TEST_MEASURES_MEMORY";
 
-fn resident_kib() -> u64 {
+pub(super) fn resident_kib() -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
     line.trim().trim_end_matches(" kB").parse().unwrap()
 }
 
 /// Ids are digests or random, so new entries are spread over the whole of each map.
-fn scattered(number: u64) -> u128 {
+pub(super) fn scattered(number: u64) -> u128 {
     u128::from(number.wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 

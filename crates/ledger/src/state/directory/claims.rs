@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::state::charges::Charges;
 use crate::state::checksums::{CheckedMap, Checksummed};
 
-/// What a claim is charged, which is the memory that it takes with its checksum.
-pub(crate) const BYTES_PER_CLAIM: u64 = 72;
+/// What a claim is charged. With its checksum it takes about 74 bytes.
+pub(crate) const BYTES_PER_CLAIM: u64 = 80;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Claims {
