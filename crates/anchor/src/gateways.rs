@@ -174,6 +174,7 @@ impl Connection {
             | FromGateway::ChangeKeys { request_id, .. }
             | FromGateway::ChangePage { request_id, .. }
             | FromGateway::CatchUp { request_id }
+            | FromGateway::Search { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -241,6 +242,12 @@ impl Connection {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
                     ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
+                });
+            }
+            FromGateway::Search { request_id, stream, turn } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    ToGateway::Searched { request_id, outcome: ledger.search(stream, turn).await }
                 });
             }
             // This anchor has taken over the address of a directory's node.

@@ -46,13 +46,13 @@ pub(crate) async fn status(
 ) -> Result<impl IntoResponse, ApiError> {
     let search = search.ok().filter(|search| search.peer.len() <= MAX_SEARCH_BYTES);
     let search = search.ok_or_else(|| ApiError::invalid("peer", "give a part of a peer's name"))?;
-    let reports = gateway.upstream.survey(&search.peer).await;
+    let reports = gateway.service.home().survey(&search.peer).await;
     // An anchor sends its keys before its report. Unless one that serves has reported, the gateway's
     // keys may be old, the operator's among them, so they are left out.
     gateway.check_key(operator.0).map_err(|_| Operator::refusal())?;
     let is_current = reports.iter().any(|report| report.serving);
     let mut overview =
-        gateway.monitor().overview(&gateway.upstream, &gateway.keys, reports, unix_seconds());
+        gateway.monitor().overview(&gateway.service, &gateway.keys, reports, unix_seconds());
     overview.keys.retain(|row| is_current || row.kind.is_none());
     Ok((NO_STORE, Json(overview)))
 }
@@ -96,9 +96,9 @@ pub(crate) async fn revoke_named(
 pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
     let (started, mut ticks) = (Instant::now(), interval(SAMPLE_EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let metrics = &gateway.upstream.metrics;
+    let metrics = gateway.service.metrics();
     // Wait for a link to an anchor first, or the first sample would show every anchor as down.
-    gateway.upstream.model().await.ok();
+    gateway.service.models().await.ok();
     sleep(Duration::from_secs(1)).await;
     ticks.reset_immediately();
     loop {
@@ -110,15 +110,15 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
             streams: metrics.followed.get() as u32,
             counts: metrics.usage.counts(),
         };
-        gateway.upstream.publish(&own);
-        let reports = gateway.upstream.survey("").await;
+        gateway.service.home().publish(&own);
+        let reports = gateway.service.home().survey("").await;
         let (mut monitor, now) = (gateway.monitor(), unix_seconds());
         let growth = monitor.take_reports(own, &reports, now);
         // An anchor sends its keys before its report.
         if reports.iter().any(|report| report.serving) {
             monitor.note_keys(&gateway.keys, now);
         }
-        let overview = monitor.overview(&gateway.upstream, &gateway.keys, reports, now);
+        let overview = monitor.overview(&gateway.service, &gateway.keys, reports, now);
         monitor.record(overview, &growth, now);
     }
 }
@@ -135,7 +135,7 @@ pub(crate) async fn has_peers(gateway: &Gateway) -> bool {
         }
         monitor.asked_about_peers = Some(Instant::now());
     }
-    let reports = gateway.upstream.survey("").await;
+    let reports = gateway.service.home().survey("").await;
     let mut monitor = gateway.monitor();
     monitor.note_peers(&reports);
     monitor.has_peers

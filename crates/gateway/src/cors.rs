@@ -5,6 +5,9 @@ use std::time::Duration;
 use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
+use crate::openai::error::KEY_PREFIX;
+use crate::openai::headers::{CELL, PRIVACY};
+
 /// In `--allow-origins`, this stands for pages that are served from this machine, on any port.
 const LOCALHOST: &str = "localhost";
 const PREFLIGHT_LIFE: Duration = Duration::from_secs(600);
@@ -12,7 +15,8 @@ const PREFLIGHT_LIFE: Duration = Duration::from_secs(600);
 /// The CORS rules for these origins. They do not allow credentials, since keys are sent in a header
 /// and never in a cookie.
 pub(crate) fn layer(origins: Vec<String>) -> CorsLayer {
-    let ours = ["x-draftmesh-seed", "x-draftmesh-anchor"].map(HeaderName::from_static);
+    let ours = ["x-draftmesh-seed", "x-draftmesh-anchor", CELL, PRIVACY, KEY_PREFIX]
+        .map(HeaderName::from_static);
     CorsLayer::new()
         .allow_origin(AllowOrigin::predicate(move |origin, _| {
             origins.iter().any(|listed| matches(listed, origin))

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::ApiError;
-use crate::state::Gateway;
+use crate::state::{ANY_MODEL, Gateway};
 
 /// The query of a health check.
 #[derive(Deserialize, IntoParams)]
@@ -21,6 +21,8 @@ pub(crate) struct Check {
     #[serde(rename = "for")]
     #[param(inline)]
     purpose: Option<Purpose>,
+    /// In a service with several models, the one that must have that room.
+    model: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -38,16 +40,17 @@ pub(crate) async fn health(
     State(gateway): State<Arc<Gateway>>,
     query: Result<Query<Check>, QueryRejection>,
 ) -> Result<Json<Value>, ApiError> {
-    let Query(Check { purpose }) =
+    let Query(Check { purpose, model }) =
         query.map_err(|_| ApiError::invalid("for", "`for` must be `new`, or be left out"))?;
+    let model = model.filter(|name| name != ANY_MODEL);
     gateway.shutdown.record_health_check();
-    match (gateway.upstream.anchors_known_to_serve().await, purpose) {
+    match (gateway.service.anchors_known_to_serve().await, purpose) {
         _ if gateway.shutdown.has_begun() => {
             let message = "this gateway is stopping; use another";
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "gateway_stopping", message))
         }
         (0, _) => Err(gateway.unavailable()),
-        (_, Some(Purpose::New)) if gateway.upstream.is_full() => {
+        (_, Some(Purpose::New)) if gateway.service.is_full(model.as_deref()) => {
             let message = "no anchor has room for even a short request";
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "service_full", message))
         }

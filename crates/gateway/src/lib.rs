@@ -13,7 +13,8 @@
 //! | `auth` | API keys, the operator's key, and patrons |
 //! | `cors` | which other origins' pages may call |
 //! | `limits` | quotas, rate limits, and bounds on connections and bodies |
-//! | `upstream` | opens and follows streams across failovers; knows nothing of HTTP |
+//! | `service` | sends each request to its cell, or to the one cluster; knows nothing of HTTP |
+//! | `upstream` | opens and follows one cluster's streams across failovers; knows nothing of HTTP |
 //! | `admin` | the operator's API: the overview, a day of history, keys, the chat page's settings |
 //! | `pages` | the dashboard and the chat page |
 
@@ -29,6 +30,7 @@ mod openapi;
 mod pages;
 mod routes;
 mod server;
+mod service;
 mod shutdown;
 mod state;
 mod upstream;
@@ -39,6 +41,7 @@ use std::time::Duration;
 
 use link::{Acceptor, Identity, Links, Network};
 use prometheus_client::registry::Registry;
+use protocol::cells::Layout;
 use protocol::cluster::MembershipId;
 use protocol::{Address, ClusterId};
 use secrets::{Keyring, Kind};
@@ -55,8 +58,8 @@ pub use openai::request::FieldNames;
 pub use pages::PageOptions;
 
 use crate::metrics::Metrics;
+use crate::service::Service;
 use crate::state::Gateway;
-use crate::upstream::Upstream;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug)]
@@ -75,6 +78,8 @@ pub struct Settings {
     /// A membership that the cluster is known to have reached. An anchor that serves alone under an
     /// earlier one is an old copy, and is not used.
     pub last_membership: Option<MembershipId>,
+    /// The layout of the service, if the gateway has known one before. It publishes each later one here.
+    pub layout: watch::Sender<Option<Arc<Layout>>>,
     /// The API keys and the operator's key.
     pub keys: Keyring,
     /// Whether the chat page may be used with no API key.
@@ -117,6 +122,7 @@ impl Settings {
             anchor_list: None,
             cluster: None,
             last_membership: None,
+            layout: watch::Sender::default(),
             keys,
             patrons: false,
             page: PageOptions::default(),
@@ -153,12 +159,8 @@ pub fn run<Stop: Future<Output = ()>>(
         let tls = settings.certificate.clone().unwrap_or_else(|| identity.acceptor());
         let authority = identity.authority().to_vec();
         let links = Links::new(network, identity);
-        let upstream = Arc::new(Upstream::new(&settings, links.delays().clone(), metrics.clone()));
-        let _connections = {
-            let _entered = settings.links_runtime.as_ref().map(Handle::enter);
-            upstream.connect(&links, &settings)
-        };
-        let (gateway, mut monitor) = (Gateway::new(upstream, &settings, authority), JoinSet::new());
+        let (service, _connections) = Service::connect(&settings, links, metrics.clone());
+        let (gateway, mut monitor) = (Gateway::new(service, &settings, authority), JoinSet::new());
         if let Some(name) = settings.name.clone() {
             monitor.spawn(admin::sample(gateway.clone(), name));
         }

@@ -132,10 +132,10 @@ fn headers(content_type: &'static str) -> [(HeaderName, &'static str); 6] {
 /// The page's settings, and the status to send with them. A gateway that cannot catch up gives 503,
 /// but still sends what it last heard, so that the page can draw itself during an outage.
 async fn latest_page(gateway: &Gateway) -> (StatusCode, Arc<KnownPage>) {
-    let upstream = &gateway.upstream;
-    let is_current = upstream.anchors_serving() > 0 && upstream.catch_up_unmetered().await.is_ok();
+    let service = &gateway.service;
+    let is_current = service.anchors_serving() > 0 && service.catch_up_unmetered().await.is_ok();
     let status = if is_current { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    (status, upstream.known_page())
+    (status, service.known_page())
 }
 
 async fn logo(State(gateway): State<Arc<Gateway>>) -> Response {
@@ -168,7 +168,7 @@ async fn settings(State(gateway): State<Arc<Gateway>>, request: Parts) -> impl I
         "erase_after_s": gateway.page.erase_after.as_secs(),
         "privacy": privacy,
         "has_peers": admin::has_peers(&gateway).await,
-        "is_stand_in": gateway.upstream.known_model() == Some(model::name(None)),
+        "is_stand_in": gateway.service.known_model() == Some(model::name(None)),
         "languages": languages,
     });
     (status, NO_STORE, Json(settings))

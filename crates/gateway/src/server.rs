@@ -67,7 +67,7 @@ pub(crate) async fn serve(
     let (limits, closed) = (ConnectionLimits::new(settings), CancellationToken::new());
     let behind_proxy = settings.behind_proxy;
     let server = Arc::new(Server { tls, behind_proxy, router, gateway, limits, closed });
-    let (upstream, metrics) = (&server.gateway.upstream, &server.gateway.upstream.metrics);
+    let (service, metrics) = (&server.gateway.service, server.gateway.service.metrics());
     let stop = async {
         stop.await;
         tracing::info!("stopping: /health now fails, and running replies will be finished");
@@ -103,7 +103,7 @@ pub(crate) async fn serve(
     server.closed.cancel();
     if !drain(shutdown.shutdown(), settings.drain, &metrics.tokens).await {
         tracing::warn!("stopping with replies that have stalled; raise --drain to wait longer");
-    } else if timeout(settings.drain, upstream.finish_cancelling()).await.is_err() {
+    } else if timeout(settings.drain, service.finish_cancelling()).await.is_err() {
         tracing::warn!("stopping with streams not cancelled; raise --drain to wait longer");
     }
 }

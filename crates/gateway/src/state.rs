@@ -7,16 +7,16 @@ use protocol::serving::Refusal;
 use secrets::{Keyring, Kind};
 
 use crate::admin::monitor::Monitor;
+use crate::service::Service;
 use crate::shutdown::Shutdown;
-use crate::upstream::Upstream;
 use crate::{ApiError, PageOptions, Settings};
 
-/// Stands for whichever model is served.
+/// Stands for whichever model is served, or in a service, whichever the default cells have.
 pub(crate) const ANY_MODEL: &str = "default";
 
 /// What every route can reach.
 pub(crate) struct Gateway {
-    pub(crate) upstream: Arc<Upstream>,
+    pub(crate) service: Arc<Service>,
     pub(crate) keys: Keyring,
     /// The certificate that goes into a join token.
     pub(crate) authority: Vec<u8>,
@@ -29,13 +29,9 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn new(
-        upstream: Arc<Upstream>,
-        settings: &Settings,
-        authority: Vec<u8>,
-    ) -> Arc<Self> {
+    pub(crate) fn new(service: Arc<Service>, settings: &Settings, authority: Vec<u8>) -> Arc<Self> {
         Arc::new(Self {
-            upstream,
+            service,
             keys: settings.keys.clone(),
             authority,
             new_secret: settings.new_secret,
@@ -53,13 +49,18 @@ impl Gateway {
     /// Waits until this gateway's keys and page are up to date, and checks the caller's key again.
     /// Any answer that the ledger has no part in must wait for this.
     pub(crate) async fn catch_up_for(&self, caller: CallerId) -> Result<(), ApiError> {
-        self.upstream.catch_up().await.map_err(|_| self.unavailable())?;
+        self.service.catch_up().await.map_err(|_| self.unavailable())?;
         self.check_key(caller)
     }
 
     /// The 503 for a request that the ledger could not answer.
     pub(crate) fn unavailable(&self) -> ApiError {
-        ApiError::unavailable(self.upstream.awaited())
+        match self.service.cells() {
+            Some(_) if self.service.anchors_serving() > 0 => {
+                ApiError::unreachable("the directory is not answering")
+            }
+            _ => ApiError::unavailable(self.service.awaited()),
+        }
     }
 
     /// Fails if the caller's key has been revoked since its request was accepted.
@@ -67,12 +68,8 @@ impl Gateway {
         if self.keys.is_revoked(caller) { Err(Refusal::Revoked.into()) } else { Ok(()) }
     }
 
-    /// The name of the model that is served. Fails if `wanted` names a different one.
+    /// The name of the model that is `wanted`, or of the default one. Fails unless it is served.
     pub(crate) async fn model(&self, wanted: Option<&str>) -> Result<String, ApiError> {
-        let served = self.upstream.model().await?;
-        if wanted.is_some_and(|wanted| wanted != served && wanted != ANY_MODEL) {
-            return Err(Refusal::UnknownModel { served }.into());
-        }
-        Ok(served)
+        Ok(self.service.model(wanted.filter(|&name| name != ANY_MODEL)).await?)
     }
 }

@@ -1,10 +1,9 @@
-//! The gateway's side of its links to anchors: opening streams, and following them through failovers.
-//! Nothing here knows of HTTP.
+//! The gateway's side of its links to the anchors of one cluster, or to the nodes of a directory: opening
+//! streams, and following them through failovers. Nothing here knows of HTTP.
 
 mod answers;
 mod backup;
 mod cancellations;
-mod catch_up;
 mod checked_parser;
 mod connection;
 mod discovery;
@@ -12,11 +11,11 @@ mod discovery;
 pub(crate) mod fixtures;
 mod follows;
 mod page;
-mod randomness;
 mod reply;
 mod reports;
 mod retry;
 mod router;
+mod shared;
 mod timeouts;
 mod transcript;
 mod unread;
@@ -25,47 +24,30 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use link::{Delays, Links};
-use protocol::changes::ChangeId;
-use protocol::cluster::Awaited;
-use protocol::keys::{KeyChange, KeyRefusal};
-use protocol::page::{PageChange, PageRefusal};
+use link::Links;
+use protocol::cells::Routing;
+use protocol::cluster::{Awaited, MembershipId};
 use protocol::serving::{
-    FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction, Tokenized, TokenizerTask,
+    CellLoad, FromGateway, OpenStream, Opened, Refusal, SealKey, StreamAction,
 };
-use protocol::{AccountId, CallerId, Position, StreamId};
-use secrets::Keyring;
+use protocol::{Address, CallerId, ClusterId, Position, StreamId};
+use secrets::Folder;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use tokio_util::task::TaskTracker;
 
+pub(crate) use answers::Expected;
 pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;
+pub(crate) use shared::Shared;
 pub(crate) use transcript::{PackedPiece, StreamError};
 
-use self::answers::Expected;
-use self::catch_up::CatchUps;
-use self::randomness::Randomness;
 use self::reply::HangUp;
 use self::router::AnchorRouter;
-use self::unread::Unread;
-use crate::Settings;
-use crate::metrics::Metrics;
 
 /// How often the gateway asks again for tokens that it missed, sends cancellations that have had to
 /// wait, and forgets requests that no client waits for.
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
-/// A link's queue has room for every choice of every client to be opened, followed, backed up,
-/// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
-const MESSAGES_PER_STREAM: usize = 6;
-/// Further room in that queue, for reports and for the streams of clients that have just left.
-const SPARE_MESSAGES: usize = 4096;
-/// The part of the anchors' KV caches that a key's [unread](unread) streams may come to fill, for each
-/// gateway. With three anchors that is an eighth of what they admit, as for the patrons at one address.
-const UNREAD_SHARE: u64 = 12;
-/// How many of those streams one request may find still running before it is refused.
-const UNREAD_LOOKUPS: usize = 3;
 
 /// How a client reads the stream that it opens. Only the gateway needs to know this.
 #[derive(Clone, Copy, Default)]
@@ -78,88 +60,82 @@ pub(crate) struct Reading {
     pub(crate) seen: Position,
 }
 
-/// The cluster's streams, as this gateway can reach them.
+/// What a gateway knows of a cluster before it has heard from it. The fields are as in
+/// [`Settings`](crate::Settings).
+#[derive(Default)]
+pub(crate) struct Contacts {
+    pub(crate) anchors: Vec<Address>,
+    pub(crate) anchor_list: Option<Folder>,
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) last_membership: Option<MembershipId>,
+}
+
+/// One cluster's streams, as this gateway can reach them.
 pub(crate) struct Upstream {
     router: Mutex<AnchorRouter>,
-    unread: Mutex<Unread>,
-    delays: Delays,
-    keys: Keyring,
-    catch_ups: CatchUps,
-    randomness: Randomness,
-    /// These go on when their clients have left.
-    openings: TaskTracker,
+    shared: Arc<Shared>,
     requests_sent: AtomicUsize,
-    pub(crate) metrics: Arc<Metrics>,
-    /// The most messages that may wait for one anchor.
-    outbox_capacity: usize,
 }
 
 impl Upstream {
-    pub(crate) fn new(settings: &Settings, delays: Delays, metrics: Arc<Metrics>) -> Self {
-        Self {
-            router: Mutex::new(AnchorRouter::new(settings, metrics.clone())),
-            unread: Mutex::default(),
-            delays,
-            keys: settings.keys.clone(),
-            catch_ups: CatchUps::default(),
-            randomness: Randomness::new(settings.seed),
-            openings: TaskTracker::new(),
-            requests_sent: AtomicUsize::new(0),
-            metrics,
-            outbox_capacity: SPARE_MESSAGES
-                + MESSAGES_PER_STREAM
-                    * usize::from(StreamId::MAX_CHOICES)
-                    * settings.max_connections,
-        }
+    fn new(contacts: &Contacts, shared: Arc<Shared>) -> Arc<Self> {
+        let router = Mutex::new(AnchorRouter::new(contacts, shared.clone()));
+        Arc::new(Self { router, shared, requests_sent: AtomicUsize::new(0) })
     }
 
-    /// Keeps a link to each anchor in `settings`, and to every other anchor that they list, until the
-    /// result is dropped.
-    pub(crate) fn connect(self: &Arc<Self>, links: &Links, settings: &Settings) -> JoinSet<()> {
-        let mut tasks = JoinSet::new();
-        for (index, address) in settings.anchors.iter().enumerate() {
-            tasks.spawn(connection::maintain(
-                self.clone(),
-                connection::ConnectionId(index),
-                links.clone(),
-                address.clone(),
-            ));
+    /// Keeps a link to each anchor in `contacts`, and to every other that they or the service's layout list,
+    /// until the tasks are dropped.
+    pub(crate) fn connect(
+        contacts: Contacts,
+        shared: Arc<Shared>,
+        links: &Links,
+    ) -> (Arc<Self>, JoinSet<()>) {
+        let (upstream, mut tasks) = (Self::new(&contacts, shared), JoinSet::new());
+        for (index, address) in contacts.anchors.into_iter().enumerate() {
+            let id = connection::ConnectionId(index);
+            tasks.spawn(connection::maintain(upstream.clone(), id, links.clone(), address));
         }
-        tasks.spawn(discovery::follow(self.clone(), links.clone()));
-        if let Some(folder) = settings.anchor_list.clone() {
-            tasks.spawn(discovery::reread(self.clone(), folder));
-        }
-        tasks.spawn(catch_up::serve(self.clone()));
-        let upstream = self.clone();
+        tasks.spawn(discovery::follow(upstream.clone(), links.clone()));
+        tasks.spawn(discovery::reread(upstream.clone(), contacts.anchor_list));
+        let swept = upstream.clone();
         tasks.spawn(async move {
             loop {
                 sleep(SWEEP_EVERY).await;
-                upstream.router().sweep();
+                swept.router().sweep();
             }
         });
-        tasks
+        (upstream, tasks)
+    }
+
+    /// Which cluster this is, once that is known.
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.router().cluster
     }
 
     /// Waits until the streams of the clients that have hung up are cancelled, as far as they can be.
     pub(crate) async fn finish_cancelling(&self) {
-        self.openings.close();
-        self.openings.wait().await;
         while self.router().is_cancelling() {
             sleep(SWEEP_EVERY).await;
         }
+    }
+
+    /// Tells all who read this cluster's streams that they have been erased.
+    pub(crate) fn abandon_streams(&self) {
+        self.router().abandon_streams();
     }
 
     pub(crate) fn anchors_serving(&self) -> usize {
         self.router().anchors_serving()
     }
 
-    /// The same, but just after a pause of this gateway an anchor must first confirm that it has a quorum.
-    pub(crate) async fn anchors_known_to_serve(&self) -> usize {
-        let is_in_doubt = self.has_just_woken() && self.anchors_serving() > 0;
-        if is_in_doubt && self.catch_up_unmetered().await.is_err() {
-            return 0;
-        }
-        self.anchors_serving()
+    /// How busy the cell is, as it last said, with the streams that this gateway has sent it since.
+    pub(crate) fn load(&self) -> Option<CellLoad> {
+        self.router().load
+    }
+
+    /// The size of the serving anchors' KV caches together.
+    pub(crate) fn cache_tokens(&self) -> u64 {
+        self.router().cache_tokens()
     }
 
     /// Whether every anchor that serves would refuse any new request.
@@ -173,13 +149,9 @@ impl Upstream {
         self.router().awaited()
     }
 
-    /// The name of the anchors' model. Waits only if no anchor has ever been heard from.
-    pub(crate) async fn model(&self) -> Result<String, Refusal> {
-        let mut model = self.router().model();
-        match self.before_giving_up(model.wait_for(Option::is_some)).await {
-            Some(Ok(model)) => model.clone().ok_or(Refusal::Unavailable),
-            _ => Err(Refusal::Unavailable),
-        }
+    /// The name of the anchors' model, if any has ever been heard from.
+    pub(crate) fn known_model(&self) -> Option<String> {
+        self.router().model.clone()
     }
 
     /// The length of that model's context, which no reply can exceed.
@@ -187,86 +159,36 @@ impl Upstream {
         self.router().context_tokens
     }
 
-    /// The chat page's settings, with every change that was committed before the call.
-    pub(crate) async fn page(&self) -> Result<Arc<KnownPage>, Refusal> {
-        self.catch_up().await.map(|_| self.known_page())
-    }
-
-    /// The chat page's settings as they were last heard of, or the built-in ones.
-    pub(crate) fn known_page(&self) -> Arc<KnownPage> {
-        self.router().page()
-    }
-
-    /// An id that no gateway has made before.
-    pub(crate) fn fresh_id(&self) -> StreamId {
-        StreamId(u128::from_le_bytes(self.randomness.draw()))
-    }
-
-    /// A key that no one can derive again.
-    pub(crate) fn fresh_seal(&self) -> SealKey {
-        SealKey(self.randomness.draw())
-    }
-
-    /// Whether `caller` has left so many streams running that it may start no more of that kind. Those that
-    /// have ended are found only now, and `pay` is told the size of each answer.
-    pub(crate) async fn has_left_too_many<E, F: Future<Output = Result<(), E>>>(
-        &self,
-        caller: CallerId,
-        pay: impl Fn(usize) -> F,
-    ) -> Result<bool, E> {
-        let two_chats = 2 * u64::from(self.context_tokens());
-        let most_tokens = two_chats.max(self.router().cache_tokens() / UNREAD_SHARE);
-        let mut running = 0;
-        while running < UNREAD_LOOKUPS {
-            let Some(stream) = self.unread().next_beyond(caller, most_tokens) else {
-                return Ok(false);
-            };
-            let found = self.act(stream, StreamAction::Find, caller, None).await;
-            pay(protocol::encoded_len(&found)).await?;
-            match found {
-                Ok(Opened { ended: false, .. }) => running += 1,
-                Ok(_) | Err(Refusal::Erased) => self.unread().remove(caller, stream),
-                // The request itself will meet the same refusal.
-                Err(_) => return Ok(false),
-            }
-        }
-        Ok(true)
-    }
-
-    /// Starts the choices that `opening` describes, or finds them, and follows each.
-    ///
-    /// `pay` is told how many tokens they have already, before any is fetched, and may refuse. It is
-    /// kept until the opening is done, even if the client hangs up, so it can hold the client's permit.
-    pub(crate) async fn open<E: Send + 'static, F: Future<Output = Result<(), E>> + Send>(
-        self: &Arc<Self>,
-        opening: OpenStream,
-        reading: Reading,
-        arrived: Instant,
-        pay: impl FnOnce(Position) -> F + Send + 'static,
-    ) -> Result<Result<Vec<Reply>, E>, Refusal> {
-        let (upstream, asked) = (self.clone(), Instant::now());
-        // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
-        // are then dropped, as they would be if it had left later.
-        let task = self.openings.spawn(async move {
-            let choices = upstream.start_or_find(&opening, reading, arrived).await?;
-            let paid = pay(committed(&choices)).await;
-            let follow =
-                |(index, opened)| upstream.follow(&opening, index, opened, reading, arrived, asked);
-            Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))
-        });
-        task.await.unwrap_or(Err(Refusal::Unavailable))
-    }
-
-    async fn start_or_find(
+    /// Starts the choices that `opening` describes, or finds them.
+    pub(crate) async fn start_or_find(
         &self,
         opening: &OpenStream,
         Reading { repeatable, seen, .. }: Reading,
         arrived: Instant,
     ) -> Result<Vec<Opened>, Refusal> {
-        let request = |request_id| FromGateway::Open { request_id, opening: opening.clone() };
+        if !opening.resuming
+            && let Some(load) = &mut self.router().load
+        {
+            load.streams = load.streams.saturating_add(opening.choices.into());
+        }
+        let attempts = AtomicUsize::new(0);
+        let request = |request_id| {
+            attempts.fetch_add(1, Ordering::Relaxed);
+            FromGateway::Open { request_id, opening: opening.clone() }
+        };
         let choices = self.ask::<Vec<Opened>>(request).await;
-        if !repeatable && choices == Err(Refusal::Unavailable) {
-            // The ledger may have opened the streams although no answer came, so cancel them.
+        let may_run_unread = match &choices {
+            Ok(_) => false,
+            Err(_) if repeatable => false,
+            // The ledger may have opened the streams although no answer came.
+            Err(Refusal::Unavailable) => true,
+            // One anchor of a cell has refused, but another may yet admit the request. A tombstone bars that.
+            Err(_) if opening.routing.is_some() && attempts.into_inner() > 1 => {
+                self.erase(opening.stream, opening.caller, opening.routing).await.is_err()
+            }
+            Err(_) => false,
+        };
+        if may_run_unread {
             for stream in opening.stream.choices().take(opening.choices.into()) {
                 self.router().cancel(stream, arrived);
             }
@@ -282,7 +204,8 @@ impl Upstream {
         Ok(choices)
     }
 
-    fn follow(
+    /// Reads one choice of a completion that has just been opened.
+    pub(crate) fn follow(
         self: &Arc<Self>,
         opening: &OpenStream,
         choice: u8,
@@ -304,7 +227,7 @@ impl Upstream {
             (true, false) => HangUp::Count { max_tokens: longest },
             (false, false) => HangUp::Cancel { arrived },
         };
-        self.unread().remove(caller, stream);
+        self.shared.unread().remove(caller, stream);
         reply.charged_to = Some(caller.account());
         reply.caller = caller;
         reply
@@ -328,8 +251,13 @@ impl Upstream {
 
     /// Ends a stream and the other choices of its completion, and has the ledger forget them,
     /// whether or not they were ever opened.
-    pub(crate) async fn erase(&self, stream: StreamId, caller: CallerId) -> Result<(), Refusal> {
-        match self.act(stream, StreamAction::Erase, caller, None).await {
+    pub(crate) async fn erase(
+        &self,
+        stream: StreamId,
+        caller: CallerId,
+        routing: Option<Routing>,
+    ) -> Result<(), Refusal> {
+        match self.act(stream, StreamAction::Erase, caller, None, routing).await {
             Ok(_) | Err(Refusal::Erased) => Ok(()),
             Err(refusal) => Err(refusal),
         }
@@ -343,59 +271,46 @@ impl Upstream {
         action: StreamAction,
         caller: CallerId,
         seal: Option<SealKey>,
+        routing: Option<Routing>,
     ) -> Result<Opened, Refusal> {
-        let request = |request_id| FromGateway::Act {
+        self.ask(|request_id| FromGateway::Act {
             request_id,
             stream,
             action,
             caller,
             seal,
-            routing: None,
-        };
-        self.ask(request).await
+            routing,
+        })
+        .await
     }
 
-    /// Has any anchor run its tokenizer.
-    pub(crate) async fn tokenize(
+    /// Asks the anchors until one answers, through an election if need be.
+    pub(crate) async fn ask<T: Expected>(
         &self,
-        account: AccountId,
-        task: TokenizerTask,
-    ) -> Result<Tokenized, Refusal> {
-        let request =
-            |request_id| FromGateway::Tokenize { request_id, account, task: task.clone() };
-        self.ask(request).await
+        request: impl Fn(u64) -> FromGateway,
+    ) -> Result<T, Refusal> {
+        retry::ask(self, request, self.next_anchor()).await
     }
 
-    /// The id for a new change that `operator` asks for.
-    pub(crate) async fn change_id(&self, operator: CallerId) -> Result<ChangeId, Refusal> {
-        Ok(ChangeId { operator, after: self.catch_up().await?, nonce: self.fresh_id().0 })
-    }
-
-    /// Has the ledger add or revoke keys. It is the ledger that decides whether the operator may.
-    pub(crate) async fn change_keys(
+    /// The same, but fails at once if the cluster has been out of reach for longer than a request waits.
+    pub(crate) async fn ask_unless_down<T: Expected>(
         &self,
-        change: &KeyChange,
-    ) -> Result<Result<(), KeyRefusal>, Refusal> {
-        let request = |request_id| FromGateway::ChangeKeys { request_id, change: change.clone() };
-        self.ask(request).await
+        request: impl Fn(u64) -> FromGateway,
+    ) -> Result<T, Refusal> {
+        if self.is_down() { Err(Refusal::Unavailable) } else { self.ask(request).await }
     }
 
-    /// Has the ledger replace the chat page's settings, if the operator may.
-    pub(crate) async fn change_page(
+    /// Asks each anchor that serves at most once, for an answer that the asker can do without.
+    pub(crate) async fn ask_briefly<T: Expected>(
         &self,
-        change: &PageChange,
-    ) -> Result<Result<(), PageRefusal>, Refusal> {
-        let request = |request_id| FromGateway::ChangePage { request_id, change: change.clone() };
-        self.ask(request).await
+        request: impl Fn(u64) -> FromGateway,
+    ) -> Result<T, Refusal> {
+        retry::ask_briefly(self, request, self.next_anchor()).await
     }
 
-    /// Asks the anchors until one answers. Each request begins with the next, which spreads them out.
-    async fn ask<T: Expected>(&self, request: impl Fn(u64) -> FromGateway) -> Result<T, Refusal> {
-        retry::ask(self, request, self.requests_sent.fetch_add(1, Ordering::Relaxed)).await
-    }
-
-    fn unread(&self) -> MutexGuard<'_, Unread> {
-        self.unread.lock().expect("no holder panics")
+    /// Each request begins with the next anchor, which spreads them out.
+    fn next_anchor(&self) -> usize {
+        self.requests_sent.fetch_add(1, Ordering::Relaxed)
     }
 
     fn router(&self) -> MutexGuard<'_, AnchorRouter> {
@@ -404,21 +319,6 @@ impl Upstream {
 }
 
 /// The tokens of all the choices together.
-fn committed(choices: &[Opened]) -> Position {
+pub(crate) fn committed(choices: &[Opened]) -> Position {
     Position(choices.iter().map(|opened| opened.committed.0).sum())
-}
-
-/// The id of the stream for a caller's idempotency key. Another caller who uses the same key gets a
-/// different id.
-pub(crate) fn keyed_stream(caller: CallerId, key: &[u8]) -> StreamId {
-    stream_id("draftmesh keyed stream", caller.0, key)
-}
-
-/// Derives a stream id by a one-way hash. The id cannot be computed without `scope` and `name`, and
-/// does not reveal them.
-pub(crate) fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
-    let mut hasher = blake3::Hasher::new_derive_key(kind);
-    let mut id = [0; 16];
-    hasher.update(&scope.to_le_bytes()).update(name).finalize_xof().fill(&mut id);
-    StreamId(u128::from_le_bytes(id))
 }

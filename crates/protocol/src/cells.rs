@@ -75,6 +75,11 @@ impl Layout {
         self.cells.iter().filter(|(_, it)| it.stage == Stage::Serving).map(|(&id, it)| (id, it))
     }
 
+    /// Whether the first cell has yet to join.
+    pub fn is_founding(&self) -> bool {
+        self.cells.values().all(|cell| cell.stage == Stage::Joining)
+    }
+
     /// The number of a cluster, if it is one of the cells.
     pub fn cell_of(&self, cluster: ClusterId) -> Option<CellId> {
         self.cells.iter().find(|(_, it)| it.description.cluster == cluster).map(|(&id, _)| id)

@@ -3,6 +3,7 @@
 //! Every anchor holds a replica of the ledger, so a gateway may open or follow any stream through
 //! any anchor. Each message can be repeated without harm.
 
+mod cells;
 mod limit;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use model::{Chat, Finish, Logprobs, Message, ReplyFormat, Role, Token, Tokenizer};
 use serde::{Deserialize, Serialize};
 
+pub use self::cells::{CellLoad, Traces};
 pub use self::limit::Limit;
 use crate::cells::{Layout, RouteRequest, Routing};
 use crate::changes::ChangeCount;
@@ -135,6 +137,15 @@ pub enum FromGateway {
         /// The question.
         request: RouteRequest,
     },
+    /// Asks a cell what it has on record, while the directory cannot say. Answered by [`ToGateway::Searched`].
+    Search {
+        /// Comes back with the answer.
+        request_id: u64,
+        /// Any choice of the completion to look for.
+        stream: Option<StreamId>,
+        /// A turn of the chat to look for.
+        turn: Option<ChatTurn>,
+    },
 }
 
 /// Work for an anchor's tokenizer.
@@ -250,9 +261,7 @@ impl OpenStream {
 
     /// Which chat this is a turn of.
     pub fn turn(&self) -> ChatTurn {
-        let messages = self.callers_messages();
-        let first_question = messages.iter().position(|message| message.role == Role::User);
-        let first_turn = &messages[..first_question.map_or(0, |at| at + 1)];
+        let first_turn = first_turn(self.callers_messages());
         let id = |with_instructions: bool| {
             let counted =
                 first_turn.iter().filter(|it| with_instructions || it.role != Role::System);
@@ -261,6 +270,12 @@ impl OpenStream {
         };
         ChatTurn { chat: id(false), chat_with_instructions: id(true), privacy: self.privacy }
     }
+}
+
+/// The messages up to the end of the first question, by which a chat is known.
+pub fn first_turn(messages: &[Message]) -> &[Message] {
+    let first_question = messages.iter().position(|message| message.role == Role::User);
+    &messages[..first_question.map_or(0, |at| at + 1)]
 }
 
 /// A message from an anchor to a gateway.
@@ -346,6 +361,15 @@ pub enum ToGateway {
         /// What the directory said, if it could be reached.
         outcome: Result<Routing, Refusal>,
     },
+    /// The answer to a `Search`.
+    Searched {
+        /// As in the request.
+        request_id: u64,
+        /// What the ledger said, if it could be reached.
+        outcome: Result<Traces, Refusal>,
+    },
+    /// How busy the cell is. Sent a few times a second, but never by a cluster on its own.
+    Load(CellLoad),
 }
 
 /// How an anchor is doing.
@@ -425,7 +449,7 @@ pub enum Refusal {
     /// The request names a model that is not served.
     #[error("there is no such model; this service has `{served}`")]
     UnknownModel {
-        /// The name of the model that is served.
+        /// The names of the models that are served.
         served: String,
     },
     /// The stream exists, but was started by a different request with the same idempotency key.
@@ -461,6 +485,13 @@ pub enum Refusal {
     /// gateway must route the request again.
     #[error("no cell would take this request")]
     Fenced,
+}
+
+impl Refusal {
+    /// The refusal of a request for a model that is not among those `served`.
+    pub fn unknown_model(served: impl IntoIterator<Item = String>) -> Self {
+        Self::UnknownModel { served: Vec::from_iter(served).join("`, `") }
+    }
 }
 
 /// Committed tokens of one stream.

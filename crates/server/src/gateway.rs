@@ -133,6 +133,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         anchor_list: flags.anchors.is_empty().then(|| secrets.clone()),
         cluster: secrets.cluster().context("cannot use --secrets")?,
         last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),
+        layout: watch::Sender::default(),
         keys,
         patrons: flags.patrons,
         seed: None,

@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// How often a lone anchor looks for a change of its membership.
 const REVIEW_MEMBERSHIP_EVERY: Duration = Duration::from_millis(250);
+/// How often an anchor says how busy its cell is. A gateway hears that from each of the cell's anchors.
+const SAY_LOAD_EVERY: Duration = Duration::from_millis(500);
 
 /// The news that one gateway has yet to be sent.
 pub(crate) struct Announcements {
@@ -25,6 +27,7 @@ pub(crate) struct Announcements {
     /// As it was last sent.
     status: Status,
     review_membership: Instant,
+    say_load: Instant,
     grants: watch::Receiver<Arc<Grants>>,
     page: watch::Receiver<Arc<Checked<Page>>>,
     layout: watch::Receiver<Option<Arc<Checked<Layout>>>>,
@@ -44,6 +47,7 @@ impl Announcements {
         Self {
             status: Status { boot_id: ledger.boot_id(), ..status },
             review_membership: Instant::now(),
+            say_load: Instant::now(),
             grants: unseen(ledger.grants()),
             page: unseen(ledger.page()),
             layout: unseen(ledger.layout()),
@@ -76,6 +80,7 @@ impl Announcements {
                 return change;
             }
             let is_serving = self.status.serving;
+            let is_cell = !self.status.model.is_empty() && self.layout.borrow().is_some();
             tokio::select! {
                 biased;
                 Ok(()) = self.grants.changed() => self.grants.mark_changed(),
@@ -90,6 +95,10 @@ impl Announcements {
                 // Pass on the list of anchors only while serving. Otherwise this replica's list may
                 // be out of date.
                 Ok(()) = self.listings.changed(), if is_serving => return self.anchors(),
+                () = sleep_until(self.say_load), if is_serving && is_cell => {
+                    self.say_load = Instant::now() + SAY_LOAD_EVERY;
+                    return ToGateway::Load(self.ledger.cell_load());
+                }
                 () = sleep_until(self.review_membership), if is_serving => {
                     self.review_membership = Instant::now() + REVIEW_MEMBERSHIP_EVERY;
                     if self.is_membership_outdated() {

@@ -10,7 +10,7 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use protocol::keys::{KeyAction, KeyChange, KeyRefusal, check_name};
+use protocol::keys::{KeyAction, KeyRefusal, check_name};
 use secrets::{Grant, KeyLimits, Kind};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -72,8 +72,7 @@ async fn commit(
     operator: Operator,
     action: KeyAction,
 ) -> Result<Result<(), KeyRefusal>, ApiError> {
-    let id = gateway.upstream.change_id(operator.0).await.map_err(|_| gateway.unavailable())?;
-    gateway.upstream.change_keys(&KeyChange { id, action }).await.map_err(|_| gateway.unavailable())
+    gateway.service.change_keys(operator.0, action).await.map_err(|_| gateway.unavailable())
 }
 
 fn to_error(refusal: KeyRefusal) -> ApiError {

@@ -15,7 +15,7 @@ use super::events::{self, KeyEvents};
 use super::history::{History, SAMPLE_EVERY};
 use super::overview::{self, Overview, PastSpeed};
 use super::use_by_key::{self, Traffic};
-use crate::upstream::Upstream;
+use crate::service::Service;
 
 /// A gateway that has missed two reports is taken to be down.
 const SILENT_AFTER_S: u64 = 3 * SAMPLE_EVERY.as_secs();
@@ -53,7 +53,7 @@ impl Monitor {
     /// as each key's use in the last day.
     pub(super) fn overview(
         &self,
-        upstream: &Upstream,
+        service: &Service,
         keys: &Keyring,
         reports: Vec<Report>,
         now: u64,
@@ -66,7 +66,7 @@ impl Monitor {
             streams: report.streams,
         };
         Overview {
-            model: upstream.known_model(),
+            model: service.known_model(),
             last_speed: self.last_speed,
             traffic: Traffic::of(&self.history.last_minute(now)),
             gateways: self.gateways.values().map(listed).collect(),

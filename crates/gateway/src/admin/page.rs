@@ -12,7 +12,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use protocol::page::{Page, PageChange, PageRefusal};
+use protocol::page::{Page, PageRefusal};
 use serde_json::{Value, json};
 
 use crate::openai::headers::NO_STORE;
@@ -26,7 +26,7 @@ pub(crate) async fn read(
     operator: Operator,
 ) -> Result<impl IntoResponse, ApiError> {
     operator.confirm(&gateway).await?;
-    let known = gateway.upstream.known_page();
+    let known = gateway.service.known_page();
     // The operator's next change is made from this answer, and would carry its damage to the ledger.
     let page = known.settings.verified();
     let mut answer = json!(Page { logo: Default::default(), ..page.clone() });
@@ -53,8 +53,7 @@ pub(crate) async fn replace(
     }
     let replaces = body.get("revision").and_then(Value::as_u64);
 
-    let id = gateway.upstream.change_id(operator.0).await.map_err(|_| gateway.unavailable())?;
-    let outcome = gateway.upstream.change_page(&PageChange { id, replaces, page }).await;
+    let outcome = gateway.service.change_page(operator.0, replaces, page).await;
     match outcome.map_err(|_| gateway.unavailable())? {
         Ok(()) => Ok(StatusCode::NO_CONTENT),
         Err(PageRefusal::NotAnOperator) => Err(Operator::refusal()),

@@ -23,7 +23,7 @@ pub(crate) async fn count(
     let is_from_page = head.headers.contains_key("x-draftmesh-assistant");
     let response = route.run(Request::from_parts(head, body)).await;
     if let Some(caller) = caller {
-        let (usage, status) = (&gateway.upstream.metrics.usage, response.status());
+        let (usage, status) = (&gateway.service.metrics().usage, response.status());
         usage.add(Count::Requests(caller), 1);
         usage.add(Count::Refusals(caller), (status == StatusCode::TOO_MANY_REQUESTS).into());
         usage.add(Count::Errors(caller), is_failure(status, is_from_page).into());

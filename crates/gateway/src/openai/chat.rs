@@ -24,8 +24,9 @@ use crate::openai::headers::{
 use crate::openai::json;
 use crate::openai::open::check_model;
 use crate::openai::sse::{self, Framing};
+use crate::service::{Location, StreamName};
 use crate::state::Gateway;
-use crate::upstream::{Reading, keyed_stream};
+use crate::upstream::Reading;
 
 /// Reply to a conversation.
 #[utoipa::path(post, path = "/v1/chat/completions", params(ResumeHeaders),
@@ -81,13 +82,13 @@ async fn answer(
         return Err(ApiError::invalid(LAST_EVENT_ID, message));
     }
     check_model(gateway, &request, key.is_some()).await?;
-    let stream =
-        key.map_or_else(|| gateway.upstream.fresh_id(), |key| keyed_stream(caller.id, key));
+    let fresh = || StreamName { id: gateway.service.fresh_id(), location: Location::Any };
+    let stream = key.map_or_else(fresh, |key| StreamName::keyed(caller.id, key));
     let reading = Reading { repeatable: key.is_some(), seen, ..Reading::default() };
     let replies = choices::open_all(gateway, &caller, request, stream, reading).await?;
 
-    let stream_headers = headers::stream_headers(&replies[0].opened);
-    let encoder = CompletionEncoder::new(endpoint, stream, &replies[0].opened, output);
+    let stream_headers = headers::stream_headers(&replies[0].opened, replies[0].cell);
+    let encoder = CompletionEncoder::new(endpoint, stream.id, &replies[0].opened, output);
     if streamed {
         let events = CompletionEvents(encoder, Choices::new(replies, seen));
         return Ok((stream_headers, sse::respond(events)).into_response());
@@ -104,7 +105,7 @@ pub(crate) async fn erase(
     Caller { id: caller, .. }: Caller,
     headers: HeaderMap,
 ) -> Result<StatusCode, ApiError> {
-    gateway.upstream.erase(keyed_stream(caller, key_to_erase(&headers)?), caller).await?;
+    gateway.service.erase(StreamName::keyed(caller, key_to_erase(&headers)?), caller).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

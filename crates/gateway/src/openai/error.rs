@@ -5,13 +5,17 @@ use std::time::Duration;
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use protocol::CellId;
 use protocol::cluster::Awaited;
 use protocol::serving::Refusal;
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use crate::service::key_prefix;
 use crate::upstream::StreamError;
 
+/// The header that offers a client the start of an idempotency key with which it could be served.
+pub(crate) const KEY_PREFIX: &str = "x-draftmesh-key-prefix";
 /// The longest message or field name in an error. Either may quote what the client sent.
 const MAX_TEXT_BYTES: usize = 2048;
 
@@ -24,6 +28,8 @@ pub struct ApiError {
     field: Option<String>,
     message: String,
     retry_after: Option<Duration>,
+    /// A cell that could serve the request, under a key that names it.
+    alternative: Option<CellId>,
 }
 
 /// An error on the wire.
@@ -42,7 +48,14 @@ pub(crate) struct ErrorDetails {
 
 impl ApiError {
     pub(crate) fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
-        Self { status, code, field: None, message: message.to_string(), retry_after: None }
+        Self {
+            status,
+            code,
+            field: None,
+            message: message.to_string(),
+            retry_after: None,
+            alternative: None,
+        }
     }
 
     /// The request's `field` is wrong, in the way that `message` says.
@@ -64,7 +77,15 @@ impl ApiError {
                 "no anchor is serving: each is unreachable, drained or of another cluster".into()
             }
         };
-        Self { message, ..Refusal::Unavailable.into() }
+        Self::unreachable(message)
+    }
+
+    pub(crate) fn unreachable(message: impl ToString) -> Self {
+        Self { message: message.to_string(), ..Refusal::Unavailable.into() }
+    }
+
+    pub(crate) fn offering(self, alternative: Option<CellId>) -> Self {
+        Self { alternative, ..self }
     }
 
     pub(crate) fn over_quota(message: impl ToString, wait: Duration) -> Self {
@@ -155,6 +176,7 @@ impl IntoResponse for ApiError {
         let retry_after = seconds.map(|seconds| [(header::RETRY_AFTER, seconds.to_string())]);
         let challenge = (self.status == StatusCode::UNAUTHORIZED)
             .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (self.status, retry_after, challenge, Json(self.body())).into_response()
+        let offer = self.alternative.map(|cell| [(KEY_PREFIX, key_prefix(cell))]);
+        (self.status, retry_after, challenge, offer, Json(self.body())).into_response()
     }
 }

@@ -2,8 +2,9 @@
 
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
-use protocol::Position;
+use axum::response::IntoResponseParts;
 use protocol::serving::Opened;
+use protocol::{CellId, Position};
 
 use utoipa::IntoParams;
 
@@ -11,6 +12,8 @@ use crate::ApiError;
 
 pub(crate) const IDEMPOTENCY_KEY: &str = "Idempotency-Key";
 pub(crate) const LAST_EVENT_ID: &str = "Last-Event-ID";
+pub(crate) const CELL: &str = "x-draftmesh-cell";
+pub(crate) const PRIVACY: &str = "x-draftmesh-privacy";
 /// Keeps an answer out of every cache.
 pub(crate) const NO_STORE: [(HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 const MAX_KEY_BYTES: usize = 255;
@@ -66,10 +69,16 @@ pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Position, ApiError> {
 }
 
 /// The headers of every answer about a stream.
-pub(crate) fn stream_headers(opened: &Opened) -> [(&'static str, String); 3] {
-    [
+pub(crate) fn stream_headers(
+    opened: &Opened,
+    cell: Option<CellId>,
+) -> impl IntoResponseParts + use<> {
+    let always = [
         ("x-draftmesh-seed", opened.seed.to_string()),
         ("x-draftmesh-anchor", opened.owner.0.to_string()),
         ("cache-control", "no-store".to_owned()),
-    ]
+    ];
+    let in_a_service =
+        |cell: CellId| [(CELL, cell.0.to_string()), (PRIVACY, opened.privacy.to_string())];
+    (always, cell.map(in_a_service))
 }

@@ -1,4 +1,4 @@
-//! The Models API. A cluster serves one model.
+//! The Models API. A cluster serves one model, and a service has those of its cells.
 
 use std::sync::Arc;
 
@@ -26,14 +26,15 @@ pub(crate) struct Model {
     owned_by: &'static str,
 }
 
-/// List the one model that is served.
+/// List the models that are served.
 #[utoipa::path(get, path = "/v1/models", responses((status = OK, body = ModelList)))]
 pub(crate) async fn list(
     State(gateway): State<Arc<Gateway>>,
     caller: Caller,
 ) -> Result<Json<ModelList>, ApiError> {
     gateway.catch_up_for(caller.id).await?;
-    Ok(Json(ModelList { object: "list", data: vec![describe(gateway.model(None).await?)] }))
+    let data = gateway.service.models().await?.into_iter().map(describe).collect();
+    Ok(Json(ModelList { object: "list", data }))
 }
 
 /// Describe a model.

@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use model::{Chat, Message, PromptForm, Role};
+use protocol::Position;
 use protocol::serving::{OpenStream, Refusal};
-use protocol::{Position, StreamId};
 
 use super::memory_estimate::ReplySize;
 use super::request::{ChatRequest, FieldNames};
 use crate::ApiError;
 use crate::auth::Caller;
+use crate::service::{Opening, StreamName};
 use crate::state::{ANY_MODEL, Gateway};
 use crate::upstream::{Reading, Reply};
 
-/// Fails early if `request` does not name the model being served. The ledger has the last word,
+/// Fails early if `request` does not name a model that is served. The ledger has the last word,
 /// since the model may change while the request waits for an anchor. A `repeatable` request is left
 /// to the ledger altogether: it may repeat one that an earlier model has answered.
 pub(super) async fn check_model(
@@ -25,7 +26,10 @@ pub(super) async fn check_model(
         let message = format!("name a `model`; `{ANY_MODEL}` means whichever is served");
         ApiError::invalid("model", message)
     })?;
-    gateway.model((!repeatable).then_some(wanted)).await.map(drop)
+    match repeatable {
+        true => Ok(gateway.service.models().await.map(drop)?),
+        false => gateway.model(Some(wanted)).await.map(drop),
+    }
 }
 
 /// Why a request may not start a stream, although it may find one that it started earlier.
@@ -42,10 +46,10 @@ impl Objection {
 pub(super) fn opening(
     caller: &Caller,
     request: ChatRequest,
-    stream: StreamId,
+    stream: StreamName,
     repeatable: bool,
-) -> Result<(OpenStream, Objection), ApiError> {
-    let ChatRequest { mut chat, model, privacy, cache_salt, .. } = request;
+) -> Result<(Opening, Objection), ApiError> {
+    let ChatRequest { mut chat, model, privacy, earlier_privacy, cache_salt, .. } = request;
     let prompt = caller.page.as_ref().map(|page| page.system_prompt()).filter(|it| !it.is_empty());
     let objection = match prompt.map(|prompt| add_system_prompt(&mut chat, prompt)) {
         Some(Err(error)) if !repeatable => return Err(error),
@@ -53,16 +57,18 @@ pub(super) fn opening(
         added => added.and_then(Result::err),
     };
     let account = caller.permit.account();
-    let opening = OpenStream {
+    let request = OpenStream {
         account,
         at_once: caller.permit.at_once(),
         model: model.filter(|name| name != ANY_MODEL),
         cache_salt,
         operator_prompt: prompt.is_some() && objection.is_none(),
-        privacy: privacy.max(caller.privacy),
+        privacy: privacy.max(earlier_privacy).max(caller.privacy),
         resuming: !caller.permit.may_start() || objection.is_some(),
-        ..OpenStream::new(stream, caller.id, chat)
+        ..OpenStream::new(stream.id, caller.id, chat)
     };
+    let opening =
+        Opening { request, location: stream.location, raises_privacy: privacy > caller.privacy };
     Ok((opening, Objection(objection)))
 }
 
@@ -85,24 +91,25 @@ fn add_system_prompt(chat: &mut Chat, prompt: &str) -> Result<(), ApiError> {
 pub(super) async fn open(
     gateway: &Gateway,
     Caller { permit, arrived, .. }: &Caller,
-    mut opening: OpenStream,
+    mut opening: Opening,
     names: FieldNames,
     reading: Reading,
 ) -> Result<Vec<Reply>, ApiError> {
-    let could_be_left = reading.repeatable && !reading.background && !opening.resuming;
+    let request = &mut opening.request;
+    let could_be_left = reading.repeatable && !reading.background && !request.resuming;
     let pay_for_lookup = |bytes| permit.pay_for_read(bytes);
     let is_held_back =
-        could_be_left && gateway.upstream.has_left_too_many(opening.caller, pay_for_lookup).await?;
-    opening.resuming |= is_held_back;
-    let (payer, size) = (permit.clone(), ReplySize::of(&opening.chat));
+        could_be_left && gateway.service.has_left_too_many(request.caller, pay_for_lookup).await?;
+    request.resuming |= is_held_back;
+    let (payer, size) = (permit.clone(), ReplySize::of(&request.chat));
     let pay = move |committed| async move {
         // Only a request with an idempotency key can find earlier tokens to read again. Any other
         // stream is read once, as it is generated.
         let bytes = if reading.repeatable { size.replay_traffic(committed) } else { 0 };
         payer.pay_for_read(bytes).await
     };
-    let replies = gateway.upstream.open(opening, reading, *arrived, pay).await;
-    let replies = replies.map_err(|refusal| match refusal {
+    let replies = gateway.service.open(opening, reading, *arrived, pay).await;
+    let explain = |refusal| match refusal {
         Refusal::Invalid { field, message } => names.error_for(&field, &message, false),
         Refusal::TooLong { field, message } => names.error_for(&field, &message, true),
         Refusal::Unknown if is_held_back => ApiError::over_quota(
@@ -112,7 +119,9 @@ pub(super) async fn open(
         ),
         Refusal::Unknown => permit.over_quota().unwrap_or_else(|| refusal.into()),
         refusal => refusal.into(),
-    })??;
+    };
+    let replies =
+        replies.map_err(|(refusal, alternative)| explain(refusal).offering(alternative))??;
     if reading.repeatable && replies.iter().any(|it| it.opened.committed > Position(0)) {
         permit.recount_as_repeat();
     }

@@ -32,7 +32,7 @@ const LENGTH_FIELDS: [&str; 6] = [
 /// otherwise ignored.
 #[derive(Deserialize, ToSchema)]
 pub(crate) struct CommonParams {
-    /// The model that is served, or `default`, which stands for it.
+    /// A model that is served, or `default`.
     #[schema(required, value_type = String)]
     model: Option<String>,
     /// Answer with server-sent events.
@@ -112,6 +112,8 @@ pub(crate) struct ChatRequest {
     pub(crate) chat: Chat,
     pub(crate) names: FieldNames,
     pub(crate) privacy: Privacy,
+    /// The strictest level at which the responses that it continues have run.
+    pub(crate) earlier_privacy: Privacy,
     pub(crate) cache_salt: Option<String>,
     pub(crate) streamed: bool,
     /// Its `n`.
@@ -156,6 +158,7 @@ impl ChatRequest {
             chat,
             names,
             privacy,
+            earlier_privacy: Privacy::Open,
             cache_salt: params.cache_salt,
             streamed: params.stream,
             choices: 1,

@@ -17,7 +17,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use protocol::serving::{OpenStream, SealKey, StreamAction};
+use protocol::serving::{SealKey, StreamAction};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -58,15 +58,15 @@ pub(crate) async fn create(
         (request.streamed, label.background, idempotency_key(&headers)?);
     framing.check(streamed)?;
     check_model(&gateway, &request, key.is_some()).await?;
-    let name = ResponseId::new(&gateway.upstream, caller.id, key);
+    let name = ResponseId::new(&gateway.service, caller.id, key);
     let seal = (!label.store).then(|| match secret(&headers).zip(key) {
         Some((secret, key)) => label.seal(secret, key),
-        None => gateway.upstream.fresh_seal(),
+        None => gateway.service.fresh_seal(),
     });
     let model = request.model.clone().filter(|name| name != ANY_MODEL);
     let started = match history::resolve(&gateway, &caller, inputs).await {
-        Ok((messages, privacy)) => {
-            add_conversation(&mut request, &mut label, messages, privacy)?;
+        Ok(conversation) => {
+            add_conversation(&mut request, &mut label, conversation)?;
             match start(&gateway, &caller, request, &label, name, seal, key.is_some()).await {
                 Err(error) if !error.is_conflict() => return Err(error),
                 started => started,
@@ -76,7 +76,7 @@ pub(crate) async fn create(
     };
     let (reply, head) = match started {
         Ok(reply) => {
-            let opened = reply.opened.clone();
+            let (name, opened) = (name.started_in(reply.cell), reply.opened.clone());
             (reply, ResponseHead { name, label, opened })
         }
         // If the request is a repeat, a response that it refers to may have been deleted since the
@@ -87,7 +87,7 @@ pub(crate) async fn create(
         }
         Err(error) => return Err(error),
     };
-    let stream_headers = stream_headers(&head.opened);
+    let stream_headers = stream_headers(&head.opened, reply.cell);
     let response = if streamed {
         sse::respond(ResponseEvents::new(reply, head, 0))
     } else if background && !head.opened.ended {
@@ -108,9 +108,11 @@ async fn start(
     repeatable: bool,
 ) -> Result<Reply, ApiError> {
     let (names, whole_copies) = (request.names, whole_copies(request.streamed));
-    let (opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
-    let opening = OpenStream { seal, label: protocol::encode(label).into(), ..opening };
-    pay_for(&caller.permit, &opening, gateway.upstream.context_tokens(), whole_copies)?;
+    let (mut opening, objection) = opening(caller, request, name.stream(caller.id), repeatable)?;
+    let request = &mut opening.request;
+    (request.seal, request.label) = (seal, protocol::encode(label).into());
+    let context_tokens = gateway.service.context_tokens(request.model.as_deref());
+    pay_for(&caller.permit, request, context_tokens, whole_copies)?;
     let reading = Reading { repeatable, background: label.background, ..Reading::default() };
     let replies = open(gateway, caller, opening, names, reading).await;
     Ok(replies.map_err(|error| objection.explain(error))?.swap_remove(0))
@@ -153,8 +155,8 @@ pub(crate) async fn retrieve(
     if let Some(total) = total.filter(|&total| seen > total) {
         return Err(beyond_the_end(total));
     }
-    let (stream_headers, reply) =
-        (stream_headers(&head.opened), stored.reread(&head, whole_copies(true)).await?);
+    let reply = stored.reread(&head, whole_copies(true)).await?;
+    let stream_headers = stream_headers(&head.opened, reply.cell);
     let mut events = ResponseEvents::new(reply, head, seen);
     if total.is_none() {
         events.skip_seen().await.map_err(beyond_the_end)?;

@@ -16,7 +16,7 @@ use super::json::{self, Whole, missing};
 use super::unsupported::{WITH_A_TEXT, refuse};
 use crate::ApiError;
 use crate::auth::Caller;
-use crate::state::Gateway;
+use crate::state::{ANY_MODEL, Gateway};
 
 /// The memory that the answer takes for each token. Before a text is tokenized, each of its bytes
 /// is assumed to be a token.
@@ -104,7 +104,7 @@ async fn run(
     task: TokenizerTask,
 ) -> Result<Tokenized, ApiError> {
     gateway.catch_up_for(caller.id).await?;
-    gateway.model(model.as_deref()).await?;
+    let model = model.filter(|name| name != ANY_MODEL);
     caller.permit.reserve_memory(match &task {
         TokenizerTask::Encode(chat) => ANSWER_BYTES_PER_TOKEN * protocol::encoded_len(chat),
         TokenizerTask::Decode(tokens) => ANSWER_BYTES_PER_TOKEN * tokens.len(),
@@ -112,17 +112,15 @@ async fn run(
     // The answer may be far larger than the request, so it is paid for like a stored response: under
     // a turn, and in a task of its own, which goes on if the client hangs up.
     let turn = caller.permit.turn_at_ledger().await?;
-    let (upstream, permit) = (gateway.upstream.clone(), caller.permit.clone());
+    let (service, permit) = (gateway.service.clone(), caller.permit.clone());
     let asking = tokio::spawn(async move {
         let _turn = turn;
-        let answer = upstream.tokenize(permit.account(), task).await?;
+        let answer = service.tokenize(permit.account(), model.as_deref(), task).await?;
         let bytes = protocol::encoded_len(&answer);
         permit.pay_for_read(bytes).await?;
         permit.reserve_memory(ANSWER_BYTES_PER_SENT_BYTE * bytes).map(|()| answer)
     });
     let answer = asking.await.unwrap_or_else(|_| Err(Refusal::Unavailable.into()));
-    // The model may have changed while the request waited for an anchor.
-    gateway.model(model.as_deref()).await?;
     // The ledger has no part in this, but the anchor has sent its keys before its answer.
     gateway.check_key(caller.id).and(answer)
 }

@@ -1,9 +1,10 @@
 //! What the anchors answer to the gateway's requests.
 
+use protocol::cells::Routing;
 use protocol::changes::ChangeCount;
 use protocol::keys::KeyRefusal;
 use protocol::page::PageRefusal;
-use protocol::serving::{Opened, Refusal, Tokenized};
+use protocol::serving::{Opened, Refusal, Tokenized, Traces};
 
 /// What became of one attempt.
 pub(super) enum News {
@@ -15,17 +16,19 @@ pub(super) enum News {
 }
 
 /// What an anchor answered, to whichever kind of request.
-pub(super) enum Outcome {
+pub(crate) enum Outcome {
     Opened(Vec<Opened>),
     Found(Opened),
     Tokenized(Tokenized),
     KeysChanged(Result<(), KeyRefusal>),
     PageChanged(Result<(), PageRefusal>),
     CaughtUp(ChangeCount),
+    Routed(Routing),
+    Searched(Traces),
 }
 
 /// The answer that one kind of request expects.
-pub(super) trait Expected: Sized {
+pub(crate) trait Expected: Sized {
     /// Whether the request holds anything from a caller, and so might crash an anchor.
     const IS_RISKY: bool = true;
 
@@ -59,6 +62,22 @@ impl Expected for Result<(), KeyRefusal> {
 impl Expected for Result<(), PageRefusal> {
     fn of(outcome: Outcome) -> Option<Self> {
         if let Outcome::PageChanged(changed) = outcome { Some(changed) } else { None }
+    }
+}
+
+impl Expected for Routing {
+    const IS_RISKY: bool = false;
+
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Routed(routing) = outcome { Some(routing) } else { None }
+    }
+}
+
+impl Expected for Traces {
+    const IS_RISKY: bool = false;
+
+    fn of(outcome: Outcome) -> Option<Self> {
+        if let Outcome::Searched(traces) = outcome { Some(traces) } else { None }
     }
 }
 

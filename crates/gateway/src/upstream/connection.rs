@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Error, Link, Links, Purpose};
+use protocol::cells::Layout;
 use protocol::keys::Grants;
 use protocol::serving::{FromGateway, Status, ToGateway};
 use protocol::{Address, AnchorId};
@@ -36,6 +37,8 @@ pub(super) struct AnchorConnection {
     pub(super) keys: Option<Grants>,
     /// The chat page's settings, as its anchor has them.
     pub(super) page: Arc<KnownPage>,
+    /// The service's layout, as its anchor has it.
+    pub(super) layout: Option<Arc<Layout>>,
     /// Other anchors say that this one has been removed from the cluster. That holds even if it
     /// says that it is serving.
     pub(super) is_removed: bool,
@@ -109,9 +112,9 @@ pub(super) async fn maintain(
                 tracing::info!(address, "linked to an anchor");
                 last_error.clear();
                 if given_up.is_some_and(|at| at.elapsed() < LONGEST_STALL) {
-                    upstream.delays.observe(LONGEST_STALL);
+                    upstream.shared.delays.observe(LONGEST_STALL);
                 }
-                let (outbox, queued) = mpsc::channel(upstream.outbox_capacity);
+                let (outbox, queued) = mpsc::channel(upstream.shared.outbox_capacity);
                 upstream.router().connected(connection, outbox);
                 let failure = pump(&upstream, connection, link, queued).await;
                 upstream.router().disconnected(connection, links.is_rotating());
@@ -172,7 +175,7 @@ async fn pump(
             {
                 continue;
             }
-            let sent = upstream.delays.timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
+            let sent = upstream.shared.delays.timeout(SEND_TIME_LIMIT, sender.send(&message)).await;
             if let Err(failure) = sent.unwrap_or(Err(Error::Silent)) {
                 return failure;
             }

@@ -15,15 +15,17 @@ use super::{Upstream, connection};
 
 const REREAD_EVERY: Duration = Duration::from_secs(1);
 
-/// While no anchor serves, looks for others in the list that an anchor on this server keeps. Every
-/// anchor that this gateway knows may have been replaced while it was paused.
-pub(super) async fn reread(upstream: Arc<Upstream>, folder: Folder) {
+/// While no anchor serves, looks for others in the service's layout, and in the list that an anchor on this
+/// server keeps. Every anchor that this gateway knows may have been replaced while it was paused.
+pub(super) async fn reread(upstream: Arc<Upstream>, folder: Option<Folder>) {
     loop {
         sleep(REREAD_EVERY).await;
-        let folder = folder.clone();
-        if upstream.anchors_serving() == 0
-            && let Ok(addresses) = spawn_blocking(move || folder.anchors()).await
-        {
+        if upstream.anchors_serving() == 0 {
+            let mut addresses = upstream.shared.addresses_of(upstream.cluster());
+            if let Some(folder) = folder.clone() {
+                addresses
+                    .extend(spawn_blocking(move || folder.anchors()).await.unwrap_or_default());
+            }
             upstream.router().set_recorded(addresses);
         }
     }

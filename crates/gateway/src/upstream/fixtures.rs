@@ -10,7 +10,7 @@ use protocol::{AnchorId, Position, Privacy, StreamId};
 use tokio::sync::watch;
 
 use super::transcript::Transcript;
-use super::{Reply, Upstream};
+use super::{Contacts, Reply, Shared, Upstream};
 use crate::Settings;
 use crate::metrics::Metrics;
 
@@ -25,8 +25,8 @@ pub(crate) fn stops<T>(action: impl FnOnce() -> T) -> bool {
 
 pub(super) fn upstream() -> Arc<Upstream> {
     let settings = Settings::new("gateway".into(), Vec::new(), Default::default(), 1);
-    Upstream::new(&settings, Default::default(), Arc::new(Metrics::new(&mut Default::default())))
-        .into()
+    let metrics = Arc::new(Metrics::new(&mut Default::default()));
+    Upstream::new(&Contacts::default(), Shared::new(&settings, Default::default(), metrics))
 }
 
 /// A finished transcript with a token for each of `texts`.

@@ -57,12 +57,11 @@ impl Follows {
             backup: Backup::default(),
             gap: false,
         });
+        self.metrics.followed.inc_by((follow.readers == 0).into());
         follow.readers += 1;
         follow.route(stream, connections);
         follow.back_up(stream, connections);
-        let transcript = follow.transcript.subscribe();
-        self.metrics.followed.set(self.streams.len() as i64);
-        transcript
+        follow.transcript.subscribe()
     }
 
     pub(super) fn leave(
@@ -155,6 +154,13 @@ impl Follows {
         }
     }
 
+    /// Ends every stream, as if it had been erased.
+    pub(super) fn abandon(&mut self, connections: &mut [AnchorConnection]) {
+        while let Some(&stream) = self.streams.keys().next() {
+            self.abort(stream, StreamError::Erased, connections);
+        }
+    }
+
     /// Notes that nothing more will come on `connection`.
     pub(super) fn lose(&mut self, connection: ConnectionId) {
         for follow in self.streams.values_mut() {
@@ -174,7 +180,7 @@ impl Follows {
         if let Some(connection) = follow.via {
             connections[connection.0].send(FromGateway::Unfollow(stream));
         }
-        self.metrics.followed.set(self.streams.len() as i64);
+        self.metrics.followed.dec();
     }
 }
 

@@ -36,8 +36,8 @@ mod tests {
 
     #[tokio::test]
     async fn requests_share_one_copy_of_the_page() {
-        let upstream = upstream();
-        assert!(Arc::ptr_eq(&upstream.known_page(), &upstream.known_page()));
+        let shared = &upstream().shared;
+        assert!(Arc::ptr_eq(&shared.page(), &shared.page()));
     }
 
     #[test]

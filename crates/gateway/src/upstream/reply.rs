@@ -6,7 +6,7 @@ use model::{Finish, ReplyParts, Token};
 use protocol::integrity::{CheckedVec, checksum, verify};
 use protocol::report::Count;
 use protocol::serving::{DraftCounts, Opened, Origin};
-use protocol::{CallerId, Position, StreamId};
+use protocol::{CallerId, CellId, Position, StreamId};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::yield_now;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::Upstream;
 use super::checked_parser::CheckedParser;
 use super::transcript::{PackedPiece, StreamError, Transcript};
+use super::unread::Left;
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
@@ -36,6 +37,8 @@ pub(super) enum HangUp {
 pub(crate) struct Reply {
     stream: StreamId,
     pub(crate) opened: Opened,
+    /// The cell that has the stream, unless its cluster is on its own.
+    pub(crate) cell: Option<CellId>,
     pub(super) on_hang_up: HangUp,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
@@ -132,6 +135,7 @@ impl Reply {
             calls: 0,
             reasoning_tokens: 0,
             opened,
+            cell: None,
             on_hang_up: HangUp::Ignore,
             charged_to: None,
             caller: CallerId::default(),
@@ -160,7 +164,7 @@ impl Reply {
             drop(self.transcript.wait_for(news).await.expect("a follow lasts until it ends"));
             // A gateway that returns from an absence hears of a revocation just before the tokens that
             // it missed. They are withheld until the client's connection is closed, a moment later.
-            if self.upstream.keys.is_revoked(self.caller) {
+            if self.upstream.shared.keys.is_revoked(self.caller) {
                 return std::future::pending().await;
             }
             let progress = self.decode_new();
@@ -235,7 +239,7 @@ impl Reply {
     }
 
     fn measure(&mut self, progress: &Progress) {
-        let metrics = &self.upstream.metrics;
+        let metrics = &self.upstream.shared.metrics;
         metrics.tokens.inc_by(progress.steps.len() as u64);
         match progress.end {
             Some(Ok(finished)) => {
@@ -290,8 +294,10 @@ impl Drop for Reply {
         match self.on_hang_up {
             HangUp::Cancel { arrived } => self.upstream.router().cancel(self.stream, arrived),
             HangUp::Count { max_tokens } => {
-                let to_come = max_tokens.saturating_sub(self.read.0);
-                self.upstream.unread().add(self.caller, self.stream, to_come);
+                let tokens_to_come = max_tokens.saturating_sub(self.read.0);
+                let left =
+                    Left { stream: self.stream, cluster: self.upstream.cluster(), tokens_to_come };
+                self.upstream.shared.unread().add(self.caller, left);
             }
             HangUp::Ignore => {}
         }

@@ -16,11 +16,6 @@ impl Upstream {
         self.router().publish(report);
     }
 
-    /// The name of the anchors' model, if any has ever been heard from.
-    pub(crate) fn known_model(&self) -> Option<String> {
-        self.router().model().borrow().clone()
-    }
-
     /// The reports of the anchors that answer, listing only peers whose names hold `named`.
     pub(crate) async fn survey(&self, named: &str) -> Vec<Report> {
         let mut answers = self.router().survey(named);

@@ -26,6 +26,9 @@ pub(crate) const MAX_UNANSWERED: usize = 3;
 /// A request is held back after this many links have broken while it was outstanding. One anchor may
 /// crash at any moment, but a second within seconds suggests that the request is the cause.
 const MAX_LOST: usize = 2;
+/// How long an answer that can be done without is waited for, from one anchor and from all.
+const BRIEF_HEDGE_AFTER: Duration = Duration::from_millis(100);
+const BRIEF_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Asks the anchors in turn, from the `first`, until one gives a definite answer or time runs out.
 /// `request` is given each attempt's id.
@@ -34,7 +37,36 @@ pub(super) async fn ask<T: Expected>(
     request: impl Fn(u64) -> FromGateway,
     first: usize,
 ) -> Result<T, Refusal> {
-    let outcome = upstream.before_giving_up(retry(upstream, request, first, T::IS_RISKY)).await;
+    expected(upstream.before_giving_up(retry(upstream, request, first, T::IS_RISKY)).await)
+}
+
+/// The same, but no anchor is asked twice, and none is waited for unless it serves.
+pub(super) async fn ask_briefly<T: Expected>(
+    upstream: &Upstream,
+    request: impl Fn(u64) -> FromGateway,
+    first: usize,
+) -> Result<T, Refusal> {
+    let (sender, mut news) = mpsc::unbounded_channel();
+    let (delays, mut asked, mut failures) = (&upstream.shared.delays, Vec::new(), 0);
+    let asking = async {
+        loop {
+            asked.extend(upstream.router().ask(&request, first, &asked, &sender));
+            if failures == asked.len() {
+                return Err(Refusal::Unavailable);
+            }
+            match delays.timeout(BRIEF_HEDGE_AFTER, news.recv()).await.flatten() {
+                Some((_, News::Lost(_) | News::Answered(Err(Refusal::Unavailable)))) => {
+                    failures += 1
+                }
+                Some((_, News::Answered(outcome))) => return outcome,
+                Some((_, News::Working)) | None => {}
+            }
+        }
+    };
+    expected(delays.timeout(BRIEF_TIMEOUT, asking).await)
+}
+
+fn expected<T: Expected>(outcome: Option<Result<Outcome, Refusal>>) -> Result<T, Refusal> {
     T::of(outcome.ok_or(Refusal::Unavailable)??).ok_or(Refusal::Unavailable)
 }
 
@@ -50,7 +82,7 @@ async fn retry(
         let mut retry_at = Some(Instant::now() + RETRY_AFTER);
         lost.retain(|&boot_id| is_risky && !upstream.router().is_linked_to(boot_id));
         // A request that is held back is not waiting for delayed anchors, so it is given no longer.
-        if lost.len() >= MAX_LOST && upstream.delays.uptime_since(began) >= QUORUM_TIMEOUT {
+        if lost.len() >= MAX_LOST && upstream.shared.delays.uptime_since(began) >= QUORUM_TIMEOUT {
             return Err(Refusal::Unavailable);
         }
         if unanswered.len() < MAX_UNANSWERED
@@ -66,7 +98,7 @@ async fn retry(
             biased;
             news = news.recv() => news,
             () = sleep_until(retry_at.unwrap_or(heard)), if retry_at.is_some() => None,
-            () = upstream.delays.expiry(HEDGE_AFTER, heard) => None,
+            () = upstream.shared.delays.expiry(HEDGE_AFTER, heard) => None,
         } {
             match news {
                 News::Working => {

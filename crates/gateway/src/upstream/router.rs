@@ -1,7 +1,7 @@
 //! Chooses which anchor each request goes through, and tells the requests and the followed streams
 //! what each link brings, and when it fails. Nothing here waits.
 
-mod keys;
+mod copies;
 mod membership;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,20 +9,17 @@ use std::sync::Arc;
 
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::report::{GatewayReport, Report};
-use protocol::serving::{FromGateway, Opened, Refusal, ToGateway};
+use protocol::serving::{CellLoad, FromGateway, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, ClusterId, StreamId};
-use secrets::Keyring;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use super::KnownPage;
 use super::answers::{News, Outcome};
 use super::cancellations::Cancellations;
 use super::connection::{AnchorConnection, ConnectionId, serving};
 use super::follows::Follows;
 use super::transcript::Transcript;
-use crate::Settings;
-use crate::metrics::Metrics;
+use super::{Contacts, KnownPage, Shared};
 
 /// The channel on which a request hears what became of each of its attempts.
 type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
@@ -30,7 +27,7 @@ type Asker = mpsc::UnboundedSender<(ConnectionId, News)>;
 pub(super) struct AnchorRouter {
     connections: Vec<AnchorConnection>,
     /// The cluster that this gateway has been told to serve, or has found first.
-    cluster: Option<ClusterId>,
+    pub(super) cluster: Option<ClusterId>,
     /// The ledger that this gateway serves, once it has found one. Anchors of any other are ignored.
     ledger: Option<LedgerId>,
     /// The latest membership that this gateway's server has recorded, or that an anchor has served
@@ -46,7 +43,7 @@ pub(super) struct AnchorRouter {
     listed: BTreeMap<AnchorId, Address>,
     /// Where each anchor was when it was last listed, even if it has been removed since.
     last_addresses: BTreeMap<AnchorId, Address>,
-    /// The addresses in this server's folder, when no anchor last served.
+    /// The addresses in this server's folder and in the layout, when no anchor last served.
     recorded: Vec<Address>,
     /// The connections to those of them that no anchor has listed, by index. The folder may be an old copy.
     unlisted: BTreeMap<usize, Address>,
@@ -61,49 +58,50 @@ pub(super) struct AnchorRouter {
     /// Where each awaited report is to go.
     surveys: BTreeMap<u64, (ConnectionId, mpsc::Sender<Report>)>,
     next_request_id: u64,
-    model: watch::Sender<Option<String>>,
-    keys: Keyring,
+    /// The name of the model, as it was last heard. A directory has none.
+    pub(super) model: Option<String>,
     /// The length of the model's context, as it was last heard.
     pub(super) context_tokens: u32,
-    page: Arc<KnownPage>,
-    metrics: Arc<Metrics>,
+    pub(super) load: Option<CellLoad>,
+    /// Since when no anchor has served.
+    pub(super) unserved_since: Option<Instant>,
+    /// This cluster's part of the gauge of serving anchors.
+    gauged: i64,
+    shared: Arc<Shared>,
 }
 
 impl AnchorRouter {
-    pub(super) fn new(settings: &Settings, metrics: Arc<Metrics>) -> Self {
-        let anchors = settings.anchors.len();
-        Self {
-            cluster: settings.cluster,
+    pub(super) fn new(contacts: &Contacts, shared: Arc<Shared>) -> Self {
+        let anchors = contacts.anchors.len();
+        let mut router = Self {
+            cluster: contacts.cluster,
             ledger: None,
-            membership: settings.last_membership.clone(),
+            membership: contacts.last_membership.clone(),
             last_addresses: BTreeMap::new(),
             connections: (0..anchors).map(|_| AnchorConnection::default()).collect(),
             vacant: Vec::new(),
-            configured_addresses: settings.anchors.iter().cloned().collect(),
+            configured_addresses: contacts.anchors.iter().cloned().collect(),
             configured: vec![None; anchors],
             listed: BTreeMap::new(),
             recorded: Vec::new(),
             unlisted: BTreeMap::new(),
             discovered: watch::Sender::default(),
-            follows: Follows::new(metrics.clone()),
+            follows: Follows::new(shared.metrics.clone()),
             cancellations: Cancellations::default(),
             unanswered: BTreeMap::new(),
             surveys: BTreeMap::new(),
             next_request_id: 0,
-            model: watch::Sender::new(None),
-            keys: settings.keys.clone(),
+            model: None,
             context_tokens: 0,
-            page: Arc::default(),
-            metrics,
+            load: None,
+            unserved_since: Some(Instant::now()),
+            gauged: 0,
+            shared,
+        };
+        if anchors == 0 {
+            router.set_recorded(router.shared.addresses_of(contacts.cluster));
         }
-    }
-
-    pub(super) fn model(&self) -> watch::Receiver<Option<String>> {
-        self.model.subscribe()
-    }
-
-    pub(super) fn page(&self) -> Arc<KnownPage> {
-        self.page.clone()
+        router
     }
 
     pub(super) fn anchors_serving(&self) -> usize {
@@ -183,6 +181,7 @@ impl AnchorRouter {
         self.surveys.retain(|_, (asked, _)| *asked != connection);
         self.cancellations.take_back(connection);
         self.follows.lose(connection);
+        self.share_layout();
         self.reroute();
     }
 
@@ -209,20 +208,34 @@ impl AnchorRouter {
             ToGateway::PageChanged { request_id, outcome } => {
                 self.answer(request_id, outcome.map(Outcome::PageChanged))
             }
-            // Only a serving anchor's page is used, so no other's answer shows that it is up to date.
+            // Only a serving anchor's copies are used, so no other's answer shows that they are up to date.
+            ToGateway::CaughtUp { request_id, .. }
+            | ToGateway::Routed { request_id, .. }
+            | ToGateway::Searched { request_id, .. }
+                if self.connections[connection.0].serving().is_none() =>
+            {
+                self.answer(request_id, Err(Refusal::Unavailable))
+            }
             ToGateway::CaughtUp { request_id, outcome } => {
-                match self.connections[connection.0].serving() {
-                    Some(_) => self.answer(request_id, outcome.map(Outcome::CaughtUp)),
-                    None => self.answer(request_id, Err(Refusal::Unavailable)),
-                }
+                self.answer(request_id, outcome.map(Outcome::CaughtUp))
+            }
+            ToGateway::Routed { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Routed))
+            }
+            ToGateway::Searched { request_id, outcome } => {
+                self.answer(request_id, outcome.map(Outcome::Searched))
+            }
+            ToGateway::Layout(layout) => {
+                self.connections[connection.0].layout = Some(Arc::new(layout));
+                self.share_copies();
             }
             ToGateway::Grants(grants) => {
                 self.connections[connection.0].keys = Some(grants.into());
-                self.update_keys();
+                self.share_copies();
             }
             ToGateway::Page(page) => {
                 self.connections[connection.0].page = Arc::new(KnownPage::new(page));
-                self.update_page();
+                self.share_copies();
             }
             ToGateway::Working(requests) => {
                 for (asked, asker) in requests.iter().filter_map(|id| self.unanswered.get(id)) {
@@ -241,7 +254,7 @@ impl AnchorRouter {
                     self.follows.deliver(delivery, &mut self.connections);
                 }
             }
-            ToGateway::Layout(_) | ToGateway::Routed { .. } => {}
+            ToGateway::Load(load) => self.load = Some(load),
             ToGateway::Anchors(listed) => self.handle_listing(listed),
             ToGateway::Migrated(migrations) => {
                 for (stream, epoch, owner) in migrations {
@@ -327,8 +340,26 @@ impl AnchorRouter {
         self.follows.leave(stream, transcript, &mut self.connections);
     }
 
+    pub(super) fn abandon_streams(&mut self) {
+        self.follows.abandon(&mut self.connections);
+    }
+
     fn reroute(&mut self) {
-        self.metrics.anchors_serving.set(self.anchors_serving() as i64);
+        let serving = self.anchors_serving() as i64;
+        self.unserved_since =
+            (serving == 0).then(|| self.unserved_since.unwrap_or_else(Instant::now));
+        let anchors = if self.model.is_some() { serving } else { 0 };
+        let growth = anchors - std::mem::replace(&mut self.gauged, anchors);
+        self.shared.metrics.anchors_serving.inc_by(growth);
         self.follows.reroute(&mut self.connections);
+    }
+}
+
+impl Drop for AnchorRouter {
+    fn drop(&mut self) {
+        self.shared.metrics.anchors_serving.dec_by(self.gauged);
+        if let Some(cluster) = self.cluster {
+            self.shared.hear_layout(cluster, None);
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::{SWEEP_EVERY, Upstream};
+use super::{SWEEP_EVERY, Shared, Upstream};
 
 /// How long a new request waits for a quorum: several elections' worth.
 pub(super) const QUORUM_TIMEOUT: Duration = Duration::from_secs(4);
@@ -19,9 +19,26 @@ const LONG_PAUSE: Duration = Duration::from_secs(1);
 const SETTLES_IN: Duration = Duration::from_secs(1);
 
 impl Upstream {
+    /// The outcome of `work`, unless this cluster's anchors take too long.
+    pub(super) async fn before_giving_up<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        self.shared.before_giving_up(|| self.anchors_serving() > 0, work).await
+    }
+
+    /// Whether no anchor has served for longer than a request would wait for one.
+    pub(super) fn is_down(&self) -> bool {
+        let since = self.router().unserved_since;
+        since.is_some_and(|since| !self.shared.delays.is_within(QUORUM_TIMEOUT, since))
+    }
+}
+
+impl Shared {
     /// The outcome of `work`, unless the anchors take too long. An outage must be reported promptly,
     /// but anchors that are serving and only delayed are given longer.
-    pub(super) async fn before_giving_up<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+    pub(crate) async fn before_giving_up<T>(
+        &self,
+        is_served: impl Fn() -> bool,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
         let began = Instant::now();
         let giving_up = async {
             self.delays.expiry(QUORUM_TIMEOUT - OUTAGE_AFTER, began).await;
@@ -30,7 +47,7 @@ impl Upstream {
                 && self.delays.uptime_since(began) < QUORUM_TIMEOUT + HOPS * self.delays.allowance()
             {
                 sleep(SWEEP_EVERY).await;
-                if self.anchors_serving() > 0 {
+                if is_served() {
                     served = Instant::now();
                 }
             }
@@ -44,7 +61,7 @@ impl Upstream {
 
     /// Whether this gateway has just been paused, as a virtual machine or a stopped process is. The
     /// statuses that it holds are then as old as the pause, and so may be those in its sockets.
-    pub(super) fn has_just_woken(&self) -> bool {
+    pub(crate) fn has_just_woken(&self) -> bool {
         self.delays.last_stall_over(LONG_PAUSE).is_some_and(|woke| woke.elapsed() < SETTLES_IN)
     }
 }

@@ -7,34 +7,42 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use model::DEFAULT_MAX_TOKENS;
-use protocol::{AccountId, CallerId, StreamId};
+use protocol::{AccountId, CallerId, ClusterId, StreamId};
 
-/// The streams of each key, with the tokens that each could still make. The one that has gone longest
-/// without being seen to run comes first.
+/// The streams of each key. The one that has gone longest without being seen to run comes first.
 #[derive(Default)]
-pub(super) struct Unread(BTreeMap<CallerId, VecDeque<(StreamId, u32)>>);
+pub(crate) struct Unread(BTreeMap<CallerId, VecDeque<Left>>);
+
+/// A stream that its client has left.
+#[derive(Clone, Copy)]
+pub(crate) struct Left {
+    pub(crate) stream: StreamId,
+    pub(crate) cluster: Option<ClusterId>,
+    /// How many more tokens it could make.
+    pub(super) tokens_to_come: u32,
+}
 
 impl Unread {
     /// Notes a stream, unless it will end soon. The ledger holds patrons to their address's share.
-    pub(super) fn add(&mut self, caller: CallerId, stream: StreamId, tokens_to_come: u32) {
-        if tokens_to_come > DEFAULT_MAX_TOKENS && !AccountId::from(caller).is_patrons() {
-            self.remove(caller, stream);
-            self.0.entry(caller).or_default().push_back((stream, tokens_to_come));
+    pub(super) fn add(&mut self, caller: CallerId, left: Left) {
+        if left.tokens_to_come > DEFAULT_MAX_TOKENS && !AccountId::from(caller).is_patrons() {
+            self.remove(caller, left.stream);
+            self.0.entry(caller).or_default().push_back(left);
         }
     }
 
     /// Forgets a stream that has ended, or is being read again.
-    pub(super) fn remove(&mut self, caller: CallerId, stream: StreamId) {
+    pub(crate) fn remove(&mut self, caller: CallerId, stream: StreamId) {
         if let Some(streams) = self.0.get_mut(&caller) {
-            streams.retain(|(noted, _)| *noted != stream);
+            streams.retain(|left| left.stream != stream);
         }
     }
 
     /// If the key's streams could still make more than `most_tokens`, the next to look up in the ledger.
-    pub(super) fn next_beyond(&mut self, caller: CallerId, most_tokens: u64) -> Option<StreamId> {
+    pub(crate) fn next_beyond(&mut self, caller: CallerId, most_tokens: u64) -> Option<Left> {
         let streams = self.0.get_mut(&caller)?;
-        let tokens: u64 = streams.iter().map(|&(_, tokens)| u64::from(tokens)).sum();
-        let (next, _) = *streams.front().filter(|_| tokens > most_tokens)?;
+        let tokens: u64 = streams.iter().map(|left| u64::from(left.tokens_to_come)).sum();
+        let next = *streams.front().filter(|_| tokens > most_tokens)?;
         streams.rotate_left(1);
         Some(next)
     }

@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, MutexGuard};
 
-use protocol::StreamId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
-use protocol::serving::Refusal;
+use protocol::serving::{CellLoad, Refusal, Traces};
+use protocol::{ChatTurn, Privacy, StreamId};
 use tokio::sync::watch;
 
 use super::Ledger;
@@ -40,6 +40,12 @@ fn in_parts<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T
     parts.take_while(|part| !part.is_empty())
 }
 
+fn load_of(state: &State) -> CellLoad {
+    let available = state.anchors().members().filter(|member| member.is_available());
+    let streams = state.streams().running().len() + state.streams().pending().count();
+    CellLoad { streams: streams as u32, anchors: available.count() as u32 }
+}
+
 impl Ledger {
     /// Watches the layout of the service. It is `None` for a cluster on its own.
     pub fn layout(&self) -> watch::Receiver<Option<Arc<Checked<Layout>>>> {
@@ -57,14 +63,35 @@ impl Ledger {
         };
         let state = self.local.state();
         state.streams().check_whole()?;
-        let available = state.anchors().members().filter(|member| member.is_available());
+        let load = load_of(&state);
         Ok(CellStatus {
             description,
             copy: state.enrolment().map(|it| it.status()),
-            available_anchors: available.count() as u32,
-            running_streams: state.streams().running().len() as u32
-                + state.streams().pending().count() as u32,
+            available_anchors: load.anchors,
+            running_streams: load.streams,
             kept_streams: state.streams().ended().len() as u32,
+        })
+    }
+
+    /// How busy the cell is, as this replica has it.
+    pub fn cell_load(&self) -> CellLoad {
+        load_of(&self.local.state())
+    }
+
+    /// What the cell has on record of a stream and a chat, with all that was committed before the call.
+    pub async fn search(
+        &self,
+        stream: Option<StreamId>,
+        turn: Option<ChatTurn>,
+    ) -> Result<Traces, Refusal> {
+        self.catch_up().await?;
+        let state = self.local.state();
+        state.streams().check_whole()?;
+        let recorded =
+            |turn| state.settings().level_of(ChatTurn { privacy: Privacy::Open, ..turn });
+        Ok(Traces {
+            has_stream: stream.is_some_and(|stream| state.streams().has_record_of(stream)),
+            has_privacy: turn.is_some_and(|turn| recorded(turn) >= turn.privacy),
         })
     }
 

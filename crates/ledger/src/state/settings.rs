@@ -66,7 +66,7 @@ impl Settings {
     }
 
     /// A turn's privacy. A chat stays as private as it has ever been, since later turns repeat it.
-    pub(super) fn level_of(&self, turn: ChatTurn) -> Privacy {
+    pub(crate) fn level_of(&self, turn: ChatTurn) -> Privacy {
         let records = [turn.chat, turn.chat_with_instructions].map(|it| self.private_chats.get(it));
         records.into_iter().flatten().map(|it| *it.verified()).fold(turn.privacy, Ord::max)
     }
@@ -91,9 +91,12 @@ impl Settings {
         self.is_stricter_than_its_key(turn, account) && self.private_chats.get(turn.chat).is_none()
     }
 
-    /// Gives a request that is being admitted its chat's privacy.
+    /// Gives a request that is being admitted its chat's privacy. A cell remembers only what its directory
+    /// does, so that its records can stand in for the directory's.
     pub(super) fn apply_privacy(&mut self, request: &mut StreamRequest, now: Duration) {
-        self.note_turn(request.turn(), request.account, now);
+        if request.routing.is_none_or(|it| it.chat_privacy.is_some()) {
+            self.note_turn(request.turn(), request.account, now);
+        }
         request.privacy = self.privacy_of(request);
     }
 

@@ -2,14 +2,15 @@
 
 use std::collections::VecDeque;
 
+use protocol::Position;
 use protocol::integrity::Checked;
-use protocol::{Position, StreamId};
 
 use crate::ApiError;
 use crate::auth::Caller;
 use crate::openai::memory_estimate::pay_for;
 use crate::openai::open::{open, opening};
 use crate::openai::request::ChatRequest;
+use crate::service::StreamName;
 use crate::state::Gateway;
 use crate::upstream::{Finished, Reading, Reply, Step, StreamError};
 
@@ -54,7 +55,7 @@ pub(super) async fn open_all(
     gateway: &Gateway,
     caller: &Caller,
     request: ChatRequest,
-    stream: StreamId,
+    stream: StreamName,
     reading: Reading,
 ) -> Result<Vec<Reply>, ApiError> {
     let (choices, names, seen) = (request.choices, request.names, reading.seen);
@@ -63,13 +64,15 @@ pub(super) async fn open_all(
         return Err(ApiError::invalid("n", "several choices need an API key"));
     }
     let (mut opening, objection) = opening(caller, request, stream, reading.repeatable)?;
-    opening.resuming |= seen > Position(0);
+    let request = &mut opening.request;
+    request.resuming |= seen > Position(0);
     if choices > 1 {
         // Store `n` in the label, so that a repeat with a different `n` is seen to be a different
         // request.
-        (opening.choices, opening.label) = (choices, vec![choices].into());
+        (request.choices, request.label) = (choices, vec![choices].into());
     }
-    pay_for(&caller.permit, &opening, gateway.upstream.context_tokens(), whole_copies)?;
+    let context_tokens = gateway.service.context_tokens(request.model.as_deref());
+    pay_for(&caller.permit, request, context_tokens, whole_copies)?;
     open(gateway, caller, opening, names, reading).await.map_err(|error| objection.explain(error))
 }
 

@@ -10,12 +10,12 @@ use axum::http::StatusCode;
 use futures::{StreamExt, TryStreamExt, stream};
 use model::Message;
 use protocol::Privacy;
-use protocol::serving::StreamAction;
+use protocol::serving::{StreamAction, first_turn};
 
 use super::events::whole_copies;
 use super::id::ResponseId;
 use super::lookup::{StoredResponse, read_to_end};
-use super::request::{Input, append};
+use super::request::{Conversation, Input, append};
 use super::stored::StoredSettings;
 use crate::ApiError;
 use crate::auth::Caller;
@@ -39,12 +39,12 @@ struct Quoted {
     output: Vec<(String, Option<Message>)>,
 }
 
-/// The conversation that `inputs` stand for, and the strictest privacy of the responses in it.
+/// The conversation that `inputs` stand for.
 pub(super) async fn resolve(
     gateway: &Arc<Gateway>,
     caller: &Caller,
     inputs: Vec<Input>,
-) -> Result<(Vec<Message>, Privacy), ApiError> {
+) -> Result<Conversation, ApiError> {
     let mut wanted = BTreeMap::new();
     for input in &inputs {
         if let Some((id, field)) = quotes(input)? {
@@ -90,7 +90,11 @@ pub(super) async fn resolve(
         messages.extend(added.drain(..merged));
         added.into_iter().for_each(|message| append(&mut messages, message));
     }
-    Ok((messages, quoted.values().map(|it| it.privacy).max().unwrap_or_default()))
+    let (earlier, others): (Vec<_>, Vec<_>) =
+        quoted.values().partition(|it| first_turn(&it.settings.input) == first_turn(&messages));
+    let [earlier_privacy, quoted_privacy] = [earlier, others]
+        .map(|quoted| quoted.iter().map(|it| it.privacy).max().unwrap_or_default());
+    Ok(Conversation { messages, earlier_privacy, quoted_privacy })
 }
 
 /// The response that an input quotes, and the field that names it.

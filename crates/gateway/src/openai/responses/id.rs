@@ -2,52 +2,82 @@
 
 use std::fmt;
 
-use protocol::{CallerId, StreamId};
+use protocol::{CallerId, CellId};
 
-use crate::upstream::{Upstream, stream_id};
+use crate::service::{Location, Service, StreamName, stream_id};
+
+/// An id has this many hexadecimal digits. If it names its cell, four more follow.
+const DIGITS: usize = 32;
 
 /// The id by which a caller knows a response. The stream's id is derived from this and the caller
 /// together, so no gateway has to remember who owns a response: with any other API key, the id
 /// leads to a stream that does not exist.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ResponseId(u128);
+pub(super) struct ResponseId {
+    number: u128,
+    location: Location,
+}
 
 impl ResponseId {
     /// Makes a response's id. It is the same for every repeat of an idempotency key, and otherwise
     /// new.
-    pub(super) fn new(
-        upstream: &Upstream,
-        caller: CallerId,
-        idempotency_key: Option<&[u8]>,
-    ) -> Self {
-        idempotency_key.map_or_else(|| Self(upstream.fresh_id().0), |key| Self::keyed(caller, key))
+    pub(super) fn new(service: &Service, caller: CallerId, idempotency_key: Option<&[u8]>) -> Self {
+        let fresh = || Self { number: service.fresh_id().0, location: Location::Any };
+        idempotency_key.map_or_else(fresh, |key| Self::keyed(caller, key))
     }
 
     pub(super) fn keyed(caller: CallerId, idempotency_key: &[u8]) -> Self {
-        Self(stream_id("draftmesh response name", caller.0, idempotency_key).0)
+        let number = stream_id("draftmesh response name", caller.0, idempotency_key).0;
+        Self { number, location: Location::of_key(idempotency_key) }
+    }
+
+    /// The id to give the caller. If nothing else will lead to the response's cell, the id names it.
+    pub(super) fn started_in(self, cell: Option<CellId>) -> Self {
+        match (self.location, cell) {
+            (Location::Any, Some(cell)) => Self { location: Location::Cell(cell), ..self },
+            _ => self,
+        }
     }
 
     pub(super) fn parse(id: &str) -> Option<Self> {
-        u128::from_str_radix(id.strip_prefix("resp_")?, 16).ok().map(Self)
+        Self::from_digits(id.strip_prefix("resp_")?)
     }
 
-    pub(super) fn stream(self, caller: CallerId) -> StreamId {
-        stream_id("draftmesh response stream", caller.0, &self.0.to_le_bytes())
+    pub(super) fn stream(self, caller: CallerId) -> StreamName {
+        let id = stream_id("draftmesh response stream", caller.0, &self.number.to_le_bytes());
+        StreamName { id, location: self.location }
     }
 
     /// The id of one of the response's output items. It contains the response's id, so that a later
     /// request that refers to the item can find the response.
     pub(super) fn item_id(self, prefix: &str, index: usize) -> String {
-        format!("{prefix}_{:032x}_{index}", self.0)
+        format!("{prefix}_{}_{index}", self.digits())
     }
 
     pub(super) fn of_item(id: &str) -> Option<Self> {
-        u128::from_str_radix(id.split('_').nth(1)?, 16).ok().map(Self)
+        Self::from_digits(id.split('_').nth(1)?)
+    }
+
+    fn digits(self) -> String {
+        match self.location {
+            Location::Cell(cell) => format!("{:0DIGITS$x}{:04x}", self.number, cell.0),
+            Location::Any | Location::Claimed => format!("{:0DIGITS$x}", self.number),
+        }
+    }
+
+    fn from_digits(digits: &str) -> Option<Self> {
+        let (number, cell) = digits.split_at_checked(DIGITS).unwrap_or((digits, ""));
+        let location = match cell.len() {
+            0 => Location::Claimed,
+            4 => Location::Cell(CellId(u16::from_str_radix(cell, 16).ok()?)),
+            _ => return None,
+        };
+        Some(Self { number: u128::from_str_radix(number, 16).ok()?, location })
     }
 }
 
 impl fmt::Display for ResponseId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "resp_{:032x}", self.0)
+        write!(formatter, "resp_{}", self.digits())
     }
 }

@@ -1,14 +1,14 @@
 //! Finding a stored response in the ledger, and reading it again.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::Json;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use protocol::CallerId;
 use protocol::serving::{Opened, Refusal, SealKey, StreamAction};
-use protocol::{CallerId, StreamId};
 
 use super::events::{ResponseEvents, whole_copies};
 use super::id::ResponseId;
@@ -21,6 +21,7 @@ use crate::limits::quotas::Permit;
 use crate::openai::headers::stream_headers;
 use crate::openai::memory_estimate::{self, ReplySize};
 use crate::openai::sse::EventSource;
+use crate::service::{Holder, StreamName};
 use crate::state::Gateway;
 use crate::upstream::{Reply, StreamError};
 
@@ -29,7 +30,9 @@ use crate::upstream::{Reply, StreamError};
 pub(crate) struct StoredResponse {
     gateway: Arc<Gateway>,
     pub(super) name: ResponseId,
-    stream: StreamId,
+    stream: StreamName,
+    /// Where it has been found, if it has.
+    holder: OnceLock<Holder>,
     caller: CallerId,
     /// The request's permit, to which everything that is read is charged.
     permit: Arc<Permit>,
@@ -55,6 +58,7 @@ impl StoredResponse {
             gateway: gateway.clone(),
             name,
             stream: name.stream(caller.id),
+            holder: OnceLock::new(),
             caller: caller.id,
             permit: caller.permit.clone(),
         }
@@ -100,20 +104,28 @@ impl StoredResponse {
     ) -> Result<Option<Opened>, ApiError> {
         let turn = self.permit.turn_at_ledger().await?;
         let (gateway, permit, stream) = (self.gateway.clone(), self.permit.clone(), self.stream);
-        let caller = self.caller;
+        let (caller, holder) = (self.caller, self.holder.get().cloned());
         let task = tokio::spawn(async move {
             let _turn = turn;
-            let opened = match gateway.upstream.act(stream, action, caller, seal).await {
-                Err(Refusal::Erased) => return Ok(None),
-                outcome => outcome?,
-            };
-            permit.pay_for_read(opened.label.len()).await.map(|()| Some(opened))
+            let (holder, opened) =
+                match gateway.service.act(stream, holder, action, caller, seal).await {
+                    Err(Refusal::Erased) => return Ok(None),
+                    outcome => outcome?,
+                };
+            permit.pay_for_read(opened.label.len()).await.map(|()| Some((holder, opened)))
         });
-        task.await.unwrap_or_else(|_| Err(Refusal::Unavailable.into()))
+        let found = task.await.unwrap_or_else(|_| Err(Refusal::Unavailable.into()))?;
+        let Some((holder, opened)) = found else { return Ok(None) };
+        self.holder.get_or_init(|| holder);
+        Ok(Some(opened))
+    }
+
+    fn holder(&self) -> &Holder {
+        self.holder.get().expect("a response that has a head has been found")
     }
 
     pub(super) async fn erase(&self) -> Result<(), ApiError> {
-        Ok(self.gateway.upstream.erase(self.stream, self.caller).await?)
+        Ok(self.gateway.service.erase(self.stream, self.caller).await?)
     }
 
     /// A reader from the first token, for an answer that holds the reply `whole_copies` times.
@@ -125,16 +137,16 @@ impl StoredResponse {
         let ResponseHead { label: StoredSettings { size, stop, .. }, opened, .. } = head;
         let size = match opened.ended {
             true => ReplySize { tokens: opened.committed.0, ..*size },
-            false => size.within(self.gateway.upstream.context_tokens()),
+            false => size.within(self.holder().context_tokens()),
         };
         self.permit.reserve_memory(size.memory(whole_copies))?;
         self.permit.pay_for_read(size.replay_traffic(opened.committed)).await?;
-        Ok(self.gateway.upstream.reread(self.stream, opened.clone(), stop, self.caller))
+        Ok(self.holder().reread(self.stream.id, opened.clone(), stop, self.caller))
     }
 
     /// The response as it stands. One that is running shows no text, so that polling is cheap.
     pub(super) async fn describe(&self, head: ResponseHead) -> Result<Response, ApiError> {
-        let headers = stream_headers(&head.opened);
+        let headers = stream_headers(&head.opened, self.holder().cell);
         if !head.opened.ended {
             return Ok((headers, Json(head.in_progress())).into_response());
         }

@@ -122,7 +122,11 @@ pub(crate) fn read_alone(body: &Value) -> Result<ChatRequest, ApiError> {
             Input::Reference { field, .. } => return Err(ApiError::unsupported(&field)),
         }
     }
-    add_conversation(&mut request, &mut settings, messages, Privacy::Open)?;
+    add_conversation(
+        &mut request,
+        &mut settings,
+        Conversation { messages, ..Conversation::default() },
+    )?;
     Ok(request)
 }
 
@@ -138,15 +142,25 @@ pub(super) fn read(body: &Value) -> Result<(ChatRequest, StoredSettings, Vec<Inp
 pub(super) fn add_conversation(
     request: &mut ChatRequest,
     settings: &mut StoredSettings,
-    messages: Vec<Message>,
-    privacy: Privacy,
+    Conversation { messages, earlier_privacy, quoted_privacy }: Conversation,
 ) -> Result<(), ApiError> {
     if settings.store {
         settings.input = messages.clone();
     }
     request.chat.messages.extend(messages);
-    request.privacy = request.privacy.max(privacy);
+    request.privacy = request.privacy.max(quoted_privacy);
+    request.earlier_privacy = earlier_privacy;
     NAMES.require_some(&request.chat.messages)
+}
+
+/// A request's input, with the text of the responses that it refers to.
+#[derive(Default)]
+pub(super) struct Conversation {
+    pub(super) messages: Vec<Message>,
+    /// The strictest level of those that are earlier turns of the same chat.
+    pub(super) earlier_privacy: Privacy,
+    /// The strictest level of the others, which this chat must now take on.
+    pub(super) quoted_privacy: Privacy,
 }
 
 /// Adds a message to the conversation. The Responses API lists tool calls as separate items, but

@@ -34,8 +34,8 @@ impl AnchorRouter {
         self.connections[connection.0].disowned = None;
         self.disown_strangers();
         if let Some(status) = &self.connections[connection.0].status {
-            if status.serving || self.model.borrow().is_none() {
-                self.model.send_replace(Some(status.model.clone()));
+            if (status.serving || self.model.is_none()) && !status.model.is_empty() {
+                self.model = Some(status.model.clone());
             }
             // Trust an anchor's id only if it serves. One that does not may be a retired machine,
             // whose id now belongs to another.
@@ -45,8 +45,10 @@ impl AnchorRouter {
         }
         self.update_discovered();
         self.mark_removed();
-        self.update_keys();
-        self.update_page();
+        self.share_copies();
+        if self.model.is_some() {
+            self.shared.hear_anchor();
+        }
         self.reroute();
         self.reconsider_disowned();
     }
@@ -112,14 +114,6 @@ impl AnchorRouter {
             if self.should_move_to(&status, ConnectionId(index)) {
                 self.handle_status(ConnectionId(index), status);
             }
-        }
-    }
-
-    /// Takes the latest settings that a serving anchor has, and keeps them while none serves.
-    pub(super) fn update_page(&mut self) {
-        let serving = self.connections.iter().filter(|it| it.serving().is_some());
-        if let Some(page) = serving.map(|it| &it.page).max_by_key(|page| page.settings.revision) {
-            self.page = page.clone();
         }
     }
 

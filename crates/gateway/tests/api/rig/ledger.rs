@@ -83,7 +83,7 @@ impl Ledger {
 
     pub(crate) fn handle(&mut self, rig: &Rig, anchor: usize, message: FromGateway) {
         match message {
-            FromGateway::Route { .. } => panic!("this is no directory"),
+            FromGateway::Route { .. } | FromGateway::Search { .. } => panic!("there are no cells"),
             FromGateway::CatchUp { .. } => {}
             FromGateway::Backup { .. } | FromGateway::EndBackup(_) => {}
             FromGateway::Acknowledge { .. } => {}

@@ -4,6 +4,9 @@
 //! have been paused, or its anchors may be behind. So it asks an anchor, which asks the leader. One
 //! question serves all the requests that arrived before it was sent. Questions for requests that no
 //! quota covers are also spaced out, so a flood of bad keys costs the ledger no more than a trickle.
+//!
+//! In a service it asks the directory. If that is down any cell will do, since a revocation succeeds only
+//! once every cell has committed it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +16,7 @@ use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use super::Upstream;
+use super::Service;
 
 /// The least time from one question to the next, unless a metered request is waiting.
 const SPACING: Duration = Duration::from_millis(20);
@@ -22,8 +25,8 @@ const SPACING: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(super) struct CatchUps {
     wanted: watch::Sender<Wanted>,
-    /// The latest request that had arrived before the last answered question, and that answer.
-    answered: watch::Sender<(u64, ChangeCount)>,
+    /// The latest request that had arrived before the last answered question.
+    answered: watch::Sender<u64>,
 }
 
 /// The numbers of the latest request, and of the latest that is charged to a quota.
@@ -33,41 +36,52 @@ struct Wanted {
     metered: u64,
 }
 
-impl Upstream {
+impl Service {
     /// Returns once the keyring and the page hold every change that was committed before the call.
-    pub(crate) async fn catch_up(&self) -> Result<ChangeCount, Refusal> {
+    pub(crate) async fn catch_up(&self) -> Result<(), Refusal> {
         self.await_question(true).await
     }
 
     /// The same, for a request that is charged to no quota.
-    pub(crate) async fn catch_up_unmetered(&self) -> Result<ChangeCount, Refusal> {
+    pub(crate) async fn catch_up_unmetered(&self) -> Result<(), Refusal> {
         self.await_question(false).await
     }
 
-    async fn await_question(&self, is_metered: bool) -> Result<ChangeCount, Refusal> {
+    async fn await_question(&self, is_metered: bool) -> Result<(), Refusal> {
         let (mut answered, mut own) = (self.catch_ups.answered.subscribe(), 0);
         self.catch_ups.wanted.send_modify(|wanted| {
             own = wanted.any + 1;
             *wanted = Wanted { any: own, metered: if is_metered { own } else { wanted.metered } };
         });
-        match self.before_giving_up(answered.wait_for(|&(covered, _)| covered >= own)).await {
-            Some(Ok(answer)) => Ok(answer.1),
-            _ => Err(Refusal::Unavailable),
+        self.before_giving_up(answered.wait_for(|&covered| covered >= own)).await.map(drop)
+    }
+
+    /// Each `attempt` falls back on another cell.
+    async fn ask_for_changes(&self, attempt: usize) -> Option<ChangeCount> {
+        let question = |request_id| FromGateway::CatchUp { request_id };
+        let Some(cells) = self.cells() else {
+            // If the cluster turns out to be a cell, the directory may know more.
+            return self.home.ask(question).await.ok().filter(|_| self.cells().is_none());
+        };
+        if let Some(directory) = self.directory()
+            && let Ok(count) = directory.ask_briefly(question).await
+        {
+            return Some(count);
         }
+        cells.any_joined(attempt)?.upstream.ask_briefly(question).await.ok()
     }
 }
 
 /// Asks the anchors whenever a request is waiting. Never returns.
-pub(super) async fn serve(upstream: Arc<Upstream>) {
-    let CatchUps { wanted, answered } = &upstream.catch_ups;
+pub(super) async fn serve(service: Arc<Service>) {
+    let CatchUps { wanted, answered } = &service.catch_ups;
     let (mut wanted, mut covered) = (wanted.subscribe(), 0);
-    loop {
+    for attempt in 0.. {
         let latest = wanted.wait_for(|it| it.any > covered).await.expect("it has a sender").any;
         let next_question = Instant::now() + SPACING;
-        let question = |request_id| FromGateway::CatchUp { request_id };
-        if let Ok(count) = upstream.ask(question).await {
+        if service.ask_for_changes(attempt).await.is_some() {
             covered = latest;
-            answered.send_replace((covered, count));
+            answered.send_replace(covered);
         }
         drop(timeout_at(next_question, wanted.wait_for(|it| it.metered > latest)).await);
     }

@@ -1,0 +1,149 @@
+//! Which cell a new stream goes to, and which it tries next if that one refuses.
+//!
+//! This is weighted rendezvous hashing with bounded loads. Each chat ranks the cells in an order of its own,
+//! which is the same at every gateway, so its turns find their prefixes cached. It goes to the first that is
+//! not much busier than the rest. See journal/routing.md.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use protocol::serving::{CellLoad, OpenStream, Refusal};
+use protocol::{CellId, digest};
+
+use super::cells::{Cells, LinkedCell};
+
+/// A cell is passed over if its streams for each anchor exceed the mean by this factor and this number.
+const LOAD_FACTOR: f64 = 1.02;
+const LOAD_SLACK: f64 = 1.0;
+/// A request may always try this many cells. Each further one is a *detour*, and is paid from the [`Budget`].
+const FREE_ATTEMPTS: usize = 3;
+/// The budget earns one detour from this many requests.
+const REQUESTS_PER_DETOUR: u32 = 4;
+const MOST_SAVED_DETOURS: u32 = 1024;
+
+/// A retry budget. Without one, each request to a full service would try every cell.
+#[derive(Default)]
+pub(super) struct Budget {
+    /// In requests.
+    debt: AtomicU32,
+}
+
+/// The cells that one request may still try.
+pub(super) struct Candidates {
+    /// `None` for the default model.
+    model: Option<String>,
+    /// What is hashed to rank the cells.
+    affinity: u64,
+    excluded: BTreeSet<CellId>,
+    /// What the client is told if no cell is left.
+    refusal: Option<Refusal>,
+}
+
+/// What decides whether a cell is chosen.
+#[derive(Clone, Copy)]
+struct Standing {
+    cell: CellId,
+    rank: f64,
+    load: CellLoad,
+    is_full: bool,
+}
+
+impl Budget {
+    pub(super) fn earn(&self) {
+        self.change_debt(|debt| debt.checked_sub(1));
+    }
+
+    fn spend(&self) -> bool {
+        let most = MOST_SAVED_DETOURS * REQUESTS_PER_DETOUR;
+        self.change_debt(|debt| Some(debt + REQUESTS_PER_DETOUR).filter(|&debt| debt <= most))
+    }
+
+    fn change_debt(&self, change: impl Fn(u32) -> Option<u32>) -> bool {
+        self.debt.fetch_update(Ordering::Relaxed, Ordering::Relaxed, change).is_ok()
+    }
+}
+
+impl Candidates {
+    pub(super) fn of(opening: &OpenStream) -> Self {
+        Self::of_model(opening.model.clone(), opening.turn().chat.0)
+    }
+
+    pub(super) fn of_model(model: Option<String>, affinity: u64) -> Self {
+        Self { model, affinity, excluded: BTreeSet::new(), refusal: None }
+    }
+
+    /// The cell to try next, or the answer for the client. `None` if all are out of reach for the moment.
+    pub(super) fn best(&self, cells: &Cells) -> Option<Result<CellId, Refusal>> {
+        let left =
+            cells.serving_model(self.model.as_deref()).filter(|it| !self.excluded.contains(&it.id));
+        let (reachable, unreachable): (Vec<_>, Vec<_>) = left.partition(|cell| cell.is_reachable());
+        let standings = Vec::from_iter(reachable.into_iter().map(|cell| self.standing(cell)));
+        // One full cell is asked, since it can say which limit the request has met.
+        let best = best_of(standings).filter(|it| !it.is_full || self.refusal.is_none());
+        match (best, &self.refusal) {
+            (Some(best), _) => Some(Ok(best.cell)),
+            (None, Some(refusal)) => Some(Err(refusal.clone())),
+            (None, None) if !unreachable.is_empty() => None,
+            (None, None) => Some(Err(match (cells.models(), &self.model) {
+                (served, Some(model)) if !served.contains(model) => Refusal::unknown_model(served),
+                _ => Refusal::Unavailable,
+            })),
+        }
+    }
+
+    fn standing(&self, linked: &LinkedCell) -> Standing {
+        let anchors = linked.cell.description.anchors.len() as u32;
+        let load = linked.upstream.load().unwrap_or(CellLoad { streams: 0, anchors });
+        let is_full = load.anchors == 0 || linked.upstream.is_full();
+        // After a refusal, room matters more than the prefix cache does.
+        let rank = match self.refusal {
+            None => rank(self.affinity, linked.id, anchors),
+            Some(_) => -streams_per_anchor(load),
+        };
+        Standing { cell: linked.id, rank, load, is_full }
+    }
+
+    pub(super) fn exclude(&mut self, cell: CellId) {
+        self.excluded.insert(cell);
+    }
+
+    /// Notes a cell's refusal. Fails with it unless the request may move on to another cell.
+    pub(super) fn leave(
+        &mut self,
+        cell: CellId,
+        refusal: Refusal,
+        budget: &Budget,
+    ) -> Result<(), Refusal> {
+        self.exclude(cell);
+        match refusal {
+            Refusal::UnknownModel { .. } | Refusal::Fenced => {}
+            Refusal::Full { .. } if self.excluded.len() < FREE_ATTEMPTS || budget.spend() => {
+                self.refusal = Some(refusal);
+            }
+            _ => return Err(refusal),
+        }
+        Ok(())
+    }
+}
+
+/// A cell has the highest rank for a share of all chats that is in proportion to its `anchors`.
+fn rank(affinity: u64, cell: CellId, anchors: u32) -> f64 {
+    let hash = u32::from_le_bytes(digest("draftmesh rank of a cell", &(affinity, cell)));
+    let uniform = (f64::from(hash) + 0.5) / (f64::from(u32::MAX) + 1.0);
+    f64::from(anchors) / -uniform.ln()
+}
+
+fn best_of(mut standings: Vec<Standing>) -> Option<Standing> {
+    if standings.iter().any(|it| !it.is_full) {
+        standings.retain(|it| !it.is_full);
+    }
+    let sum = |part: fn(CellLoad) -> u32| standings.iter().map(|it| part(it.load)).sum();
+    let whole = CellLoad { streams: sum(|it| it.streams), anchors: sum(|it| it.anchors.max(1)) };
+    let bound = LOAD_FACTOR * streams_per_anchor(whole) + LOAD_SLACK;
+    standings.retain(|it| streams_per_anchor(it.load) < bound);
+    standings.into_iter().max_by(|a, b| a.rank.total_cmp(&b.rank))
+}
+
+fn streams_per_anchor(load: CellLoad) -> f64 {
+    f64::from(load.streams) / f64::from(load.anchors.max(1))
+}

@@ -1,0 +1,250 @@
+//! Finding the cell that has a stream, with the directory or without it, and acting on the stream there.
+//!
+//! A stream is reported as gone only on the word of the directory, or of every cell.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::cells::{ClaimRequest, RouteRequest, Routing, Stage};
+use protocol::serving::{FromGateway, Opened, Refusal, SealKey, StreamAction, Traces};
+use protocol::{CallerId, CellId, StreamId};
+
+use super::cells::LinkedCell;
+use super::{Cells, Location, Service, StreamName};
+use crate::upstream::{Reply, Upstream};
+
+/// How often a request is routed again for any reason but a cell's refusal. Each time takes a change of the
+/// layout, a sweep of old claims, or another gateway that moves the same claim.
+pub(super) const MOST_REROUTES: usize = 8;
+
+/// The cluster that has a stream, or is to have it.
+#[derive(Clone)]
+pub(crate) struct Holder {
+    /// `None` for a cluster on its own.
+    pub(crate) cell: Option<CellId>,
+    pub(super) upstream: Arc<Upstream>,
+}
+
+/// The answer to a [`RouteRequest`].
+pub(super) enum Route {
+    /// The directory has answered.
+    Directed(Routing),
+    /// It has not, but this cell has a record of the stream or, if none was asked about, of the chat's privacy.
+    Traced(CellId),
+}
+
+impl Holder {
+    /// The length of its model's context, which no reply can exceed.
+    pub(crate) fn context_tokens(&self) -> u32 {
+        self.upstream.context_tokens()
+    }
+
+    /// Reads a stream again from its start. Dropping the reader does not cancel the stream.
+    pub(crate) fn reread(
+        &self,
+        stream: StreamId,
+        opened: Opened,
+        stop: &[String],
+        caller: CallerId,
+    ) -> Reply {
+        let mut reply = self.upstream.reread(stream, opened, stop, caller);
+        reply.cell = self.cell;
+        reply
+    }
+}
+
+impl Route {
+    /// The stream's cell, if it has one, and what to show there. With no routing a cell makes no new record.
+    pub(super) fn destination(self) -> Option<(CellId, Option<Routing>)> {
+        match self {
+            Self::Directed(routing) => Some((routing.claim?.cell, Some(routing))),
+            Self::Traced(cell) => Some((cell, None)),
+        }
+    }
+}
+
+impl Service {
+    /// Finds or cancels a stream, and returns where it is and what the ledger then holds of it. `found_at` is
+    /// where an earlier call found it. A sealed stream is described only for its `seal`.
+    pub(crate) async fn act(
+        &self,
+        stream: StreamName,
+        found_at: Option<Holder>,
+        action: StreamAction,
+        caller: CallerId,
+        seal: Option<SealKey>,
+    ) -> Result<(Holder, Opened), Refusal> {
+        let act_at = |holder: Holder| async move {
+            let opened = holder.upstream.act(stream.id, action, caller, seal, None).await?;
+            Ok((holder, opened))
+        };
+        if let Some(holder) = found_at {
+            return act_at(holder).await;
+        }
+        if let Some(outcome) = self.try_alone(act_at(self.home_as_holder())).await {
+            return outcome;
+        }
+        let cell = match stream.location {
+            Location::Cell(cell) => cell,
+            Location::Claimed | Location::Any => {
+                let claim = Some(ClaimRequest { stream: stream.id, cell: None, fenced: None });
+                let route =
+                    self.route(RouteRequest { account: caller.into(), claim, turn: None }).await?;
+                route.destination().ok_or(Refusal::Erased)?.0
+            }
+        };
+        act_at(self.holder(cell).await?).await
+    }
+
+    /// Erases a completion. That is routed as its opening is, so the two meet in one cell.
+    pub(crate) async fn erase(&self, stream: StreamName, caller: CallerId) -> Result<(), Refusal> {
+        if let Some(outcome) = self.try_alone(self.home.erase(stream.id, caller, None)).await {
+            return outcome;
+        }
+        if let Location::Cell(cell) = stream.location {
+            return match self.erase_at(cell, Some(Routing::default()), stream.id, caller).await {
+                // The cell is leaving, and will never start the stream.
+                Err(Refusal::Fenced) => Ok(()),
+                outcome => outcome,
+            };
+        }
+        let mut fenced = None;
+        for _ in 0..MOST_REROUTES {
+            let cell = self.cells_now().any_serving(stream.id.0 as usize).map(|cell| cell.id);
+            let claim = Some(ClaimRequest { stream: stream.id, cell, fenced });
+            let route = match self
+                .route(RouteRequest { account: caller.into(), claim, turn: None })
+                .await
+            {
+                Err(Refusal::Fenced) => continue,
+                route => route?,
+            };
+            let (cell, routing) = route.destination().ok_or(Refusal::Unavailable)?;
+            match self.erase_at(cell, routing, stream.id, caller).await {
+                Err(Refusal::Fenced) => fenced = routing.and_then(|it| it.claim),
+                outcome => return outcome,
+            }
+        }
+        Err(Refusal::Unavailable)
+    }
+
+    async fn erase_at(
+        &self,
+        cell: CellId,
+        routing: Option<Routing>,
+        stream: StreamId,
+        caller: CallerId,
+    ) -> Result<(), Refusal> {
+        match self.holder(cell).await {
+            Err(Refusal::Erased) => Ok(()),
+            holder => holder?.upstream.erase(stream, caller, routing).await,
+        }
+    }
+
+    /// The outcome of a request to the gateway's own cluster, if that is on its own. `None` if the request
+    /// must be routed, as it must if the cluster has just become a cell and does not have the stream.
+    pub(super) async fn try_alone<T>(
+        &self,
+        request: impl Future<Output = Result<T, Refusal>>,
+    ) -> Option<Result<T, Refusal>> {
+        let outcome = match self.await_cells().await {
+            Ok(Some(_)) => return None,
+            Ok(None) => request.await,
+            Err(refusal) => Err(refusal),
+        };
+        let lacks_stream =
+            matches!(outcome, Err(Refusal::Fenced | Refusal::Unknown | Refusal::Erased));
+        (!lacks_stream || self.cells().is_none()).then_some(outcome)
+    }
+
+    pub(super) fn home_as_holder(&self) -> Holder {
+        Holder { cell: None, upstream: self.home.clone() }
+    }
+
+    /// The cells, for a request that has already found the gateway to be in a service.
+    pub(super) fn cells_now(&self) -> Arc<Cells> {
+        self.cells().expect("a gateway never loses its layout")
+    }
+
+    /// The way to a cell. The streams of one that is not in the service count as erased.
+    pub(super) async fn holder(&self, cell: CellId) -> Result<Holder, Refusal> {
+        if cell >= self.cells_now().layout.next_cell && self.cells_now().get(cell).is_none() {
+            // The cell may be new. The directory answers only once it knows of all, and sends its layout first.
+            let request = RouteRequest { account: Default::default(), claim: None, turn: None };
+            self.ask_directory(request).await?;
+        }
+        let upstream = self.cells_now().get(cell).ok_or(Refusal::Erased)?.upstream.clone();
+        Ok(Holder { cell: Some(cell), upstream })
+    }
+
+    /// The directory, unless it has yet to take in the records of this gateway's own cluster. This gateway's
+    /// clients may be repeating requests, or continuing chats, that only that cluster knows of.
+    pub(super) fn directory(&self) -> Option<Arc<Upstream>> {
+        let cells = self.cells_now();
+        let own = self.home.cluster().and_then(|cluster| cells.layout.cell_of(cluster));
+        let is_joining = own.is_some_and(|own| cells.layout.stage(own) == Some(Stage::Joining));
+        (!is_joining && !cells.layout.is_founding()).then(|| cells.directory.clone())
+    }
+
+    pub(super) async fn await_directory(&self) -> Result<Arc<Upstream>, Refusal> {
+        self.poll(|| self.directory()).await
+    }
+
+    async fn ask_directory(&self, request: RouteRequest) -> Result<Routing, Refusal> {
+        let directory = self.await_directory().await?;
+        directory.ask_unless_down(|request_id| FromGateway::Route { request_id, request }).await
+    }
+
+    /// The directory's answer, if it comes promptly.
+    pub(super) async fn route_briefly(
+        &self,
+        request: RouteRequest,
+    ) -> Result<Option<Routing>, Refusal> {
+        let Some(directory) = self.directory() else { return Ok(None) };
+        match directory.ask_briefly(|request_id| FromGateway::Route { request_id, request }).await {
+            Err(Refusal::Unavailable) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Asks the directory. If it does not answer promptly, the cells are searched while it is waited for.
+    pub(super) async fn route(&self, request: RouteRequest) -> Result<Route, Refusal> {
+        if let Some(routing) = self.route_briefly(request).await? {
+            return Ok(Route::Directed(routing));
+        }
+        let asking = async {
+            Some(self.ask_directory(request).await).filter(|it| *it != Err(Refusal::Unavailable))
+        };
+        tokio::select! {
+            biased;
+            Some(answer) = asking => answer.map(Route::Directed),
+            Some(route) = self.search(request) => Ok(route),
+            else => Err(Refusal::Unavailable),
+        }
+    }
+
+    /// What the cells can say in the directory's place, if that is enough for `request`.
+    async fn search(&self, request: RouteRequest) -> Option<Route> {
+        let (cells, stream, turn) =
+            (self.cells_now(), request.claim.map(|it| it.stream), request.turn);
+        let question = move |request_id| FromGateway::Search { request_id, stream, turn };
+        let mut answers = FuturesUnordered::new();
+        for LinkedCell { id, upstream, .. } in cells.iter() {
+            answers.push(async move { (*id, upstream.ask_unless_down::<Traces>(question).await) });
+        }
+        let mut have_all_answered = true;
+        while let Some((cell, answer)) = answers.next().await {
+            match answer {
+                Ok(it) if it.has_stream || it.has_privacy && stream.is_none() => {
+                    return Some(Route::Traced(cell));
+                }
+                answer => have_all_answered &= answer.is_ok(),
+            }
+        }
+        // A new cell serves only once an older one knows of it, and that one would have told of it by now.
+        let is_complete = have_all_answered && self.knows_only(&cells);
+        let only_reads = request.claim.is_some_and(|it| it.cell.is_none());
+        (is_complete && only_reads).then(|| Route::Directed(Routing::default()))
+    }
+}

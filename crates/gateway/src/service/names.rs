@@ -1,0 +1,58 @@
+//! How a request names its stream, and what the name says of the stream's cell.
+
+use protocol::{CallerId, CellId, StreamId};
+
+/// An idempotency key that begins with this, a cell's number and a hyphen belongs to that cell.
+const KEY_PREFIX: &str = "draftmesh-cell-";
+
+#[derive(Clone, Copy)]
+pub(crate) struct StreamName {
+    pub(crate) id: StreamId,
+    pub(crate) location: Location,
+}
+
+/// How a stream's cell is found. A cluster on its own ignores this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Location {
+    /// The id is new and random, so any cell may start the stream.
+    Any,
+    /// The directory has a claim for it, if it exists.
+    Claimed,
+    /// No other cell may have it, so it needs no claim.
+    Cell(CellId),
+}
+
+impl StreamName {
+    /// The stream of a caller's idempotency key. Another caller who uses the same key gets another.
+    pub(crate) fn keyed(caller: CallerId, key: &[u8]) -> Self {
+        Self {
+            id: stream_id("draftmesh keyed stream", caller.0, key),
+            location: Location::of_key(key),
+        }
+    }
+}
+
+impl Location {
+    pub(crate) fn of_key(key: &[u8]) -> Self {
+        let cell = || {
+            let (number, _) =
+                str::from_utf8(key).ok()?.strip_prefix(KEY_PREFIX)?.split_once('-')?;
+            number.parse().ok().map(CellId)
+        };
+        cell().map_or(Self::Claimed, Self::Cell)
+    }
+}
+
+/// What the idempotency keys that belong to a cell begin with.
+pub(crate) fn key_prefix(cell: CellId) -> String {
+    format!("{KEY_PREFIX}{}-", cell.0)
+}
+
+/// Derives a stream id by a one-way hash. The id cannot be computed without `scope` and `name`, and
+/// does not reveal them.
+pub(crate) fn stream_id(kind: &str, scope: u64, name: &[u8]) -> StreamId {
+    let mut hasher = blake3::Hasher::new_derive_key(kind);
+    let mut id = [0; 16];
+    hasher.update(&scope.to_le_bytes()).update(name).finalize_xof().fill(&mut id);
+    StreamId(u128::from_le_bytes(id))
+}

@@ -1,0 +1,219 @@
+//! Starting or finding a completion, in whichever cell has it or has room for it.
+//!
+//! A request leaves a cell only once that cell can no longer start its stream. A cell that does not answer
+//! may have started it, so the client is then told to try again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::cells::{ClaimRequest, RouteRequest, Routing};
+use protocol::serving::{OpenStream, Opened, Refusal, StreamAction};
+use protocol::{CellId, Position};
+use tokio::time::{Instant, sleep};
+
+use super::candidates::Candidates;
+use super::locating::{MOST_REROUTES, Route};
+use super::{Holder, Location, Service};
+use crate::upstream::{Reading, Reply, committed};
+
+/// How often a request that has nowhere to go looks again.
+const POLL_EVERY: Duration = Duration::from_millis(25);
+
+/// A request for a completion, with what decides how it is routed.
+pub(crate) struct Opening {
+    pub(crate) request: OpenStream,
+    pub(crate) location: Location,
+    /// Its chat's later turns would be less private than this one, unless its level is on record.
+    pub(crate) raises_privacy: bool,
+}
+
+/// An opening on its way from cell to cell.
+struct Attempt {
+    opening: Opening,
+    reading: Reading,
+    arrived: Instant,
+}
+
+/// Every choice of a completion, and where it is.
+type Placed = (Holder, Vec<Opened>);
+
+impl Service {
+    /// Starts the choices that `opening` describes, or finds them, and follows each.
+    ///
+    /// `pay` is told how many tokens they have already, before any is fetched, and may refuse. It is
+    /// kept until the opening is done, even if the client hangs up, so it can hold the client's permit.
+    ///
+    /// A refusal may come with a cell that could serve the request under an idempotency key of its own.
+    pub(crate) async fn open<E: Send + 'static, F: Future<Output = Result<(), E>> + Send>(
+        self: &Arc<Self>,
+        opening: Opening,
+        reading: Reading,
+        arrived: Instant,
+        pay: impl FnOnce(Position) -> F + Send + 'static,
+    ) -> Result<Result<Vec<Reply>, E>, (Refusal, Option<CellId>)> {
+        let (service, asked) = (self.clone(), Instant::now());
+        // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
+        // are then dropped, as they would be if it had left later.
+        let task = self.openings.spawn(async move {
+            let mut attempt = Attempt { opening, reading, arrived };
+            let (holder, choices) = match service.place(&mut attempt).await {
+                Ok(placed) => placed,
+                Err(refusal) => {
+                    return Err((refusal.clone(), service.alternative(&attempt.opening, &refusal)));
+                }
+            };
+            let paid = pay(committed(&choices)).await;
+            let follow = |(index, opened)| {
+                let request = &attempt.opening.request;
+                let mut reply =
+                    holder.upstream.follow(request, index, opened, reading, arrived, asked);
+                reply.cell = holder.cell;
+                reply
+            };
+            Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))
+        });
+        task.await.unwrap_or(Err((Refusal::Unavailable, None)))
+    }
+
+    async fn place(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
+        let Attempt { opening, reading, arrived } = &*attempt;
+        let at_home = self.home.start_or_find(&opening.request, *reading, *arrived);
+        if let Some(outcome) = self.try_alone(at_home).await {
+            return Ok((self.home_as_holder(), outcome?));
+        }
+        self.detours.earn();
+        match opening.location {
+            Location::Any if opening.request.resuming => Err(Refusal::Unknown),
+            Location::Any => self.place_anywhere(attempt).await,
+            Location::Claimed => self.place_by_claim(attempt).await,
+            Location::Cell(cell) => self.place_in(cell, attempt).await,
+        }
+    }
+
+    async fn place_anywhere(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
+        let routing = Some(self.route_without_claim(&attempt.opening).await?);
+        let mut candidates = Candidates::of(&attempt.opening.request);
+        loop {
+            let cell = self.choose(&candidates).await?;
+            match self.open_at(cell, routing, attempt).await {
+                Err(refusal) => candidates.leave(cell, refusal, &self.detours)?,
+                placed => return placed,
+            }
+        }
+    }
+
+    /// A cell that takes no new streams is only asked whether it has this one.
+    async fn place_in(&self, cell: CellId, attempt: &mut Attempt) -> Result<Placed, Refusal> {
+        self.holder(cell).await?;
+        let is_serving = self.cells_now().serving().any(|it| it.id == cell);
+        let routing = match is_serving && !attempt.opening.request.resuming {
+            true => self.route_without_claim(&attempt.opening).await,
+            false => Err(Refusal::Fenced),
+        };
+        match self.open_at(cell, routing.clone().ok(), attempt).await {
+            Err(Refusal::Fenced) => routing.and(Err(Refusal::Fenced)),
+            outcome => outcome,
+        }
+    }
+
+    async fn place_by_claim(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
+        let request = &attempt.opening.request;
+        let OpenStream { stream, caller, account, resuming, .. } = *request;
+        let (turn, mut candidates) = ((!resuming).then(|| request.turn()), Candidates::of(request));
+        // A repeat is found even if no cell could start the stream now.
+        let cell = candidates.best(&self.cells_now()).and_then(Result::ok).filter(|_| !resuming);
+        let mut claim = ClaimRequest { stream, cell, fenced: None };
+        for _ in 0..MOST_REROUTES + self.cells_now().layout.cells.len() {
+            let route = self.route(RouteRequest { account, claim: Some(claim), turn }).await;
+            let (cell, routing) = match route.map(Route::destination) {
+                Ok(Some(destination)) => destination,
+                Ok(None) if resuming => return Err(Refusal::Unknown),
+                Ok(None) | Err(Refusal::Fenced) => {
+                    claim.cell = Some(self.choose(&candidates).await?);
+                    continue;
+                }
+                Err(refusal) => return Err(refusal),
+            };
+            let mut is_fenced = match self.open_at(cell, routing, attempt).await {
+                Err(Refusal::Fenced) => true,
+                Err(refusal) => candidates.leave(cell, refusal, &self.detours).map(|()| false)?,
+                placed => return placed,
+            };
+            claim.cell = Some(self.choose(&candidates).await?);
+            if !is_fenced {
+                let left = self.holder(cell).await?.upstream;
+                match left.act(stream, StreamAction::Fence, caller, None, routing).await {
+                    Err(Refusal::Unavailable) => return Err(Refusal::Unavailable),
+                    // If the cell has come to have the stream after all, the claim leads back there.
+                    outcome => is_fenced = outcome == Err(Refusal::Fenced),
+                }
+            }
+            claim.fenced = routing.and_then(|it| it.claim).filter(|_| is_fenced);
+        }
+        Err(Refusal::Unavailable)
+    }
+
+    /// Sends the request to one cell.
+    async fn open_at(
+        &self,
+        cell: CellId,
+        routing: Option<Routing>,
+        Attempt { opening, reading, arrived }: &mut Attempt,
+    ) -> Result<Placed, Refusal> {
+        let holder = self.holder(cell).await?;
+        opening.request.routing = routing;
+        let choices = holder.upstream.start_or_find(&opening.request, *reading, *arrived).await?;
+        Ok((holder, choices))
+    }
+
+    /// Reads the chat's privacy, and records the turn's. Without the directory the stream runs as private,
+    /// which is enough unless its level has yet to be recorded.
+    async fn route_without_claim(&self, opening: &Opening) -> Result<Routing, Refusal> {
+        let (account, turn) = (opening.request.account, Some(opening.request.turn()));
+        let request = RouteRequest { account, claim: None, turn };
+        if !opening.raises_privacy {
+            return Ok(self.route_briefly(request).await?.unwrap_or_default());
+        }
+        Ok(match self.route(request).await? {
+            Route::Directed(routing) => routing,
+            Route::Traced(_) => Routing::default(),
+        })
+    }
+
+    /// A cell that could serve a refused request, if its client were to take a key that names that cell.
+    fn alternative(
+        &self,
+        Opening { request, location, .. }: &Opening,
+        refusal: &Refusal,
+    ) -> Option<CellId> {
+        let cells = self.cells().filter(|_| !request.resuming)?;
+        let mut candidates = Candidates::of(request);
+        match (*location, refusal) {
+            (Location::Claimed, Refusal::Unavailable) => {}
+            (Location::Cell(cell), Refusal::Unavailable) => candidates.exclude(cell),
+            (Location::Cell(cell), _) => {
+                candidates.leave(cell, refusal.clone(), &self.detours).ok()?
+            }
+            _ => return None,
+        }
+        candidates.best(&cells)?.ok()
+    }
+
+    /// The cell to try next. If all are out of reach, it waits for the first to return.
+    pub(super) async fn choose(&self, candidates: &Candidates) -> Result<CellId, Refusal> {
+        self.poll(|| candidates.best(&self.cells_now())).await?
+    }
+
+    /// The first thing that `look` finds, unless that takes longer than a request waits for a quorum.
+    pub(super) async fn poll<T>(&self, look: impl Fn() -> Option<T>) -> Result<T, Refusal> {
+        self.before_giving_up(async {
+            loop {
+                if let Some(found) = look() {
+                    return found;
+                }
+                sleep(POLL_EVERY).await;
+            }
+        })
+        .await
+    }
+}

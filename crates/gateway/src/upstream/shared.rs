@@ -1,0 +1,147 @@
+//! What a gateway has one of, however many clusters it is linked to: above all the layout, the keys and
+//! the page.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use link::Delays;
+use protocol::cells::{Layout, Stage};
+use protocol::keys::Grants;
+use protocol::serving::Status;
+use protocol::{Address, ClusterId, StreamId};
+use secrets::Keyring;
+use tokio::sync::{SetOnce, watch};
+
+use super::page::KnownPage;
+use super::unread::Unread;
+use crate::Settings;
+use crate::metrics::Metrics;
+
+/// A link's queue has room for every choice of every client to be opened, followed, backed up,
+/// let go and cancelled through one anchor at once. It takes memory only for the messages that are in it.
+const MESSAGES_PER_STREAM: usize = 6;
+/// Further room in that queue, for reports and for the streams of clients that have just left.
+const SPARE_MESSAGES: usize = 4096;
+
+pub(crate) struct Shared {
+    pub(crate) metrics: Arc<Metrics>,
+    /// `None` for a cluster on its own.
+    pub(crate) layout: watch::Sender<Option<Arc<Layout>>>,
+    pub(super) delays: Delays,
+    pub(super) keys: Keyring,
+    /// The most messages that may wait for one anchor.
+    pub(super) outbox_capacity: usize,
+    /// The layout that each cluster has, while it serves.
+    copies: Mutex<BTreeMap<ClusterId, Arc<Layout>>>,
+    page: Mutex<Arc<KnownPage>>,
+    unread: Mutex<Unread>,
+    has_heard_anchor: SetOnce<()>,
+}
+
+impl Shared {
+    pub(crate) fn new(settings: &Settings, delays: Delays, metrics: Arc<Metrics>) -> Arc<Self> {
+        let streams = usize::from(StreamId::MAX_CHOICES) * settings.max_connections;
+        Arc::new(Self {
+            metrics,
+            layout: settings.layout.clone(),
+            delays,
+            keys: settings.keys.clone(),
+            outbox_capacity: SPARE_MESSAGES + MESSAGES_PER_STREAM * streams,
+            copies: Mutex::default(),
+            page: Mutex::default(),
+            unread: Mutex::default(),
+            has_heard_anchor: SetOnce::new(),
+        })
+    }
+
+    /// The chat page's settings as they were last heard of, or the built-in ones.
+    pub(crate) fn page(&self) -> Arc<KnownPage> {
+        lock(&self.page).clone()
+    }
+
+    pub(crate) fn unread(&self) -> MutexGuard<'_, Unread> {
+        lock(&self.unread)
+    }
+
+    /// Waits only if no anchor has ever been heard from.
+    pub(crate) async fn first_anchor(&self) {
+        self.has_heard_anchor.wait().await;
+    }
+
+    pub(super) fn hear_anchor(&self) {
+        self.has_heard_anchor.set(()).ok();
+    }
+
+    /// Where the layout says that a cluster's nodes are.
+    pub(super) fn addresses_of(&self, cluster: Option<ClusterId>) -> Vec<Address> {
+        match self.layout.borrow().as_ref().zip(cluster) {
+            Some((layout, cluster)) if cluster == layout.directory.cluster => {
+                layout.directory_nodes.clone()
+            }
+            Some((layout, cluster)) => {
+                let cell = layout.cell_of(cluster).map(|id| &layout.cells[&id]);
+                cell.map(|cell| cell.description.anchors.clone()).unwrap_or_default()
+            }
+            None => Vec::new(),
+        }
+    }
+
+    /// Takes the latest layout that any cluster has. A directory that has been recovered or replaced may count
+    /// from a lower revision, so a layout is also given up once every cluster in reach has left its directory.
+    pub(super) fn hear_layout(&self, cluster: ClusterId, layout: Option<Arc<Layout>>) {
+        let mut copies = lock(&self.copies);
+        copies.remove(&cluster);
+        copies.extend(layout.map(|layout| (cluster, layout)));
+        let Some(latest) = copies.values().max_by_key(|layout| layout.revision) else { return };
+        self.layout.send_if_modified(|known| {
+            let is_news = known.as_ref().is_none_or(|known| {
+                known.revision < latest.revision
+                    || copies.values().all(|copy| copy.directory != known.directory)
+            });
+            if is_news {
+                *known = Some(latest.clone());
+            }
+            is_news
+        });
+    }
+
+    /// Takes in the keys of a serving anchor that has this `status`.
+    pub(super) fn hear_keys(&self, status: &Status, keys: &Grants) {
+        match self.has_joined(status.ledger.map(|it| it.cluster)) {
+            // A lone anchor cannot lag, so if it lacks a key then its server has been restored.
+            None if status.membership.as_ref().is_some_and(|it| it.is_lone) => {
+                self.keys.replace(status.ledger, keys);
+            }
+            None => self.keys.follow(status.ledger, keys),
+            // The ledgers of a service have one set of keys, so they all count as the first that was heard.
+            Some(true) => {
+                let first = self.keys.subscribe().borrow().ledger;
+                self.keys.follow(first.or(status.ledger), keys);
+            }
+            Some(false) => {}
+        }
+    }
+
+    /// Takes in the latest page that a cluster's serving anchors have.
+    pub(super) fn hear_page(&self, cluster: Option<ClusterId>, page: &Arc<KnownPage>) {
+        let mut known = lock(&self.page);
+        let is_later = page.settings.revision > known.settings.revision;
+        if self.has_joined(cluster).is_none_or(|has_joined| has_joined && is_later) {
+            *known = page.clone();
+        }
+    }
+
+    /// Whether a cluster's keys and page are the service's. `None` if there is no service.
+    fn has_joined(&self, cluster: Option<ClusterId>) -> Option<bool> {
+        let layout = self.layout.borrow().clone()?;
+        Some(cluster.is_some_and(|cluster| {
+            let stage = layout.cell_of(cluster).and_then(|cell| layout.stage(cell));
+            cluster == layout.directory.cluster
+                || stage.is_some_and(|stage| stage != Stage::Joining || layout.is_founding())
+        }))
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
