@@ -5,7 +5,8 @@
 //!
 //! The folder also records which membership is in force. That outlasts the data folder, and keeps an
 //! erased anchor from taking up a copy of the ledger from before its own removal. And it records
-//! which anchors predate a removal, where the removed server cannot undo that.
+//! which anchors predate a removal, where the removed server cannot undo that. In a service of several
+//! cells it records the layout, from which commands find the directory and the other cells.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use ledger::Ledger;
 use protocol::Address;
 use secrets::Folder;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 
@@ -25,6 +26,8 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
     let mut known = [folder.anchors(), configured].concat();
     let mut list = Record::of_anchors(folder.clone());
     let mut survivors = Record::new("a removal", folder.clone(), Folder::note_survivors);
+    let mut layout = Record::new("the layout", folder.clone(), |folder, it| folder.set_layout(&it));
+    let mut layouts = ledger.layout();
     let mut members_in_force = Record::new("the membership", folder, Folder::set_membership);
     loop {
         let (listings, members) = (ledger.listings().borrow().clone(), ledger.members());
@@ -42,7 +45,13 @@ pub(crate) async fn record(folder: Folder, configured: Vec<Address>, ledger: Led
         if let Some(membership) = ledger.membership() {
             members_in_force.update(membership).await;
         }
-        sleep(CHECK_EVERY).await;
+        let latest = layouts.borrow_and_update().clone();
+        if let Some(latest) = latest.filter(|it| layout.written.as_ref() != Some(&***it))
+            && ledger.has_joined()
+        {
+            layout.update(latest.verified().clone()).await;
+        }
+        drop(timeout(CHECK_EVERY, layouts.changed()).await);
     }
 }
 

@@ -1,6 +1,7 @@
 //! The folder that `--secrets` names.
 
 mod export;
+mod layout;
 mod pins;
 mod removals;
 
@@ -24,17 +25,21 @@ const CLUSTER: &str = "cluster-id";
 const EXPORT: &str = "keys.json";
 /// A gateway may not replace the anchor's files, so it keeps the keys that it has heard of in this one.
 const GATEWAY_EXPORT: &str = "gateway-keys.json";
+/// For the same reason, it keeps the layout that it has heard of in this one.
+const GATEWAY_LAYOUT: &str = "gateway-layout.json";
+const LAYOUT: &str = "layout.json";
 const MEMBERSHIP: &str = "membership.json";
 const PINS: &str = "servers.json";
 /// Every file but the authority's certificate, which is written last since it marks a folder as
 /// complete.
-const NODE_FILES: [&str; 6] = [
+const NODE_FILES: [&str; 7] = [
     certificate_file(Role::Anchor),
     certificate_file(Role::Gateway),
     EXPORT,
     CLUSTER,
     ANCHORS,
     PINS,
+    LAYOUT,
 ];
 const REREAD_EVERY: Duration = Duration::from_millis(200);
 
@@ -77,7 +82,7 @@ impl Folder {
             return Err(Error::Exists(self.0.clone()));
         }
         let authority = Authority::new(hosts)?;
-        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        self.make()?;
         Ok(authority)
     }
 
@@ -109,7 +114,7 @@ impl Folder {
     /// Becomes a copy of the folder whose [`files`](Self::files) these are. If they came from
     /// another machine, check first that a folder [`holds`](Self::holds) each.
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
-        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        self.make()?;
         let _turn = self.lock()?;
         files.iter().try_for_each(|(name, text)| match name.as_str() {
             EXPORT => self.adopt_export(text),
@@ -241,6 +246,10 @@ impl Folder {
                 is_failing = error.is_some();
             }
         });
+    }
+
+    fn make(&self) -> Result<(), Error> {
+        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))
     }
 
     /// Locks the folder against other processes. Without the lock, one that had read a file could

@@ -2,6 +2,7 @@
 
 mod anchor;
 mod anchors;
+mod cells;
 mod confirmation;
 mod doctor;
 mod gateway;
@@ -13,6 +14,7 @@ mod offer;
 mod page;
 mod secrets;
 mod self_draft;
+mod service;
 mod setup;
 mod status;
 mod upgrade;
@@ -49,6 +51,8 @@ enum Command {
     Status(status::Flags),
     /// Found or recover a cluster, and list, drain or remove its anchors
     Anchors(anchors::Flags),
+    /// Join several clusters into one service, and list, drain or remove them
+    Cells(cells::Flags),
     /// Add, list or revoke keys and join tokens, and make or rotate certificates
     Secrets(secrets::Flags),
     /// Save the keys, the certificates and all settings in one file. It has no patron's text
@@ -98,6 +102,7 @@ pub fn main(commit: &str) -> ExitCode {
         Command::Gateway(flags) => gateway::main(flags),
         Command::Status(flags) => Runtime::new()?.block_on(status::run(flags)),
         Command::Anchors(flags) => Runtime::new()?.block_on(anchors::run(flags)),
+        Command::Cells(flags) => Runtime::new()?.block_on(cells::run(flags)),
         Command::Secrets(flags) => Runtime::new()?.block_on(secrets::run(flags)),
         Command::Init(flags) => Runtime::new()?.block_on(setup::init(flags)),
         Command::Join(flags) => Runtime::new()?.block_on(setup::join(flags)),

@@ -7,12 +7,12 @@ mod recipients;
 pub(crate) mod rotate;
 
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use protocol::keys::KeyAction;
-use protocol::{Address, Privacy};
+use protocol::{Address, ClusterId, Privacy};
 use secrets::{Folder, KeyLimits, Kind, ServerFingerprint};
 
 use self::keys::{Keys, Place};
@@ -38,6 +38,16 @@ enum Action {
         /// The names and addresses at which clients will reach the gateways
         #[arg(long, value_delimiter = ',', value_name = "NAME,..")]
         host: Vec<String>,
+    },
+    /// Make the secrets folder of a new cell or directory, with the certificates and keys of this one
+    Copy {
+        /// The secrets folder of any cluster of the service
+        dir: PathBuf,
+        /// The folder to make
+        new: PathBuf,
+        /// It is for a lone anchor, which needs its cluster's id before it starts
+        #[arg(long)]
+        no_standby: bool,
     },
     /// Make a key or a join token, for the whole cluster, and print it. Only its digest is kept
     Add {
@@ -131,6 +141,7 @@ enum New {
 pub(crate) async fn run(Flags { action }: Flags) -> Result<()> {
     match action {
         Action::Init { dir, host } => init(&Folder::at(dir), &host)?,
+        Action::Copy { dir, new, no_standby } => copy(&dir, &Folder::at(new), no_standby)?,
         Action::Add { cluster, new } => add(&cluster.keys()?, new).await?,
         Action::List { cluster } => list(&cluster.keys()?).await?,
         Action::Revoke { cluster, name } => revoke(&cluster.keys()?, &name).await?,
@@ -156,6 +167,14 @@ fn init(folder: &Folder, hosts: &[String]) -> Result<()> {
         "Keep {} off the servers. Only `secrets rotate` needs it.",
         folder.authority_path().display()
     );
+    Ok(())
+}
+
+fn copy(dir: &Path, new: &Folder, is_for_lone_anchor: bool) -> Result<()> {
+    keys::open(dir)?.copy_for_new_cluster(new)?;
+    if is_for_lone_anchor {
+        new.set_cluster(ClusterId(rand::random()))?;
+    }
     Ok(())
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     ANCHORS, AUTHORITY, CLUSTER, EXPORT, Folder, GATEWAY_EXPORT, MEMBERSHIP, PINS, certificate_file,
 };
-use crate::{Error, Export, Grant, KeyLimits, Kind, Role, create_folder};
+use crate::{Error, Export, Grant, KeyLimits, Kind, Role};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Stored {
@@ -115,7 +115,7 @@ impl Folder {
         gateway: &str,
         export: Export,
     ) -> Result<(), Error> {
-        create_folder(&self.0).map_err(|reason| Error::Write(self.0.clone(), reason))?;
+        self.make()?;
         self.reopen(export)?;
         if !self.exists() {
             self.write(certificate_file(Role::Anchor), anchor)?;

@@ -1,0 +1,152 @@
+//! Has the directory change a cell, and waits until that has taken full effect.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use protocol::cells::Stage;
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
+use protocol::{Address, CellId};
+use tokio::time::{Instant, sleep};
+
+use crate::confirmation::confirm;
+use crate::maintenance::LONGEST_SILENCE;
+use crate::service::Directory;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The least time between two lines of progress, and before the first.
+const QUIET_TIME: Duration = Duration::from_secs(2);
+
+/// A command's changes to the cells.
+pub(crate) struct Changes {
+    pub directory: Directory,
+    /// How long to wait for each to take effect.
+    pub wait: Duration,
+}
+
+impl Changes {
+    /// Adds the cluster that has `anchors`, and returns once requests can be sent to it.
+    pub(crate) async fn add(&self, anchors: Vec<Address>) -> Result<ServiceStatus> {
+        let (request, deadline) = (CellsRequest::Add(anchors), Instant::now() + LONGEST_SILENCE);
+        let status = loop {
+            let outcome = self.directory.send(&request).await;
+            match outcome.as_ref().err().and_then(|error| error.downcast_ref()) {
+                Some(CellsError::Importing | CellsError::Unreachable(_))
+                    if Instant::now() < deadline => {}
+                _ => break outcome?,
+            }
+            sleep(POLL_INTERVAL).await;
+        };
+        let cell = status.added.context("the cell was removed as soon as it had been added")?;
+        println!("It is {cell}.");
+        let awaited = |status: &ServiceStatus| {
+            let joining = (status.layout.stage(cell) == Some(Stage::Joining)).then_some(&cell);
+            let unread = joining.or(status.awaited.first())?;
+            let reason = silence(status, *unread).map(|it| format!(", but {it}"));
+            Some(format!("the directory must read {unread}{}", reason.unwrap_or_default()))
+        };
+        self.watch(status, awaited).await
+    }
+
+    /// Returns once the cell runs no reply.
+    pub(crate) async fn drain(&self, cell: CellId) -> Result<ServiceStatus> {
+        let is_draining = |it: &ServiceStatus| it.layout.stage(cell) == Some(Stage::Draining);
+        let status = self.order(cell, CellChange::Drain).await?;
+        let revision = status.layout.revision;
+        let awaited = |status: &ServiceStatus| match status.cells.get(&cell)? {
+            _ if !is_draining(status) => None,
+            Err(_) => silence(status, cell),
+            Ok(it) if it.copy.is_none_or(|copy| copy.layout < revision) => {
+                Some(format!("{cell} has yet to hear of the order"))
+            }
+            Ok(it) if it.running_streams == 0 => None,
+            Ok(it) => Some(format!("replies running in {cell}: {}", it.running_streams)),
+        };
+        let status = self.watch(status, awaited).await?;
+        ensure!(is_draining(&status), "another command has resumed or removed {cell}");
+        Ok(status)
+    }
+
+    /// Returns once the directory has forgotten the cell.
+    pub(crate) async fn remove(&self, cell: CellId) -> Result<ServiceStatus> {
+        let awaited = |status: &ServiceStatus| match status.cells.get(&cell)? {
+            Err(_) => silence(status, cell),
+            Ok(it) => Some(format!(
+                "replies that have yet to expire in {cell}: {}",
+                it.running_streams + it.kept_streams
+            )),
+        };
+        self.watch(self.order(cell, CellChange::Remove).await?, awaited).await
+    }
+
+    /// Says what would be lost, asks unless `yes`, and has the directory forget the cell.
+    pub(crate) async fn forget(&self, cell: CellId, yes: bool) -> Result<ServiceStatus> {
+        let status = self.directory.send(&CellsRequest::List).await?;
+        if let Some(listed) = status.layout.cells.get(&cell) {
+            ensure!(
+                silence(&status, cell).is_some() || listed.stage == Stage::Leaving,
+                "{cell} answers, so it is not lost; `draftmesh cells remove {}` loses nothing",
+                cell.0
+            );
+            println!(
+                "Every reply in {cell}, running or stored, would count as erased. Revocations would no \
+                 longer reach it, so make sure that these stay stopped: {}",
+                listed.description.anchors.join(", ")
+            );
+            confirm("forget it", yes)?;
+        }
+        self.order(cell, CellChange::Forget).await
+    }
+
+    /// Has exactly the `chosen` cells answer requests for the model `default`. They are made default cells
+    /// before any other ceases to be one, so that no request is refused meanwhile.
+    pub(crate) async fn choose_defaults(&self, chosen: &[CellId]) -> Result<ServiceStatus> {
+        let mut status = self.directory.send(&CellsRequest::List).await?;
+        let cells = status.layout.cells.clone();
+        if let Some(&unknown) = chosen.iter().find(|cell| !cells.contains_key(cell)) {
+            bail!(CellsError::Unknown(unknown));
+        }
+        ensure!(
+            status.layout.serving().any(|(cell, _)| chosen.contains(&cell)),
+            "none of those cells takes requests; resume one first"
+        );
+        for &cell in chosen.iter().chain(cells.keys().filter(|cell| !chosen.contains(cell))) {
+            status = self.order(cell, CellChange::SetDefault(chosen.contains(&cell))).await?;
+        }
+        Ok(status)
+    }
+
+    /// Returns as soon as the directory has committed the change.
+    pub(crate) async fn order(&self, cell: CellId, change: CellChange) -> Result<ServiceStatus> {
+        self.directory.send(&CellsRequest::Change(cell, change)).await
+    }
+
+    /// Asks again and again, and prints what is `awaited`, until that is nothing.
+    async fn watch(
+        &self,
+        mut status: ServiceStatus,
+        awaited: impl Fn(&ServiceStatus) -> Option<String>,
+    ) -> Result<ServiceStatus> {
+        let started = Instant::now();
+        let (mut told, mut told_at) = (String::new(), started);
+        while let Some(reason) = awaited(&status) {
+            ensure!(
+                started.elapsed() < self.wait,
+                "not done after --wait: {reason}. The directory goes on with it; run this again to \
+                 wait longer"
+            );
+            if reason != told && told_at.elapsed() >= QUIET_TIME {
+                eprintln!("Still waiting: {reason}");
+                (told, told_at) = (reason, Instant::now());
+            }
+            sleep(POLL_INTERVAL).await;
+            status = self.directory.send(&CellsRequest::List).await?;
+        }
+        Ok(status)
+    }
+}
+
+/// Why the directory has had no answer from a cell, if it has had none.
+pub(crate) fn silence(status: &ServiceStatus, cell: CellId) -> Option<String> {
+    let reason = status.cells.get(&cell)?.as_ref().err()?;
+    Some(format!("{cell} does not answer ({reason})"))
+}

@@ -1,0 +1,49 @@
+//! The table that `draftmesh cells` prints.
+
+use protocol::cells::Stage;
+use protocol::cells::enrolment::CellStatus;
+use protocol::cells::operating::ServiceStatus;
+
+use super::changes::silence;
+
+pub(crate) fn print(status: &ServiceStatus) {
+    let row = |[cell, state, default, anchors, running, kept]: [&str; 6], rest: &str| {
+        println!("{cell:<8} {state:<9} {default:<8} {anchors:>8} {running:>8} {kept:>7}  {rest}");
+    };
+    let models = status.layout.cells.values().map(|cell| cell.description.model.chars().count());
+    let width = models.fold("model".len(), usize::max);
+    let headings = ["cell", "state", "default", "anchors", "running", "stored"];
+    row(headings, &format!("{:width$}  first anchor", "model"));
+    for (id, cell) in &status.layout.cells {
+        let heard = status.cells.get(id).and_then(|it| it.as_ref().ok());
+        let count = |of: fn(&CellStatus) -> u32| heard.map_or("?".into(), |it| of(it).to_string());
+        let (model, anchors) = (&cell.description.model, &cell.description.anchors);
+        let columns: [&str; 6] = [
+            &id.to_string(),
+            state(cell.stage, heard),
+            if cell.is_default { "yes" } else { "no" },
+            &format!("{} of {}", count(|it| it.available_anchors), anchors.len()),
+            &count(|it| it.running_streams),
+            &count(|it| it.kept_streams),
+        ];
+        row(columns, &format!("{model:width$}  {}", anchors.first().map_or("", String::as_str)));
+    }
+    println!("The directory is at {}.", status.layout.directory_nodes.join(", "));
+    for line in status.cells.keys().filter_map(|&cell| silence(status, cell)) {
+        println!("{line}.");
+    }
+    for cell in &status.awaited {
+        println!("The directory answers no gateway until it has read {cell}, or you forget that.");
+    }
+}
+
+fn state(stage: Stage, heard: Option<&CellStatus>) -> &'static str {
+    match (stage, heard) {
+        (_, None) => "down",
+        (Stage::Joining, _) => "joining",
+        (Stage::Serving, _) => "serving",
+        (Stage::Draining, Some(CellStatus { running_streams: 0, .. })) => "drained",
+        (Stage::Draining, _) => "draining",
+        (Stage::Leaving, _) => "leaving",
+    }
+}
