@@ -282,7 +282,13 @@ impl Ledger {
     #[cfg(feature = "simulation")]
     pub async fn inspect(&self) -> Result<crate::Inspection, replication::Unavailable> {
         self.replica.catch_up().await?;
-        Ok(crate::Inspection(self.local.state().clone()))
+        Ok(self.inspect_now())
+    }
+
+    /// A copy of this replica's state as it is, however far behind.
+    #[cfg(feature = "simulation")]
+    pub fn inspect_now(&self) -> crate::Inspection {
+        crate::Inspection(self.local.state().clone())
     }
 
     /// Resolves, with the reason, if this anchor cannot join because it has loaded another model.

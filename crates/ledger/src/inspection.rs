@@ -1,7 +1,7 @@
 //! A read-only view of the state, with which a simulation checks what clients were given.
 
 use model::Token;
-use protocol::StreamId;
+use protocol::{AccountId, CellId, Privacy, StreamId};
 
 use crate::Settings;
 use crate::local::Replay;
@@ -16,6 +16,34 @@ impl Inspection {
     /// A stream's tokens, if the stream is held and has not been sealed.
     pub fn reply(&self, stream: StreamId) -> Option<&[Token]> {
         self.0.streams().reply(stream)
+    }
+
+    /// The number of this cell, if it has been enrolled.
+    pub fn cell(&self) -> Option<CellId> {
+        self.0.enrolment().map(|it| it.status().cell)
+    }
+
+    /// The running streams, each with its account and its level.
+    pub fn running(&self) -> impl Iterator<Item = (StreamId, AccountId, Privacy)> {
+        let requests = self.0.streams().running().values().map(|stream| &stream.request);
+        requests.map(|request| (request.stream, request.account, request.privacy))
+    }
+
+    /// The streams that have ended, and those of which there is only a tombstone.
+    pub fn ended(&self) -> impl Iterator<Item = StreamId> {
+        let streams = self.0.streams();
+        streams.ended().iter().map(|it| it.0).chain(streams.tombstones().iter().map(|it| it.0))
+    }
+
+    /// Whether a stream is one of those.
+    pub fn has_ended(&self, stream: StreamId) -> bool {
+        let streams = self.0.streams();
+        streams.ended().get(stream).is_some() || self.is_erased(stream)
+    }
+
+    /// Whether a stream has left only a tombstone.
+    pub fn is_erased(&self, stream: StreamId) -> bool {
+        self.0.streams().tombstones().get(stream).is_some()
     }
 
     /// The room that running streams have reserved, in tokens.
