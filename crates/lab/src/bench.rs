@@ -4,6 +4,7 @@
 //! one arm of one point on a fresh cluster. A [`Report`] compares the arms' results, and checks the
 //! rules that decide whether a run counts.
 
+mod cells;
 mod chart;
 mod counters;
 mod definitions;

@@ -3,6 +3,7 @@
 
 mod disks;
 mod injector;
+mod keys;
 mod relay;
 mod scan;
 
@@ -19,11 +20,11 @@ use tokio_util::sync::CancellationToken;
 use self::injector::Injector;
 use self::relay::Relays;
 use self::scan::Pieces;
-use crate::check::{Report, Rule};
+use crate::check::{Expected, Report, Rule};
 use crate::client::Client;
-use crate::cluster::{self, Cluster};
-use crate::faults::{GATEWAYS, Kind};
-use crate::history::{HistoryFiles, Load, Millis, Observation, Record, Recorder, Setup, now};
+use crate::cluster::{self, Cluster, Topology};
+use crate::faults::{CellFault, GATEWAYS, Kind};
+use crate::history::{Chat, HistoryFiles, Load, Millis, Observation, Record, Recorder, Setup, now};
 use crate::oracle;
 use crate::users::Users;
 
@@ -42,7 +43,7 @@ const CHATS_AT_ONCE: usize = 2_000;
 /// What to run.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The cluster to start, with three anchors and two gateways. Its seed also fixes the requests
+    /// The cluster to start, with three anchors in each cell and two gateways. Its seed also fixes the requests
     /// and the faults.
     pub cluster: cluster::Settings,
     /// Another build of `draftmesh`. Each restart of a node changes the one that it runs.
@@ -51,6 +52,8 @@ pub struct Settings {
     pub load: Load,
     /// Inflicted in a random order.
     pub faults: Vec<Kind>,
+    /// Inflicted before those, if the cluster has the cells or the sites for them.
+    pub cell_faults: Vec<CellFault>,
     /// How long to wait for erased text to leave the disks. `None` skips every check of erasure and
     /// of abandoned streams.
     pub erasure_wait: Option<Duration>,
@@ -58,11 +61,13 @@ pub struct Settings {
 
 /// Returns the path of the history, which is in the cluster's folder.
 pub async fn run(settings: Settings) -> Result<PathBuf> {
-    let Settings { cluster: mut layout, other_program, load, faults, erasure_wait } = settings;
+    let Settings { cluster: mut layout, other_program, load, faults, cell_faults, erasure_wait } =
+        settings;
     let setup = Setup {
         seed: layout.seed,
         load,
         anchors: 3,
+        cells: layout.topology.cells.map_or(0, |cells| cells.get() as u32),
         retention: RETENTION,
         prefill_tokens_per_s: None,
         tpot_ms: None,
@@ -70,7 +75,14 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     (layout.anchors, layout.gateways) = (3, GATEWAYS);
     layout.anchor_flags.push(format!("--retention={}s", RETENTION / 1_000));
     let mut relays = Relays::default();
-    let mut cluster = Cluster::start_rewired(&layout, |nodes| relays.interpose(nodes)).await?;
+    let mut cluster = if layout.topology == Topology::default() {
+        Cluster::start_rewired(&layout, |nodes| relays.interpose(nodes)).await?
+    } else {
+        // Any round trip gives the cluster relays of its own, which also carry links between cells.
+        layout.topology.round_trip.get_or_insert_default();
+        layout.adds_cells = false;
+        Cluster::start(&layout).await.inspect(|cluster| relays.firewall = cluster.firewall())?
+    };
 
     let (path, manifest) = (layout.data.join("history.jsonl"), cluster.manifest());
     let recorder = Arc::new(Mutex::new(File::create(&path)?));
@@ -81,7 +93,8 @@ pub async fn run(settings: Settings) -> Result<PathBuf> {
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(users.clone().run(stop.clone()));
     sleep(CALM).await;
-    injector.inflict_all(faults, setup).await?;
+    let inflicting = injector.inflict_all(faults, cell_faults, setup);
+    keys::while_keys_change(&manifest, setup, &*recorder, inflicting).await?;
     sleep(CALM).await;
     stop.cancel();
     traffic.await?;
@@ -130,24 +143,36 @@ async fn watch_erasure(
 }
 
 /// Checks the history in some files, with `program generate` as the oracle, on `model` or else the
-/// stand-in.
+/// stand-in. Some cells may have had `other_models`, which are as in [`Topology::cell_model`].
 pub async fn check_files(
     program: &Path,
     model: Option<&Path>,
+    other_models: &[PathBuf],
     paths: &[PathBuf],
 ) -> Result<Report> {
-    let model = model.map(Path::to_string_lossy);
-    // Several oracles run side by side.
-    let flags: Vec<&str> =
-        model.iter().flat_map(|file| ["--model", file, "--threads", "1"]).collect();
+    let other_of = |chat: &Chat| {
+        other_models.iter().find(|file| chat.model() == Some(&model::name(Some(file))))
+    };
     let files = HistoryFiles::open(paths)?;
     let mut report = Report::of_outline(&files.outline);
     for outlines in files.outline.chats.chunks(CHATS_AT_ONCE) {
         let chats = files.read_chats(outlines)?;
-        let seeded = chats.iter().filter_map(|chat| Some((chat.number, chat.seeded_body()?)));
-        let (numbers, bodies): (Vec<_>, Vec<_>) = seeded.unzip();
-        let replies = oracle::replies_with(program, &flags, &bodies).await?;
-        report.check_chats(&files.outline, &chats, &numbers.into_iter().zip(replies).collect());
+        let mut expected = Expected::new();
+        for other in other_models.iter().map(Some).chain([None]) {
+            let file = other.map(PathBuf::as_path).or(model).map(Path::to_string_lossy);
+            let flags = match &file {
+                // Several oracles run side by side.
+                Some(file) if model.is_some() => vec!["--model", file, "--threads", "1"],
+                Some(file) => vec!["--corpus", file],
+                None => Vec::new(),
+            };
+            let chats = chats.iter().filter(|chat| other_of(chat) == other);
+            let seeded = chats.filter_map(|chat| Some((chat.number, chat.seeded_body()?)));
+            let (numbers, bodies): (Vec<_>, Vec<_>) = seeded.unzip();
+            let replies = oracle::replies_with(program, &flags, &bodies).await?;
+            expected.extend(numbers.into_iter().zip(replies));
+        }
+        report.check_chats(&files.outline, &chats, &expected);
     }
     Ok(report)
 }

@@ -3,6 +3,7 @@
 //! The rules come from `docs/checks.md`, and know nothing of how the cluster works. They read
 //! no clock, file or socket.
 
+mod cells;
 mod nodes;
 mod real_model;
 mod responses;
@@ -78,6 +79,7 @@ impl Report {
         for chat in chats {
             tokens::check(chat, expected.get(&chat.number), self);
             responses::check(outline, chat, self);
+            cells::check(outline, chat, self);
             service::check_chat(outline, chat, self);
         }
         self.sort();
@@ -148,9 +150,12 @@ impl History {
     fn harmed(&self, harms: &[Harm], span: RangeInclusive<Millis>) -> bool {
         self.faults.iter().any(|fault| harms.contains(&fault.harm) && fault.touches(&span))
     }
-}
 
-/// The kinds of harm that excuse a client of this gateway going unserved.
-fn outages_of(gateway: usize) -> [Harm; 4] {
-    [Harm::Quorum, Harm::Unbounded, Harm::Gateway(gateway), Harm::GatewayStall(gateway)]
+    /// The kinds of harm that excuse an attempt for having waited `since` some moment.
+    fn outages_of(&self, chat: &Chat, attempt: &Attempt, since: Millis) -> Vec<Harm> {
+        let gateway = attempt.gateway;
+        let usual =
+            [Harm::Quorum, Harm::Unbounded, Harm::Gateway(gateway), Harm::GatewayStall(gateway)];
+        usual.into_iter().chain(cells::needs_of(self, chat, since)).collect()
+    }
 }

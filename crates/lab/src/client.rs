@@ -25,6 +25,9 @@ pub use crate::http::Http;
 /// notices that the client is not reading.
 const SLOW_BUFFER_BYTES: u32 = 2_048;
 
+/// An Idempotency-Key that begins with this, a number and a hyphen names that cell.
+pub(crate) const CELL_KEY_PREFIX: &str = "draftmesh-cell-";
+
 /// Reads one server-sent event. See [`take_event`].
 type TakeEvent = fn(&str, &str, Millis, &mut Attempt) -> Result<Option<Ending>>;
 
@@ -38,9 +41,12 @@ pub struct Client {
     /// Whether to ask as patrons, with no API key. Each caller then has a loopback address of its
     /// own, as each branch of a library has its own address.
     pub as_patrons: bool,
+    /// Whether a benchmark's requests have an Idempotency-Key.
+    pub sends_keys: bool,
     urls: Vec<String>,
     keys: Vec<String>,
-    pub(crate) model: Option<String>,
+    /// Chats take turns to ask for these, if there are any.
+    models: Vec<String>,
     epoch: Instant,
     take_event: TakeEvent,
 }
@@ -71,9 +77,10 @@ impl Client {
             http: Http::default(),
             clock: history::now,
             as_patrons: false,
+            sends_keys: false,
             urls,
             keys,
-            model: None,
+            models: Vec::new(),
             epoch,
             take_event,
         }
@@ -113,12 +120,16 @@ impl Client {
         let source = self.as_patrons.then(|| [127, 0, 1, 1 + chat.caller as u8].into());
         let http = Http { receive_buffer_bytes, source, ..self.http.clone() };
         let response = timeout(options.timeout, http.send(self.request(chat, options)?)).await??;
-        let number = |name| response.headers().get(name)?.to_str().ok()?.parse::<i64>().ok();
+        let header = |name| response.headers().get(name)?.to_str().ok();
+        let number = |name| header(name)?.parse::<i64>().ok();
+        let cell_in = |it: &str| it.strip_prefix(CELL_KEY_PREFIX)?.strip_suffix('-')?.parse().ok();
         seen.head = Some(Head {
             at: (self.clock)(),
             status: response.status().as_u16(),
             retry_after: number("retry-after").and_then(|seconds| seconds.try_into().ok()),
             anchor: number("x-draftmesh-anchor").map(|id| id as u32),
+            cell: number("x-draftmesh-cell").map(|id| id as u32),
+            suggested_cell: header("x-draftmesh-key-prefix").and_then(cell_in),
             seed: number("x-draftmesh-seed"),
         });
         let accepted = response.status() == 200;
@@ -126,7 +137,9 @@ impl Client {
             return self.read_events(response.into_data_stream(), options, seen, on_event).await;
         }
         let body = timeout(options.timeout, response.collect()).await??.to_bytes();
-        seen.whole = whole_reply(&body).filter(|_| accepted);
+        let completion: Value = serde_json::from_slice(&body).unwrap_or_default();
+        seen.whole = whole_reply(&completion).filter(|_| accepted);
+        seen.model = completion["model"].as_str().map(Into::into);
         Ok(match seen.whole {
             Some(_) => Ending::Done,
             None if accepted => Ending::Malformed(String::from_utf8_lossy(&body).into()),
@@ -203,6 +216,7 @@ impl Client {
 #[derive(Deserialize)]
 struct Chunk {
     id: Option<String>,
+    model: Option<String>,
     choices: Option<[Choice; 1]>,
     error: Option<Value>,
 }
@@ -227,6 +241,7 @@ fn take_event(id: &str, data: &str, at: Millis, seen: &mut Attempt) -> Result<Op
     }
     let stream = chunk.id.context("no completion id")?;
     ensure!(*seen.stream.get_or_insert_with(|| stream.clone()) == stream, "another completion id");
+    seen.model = chunk.model;
     let [Choice { delta, logprobs, token_ids: [token], finish_reason }] =
         chunk.choices.context("no choice")?;
     let id = id.parse().context("no event id")?;
@@ -236,8 +251,7 @@ fn take_event(id: &str, data: &str, at: Millis, seen: &mut Attempt) -> Result<Op
     Ok(None)
 }
 
-fn whole_reply(body: &[u8]) -> Option<Reply> {
-    let completion: Value = serde_json::from_slice(body).ok()?;
+fn whole_reply(completion: &Value) -> Option<Reply> {
     let choice = &completion["choices"][0];
     let message = &choice["message"];
     Some(Reply {

@@ -19,14 +19,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_all, try_join_all};
-use link::{Tcp, ToAnchors};
+use link::{Links, Tcp, ToAnchors};
 pub use nix::sys::signal::Signal;
-use protocol::Address;
 use protocol::cells::operating::{CellsRequest, ServiceStatus};
+use protocol::{Address, CellId};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::cells::operate_cells;
+pub(crate) use self::cells::{operate_cells, restore_cells};
 pub use self::manifest::{Manifest, Node, Role};
 use self::ports::Ports;
 use self::process::{Process, Watchdog};
@@ -92,8 +92,10 @@ impl Cluster {
         }
         cluster.starting("the cluster to be founded", cluster.found()).await??;
         // One at a time, so that the directory numbers them as the manifest does.
-        for cell in 0..settings.topology.cells.map_or(0, Into::into) {
-            cluster.starting("a cell to be added", cluster.add_cell(cell)).await??;
+        for cell in 0..settings.topology.cells.filter(|_| settings.adds_cells).map_or(0, Into::into)
+        {
+            let adding = cluster.operate_cells(CellsRequest::Add(cluster.anchors_of(Some(cell))));
+            cluster.starting("a cell to be added", adding).await??;
         }
         cluster.starting("the cluster to serve", cluster.until_serving()).await?;
         // Peers start last. They would otherwise back off while the anchors refuse them, and a
@@ -193,29 +195,39 @@ impl Cluster {
     /// Runs `draftmesh anchors VERB` on an anchor, such as `drain`, and waits for it to take effect.
     pub async fn administer(&self, verb: &str, name: &str) -> Result<()> {
         let node = self.node(name)?;
-        let flag = |flag| node.flag(flag).with_context(|| format!("{name} has no {flag}"));
+        self.run_anchors(node, [verb, node.flag("--id").context("it has no --id")?]).await
+    }
+
+    /// Runs `draftmesh anchors recover` on the ledger that a node belongs to.
+    pub(crate) async fn recover(&self, name: &str) -> Result<()> {
+        self.run_anchors(self.node(name)?, ["recover", "--yes"]).await
+    }
+
+    async fn run_anchors(&self, node: &Node, [verb, argument]: [&str; 2]) -> Result<()> {
+        let secrets = node.flag("--secrets").context("it has no --secrets")?;
+        let ledger = self.manifest.nodes.iter().filter(|it| it.flag("--secrets") == Some(secrets));
+        let addresses = Vec::from_iter(ledger.filter_map(|it| it.address.as_deref())).join(",");
         let output = Command::new(&node.command[0])
-            .args(["anchors", verb, flag("--id")?, "--wait=1m"])
-            .args(["--anchors", &self.anchors_of(node.cell).join(",")])
-            .args(["--secrets", flag("--secrets")?])
+            .args(["anchors", verb, argument, "--wait=1m"])
+            .args(["--anchors", &addresses, "--secrets", secrets])
             .output()
             .await?;
         let said = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`anchors {verb}` failed for {name}: {said}");
+        ensure!(output.status.success(), "`anchors {verb}` failed for {}: {said}", node.name);
         Ok(())
     }
 
     /// Makes a request of the directory as `draftmesh cells` would, until it is answered.
     pub async fn operate_cells(&self, request: CellsRequest) -> Result<ServiceStatus> {
-        let folder = self.nodes(Role::Directory).find_map(|node| node.flag("--secrets"));
-        let links = secrets::links(folder.context("this cluster has no directory")?)?;
-        let nodes = self.nodes(Role::Directory).filter_map(|node| node.address.clone());
-        operate_cells(&links, &Vec::from_iter(nodes), request).await
+        let (links, directory) = self.directory()?;
+        operate_cells(&links, &directory, request).await
     }
 
-    /// Has the directory add the anchors that the manifest lists under `cell`, unless it has them.
-    pub async fn add_cell(&self, cell: usize) -> Result<ServiceStatus> {
-        self.operate_cells(CellsRequest::Add(self.anchors_of(Some(cell)))).await
+    /// Adds or resumes every cell that does not serve, and returns the present number of each.
+    pub(crate) async fn restore_cells(&self) -> Result<Vec<CellId>> {
+        let Ok((links, directory)) = self.directory() else { return Ok(Vec::new()) };
+        let cells = (0..).map(|cell| self.anchors_of(Some(cell))).take_while(|it| !it.is_empty());
+        restore_cells(&links, &directory, cells.collect()).await
     }
 
     /// Drops traffic between nodes, if the topology has a round trip and so has relays.
@@ -248,7 +260,6 @@ impl Cluster {
             (Role::Anchor, "draftmesh_serving"),
             (Role::Witness, "draftmesh_witness_ready"),
             (Role::Directory, "draftmesh_directory_ready"),
-            (Role::Directory, "draftmesh_directory_whole"),
         ] {
             while self.scrape_all(role).await.sum(metric) < self.nodes(role).count() as f64 {
                 sleep(POLL).await;
@@ -326,6 +337,12 @@ impl Cluster {
     fn write_manifest(&self) -> Result<()> {
         let manifest = serde_json::to_string_pretty(&self.manifest())?;
         Ok(::secrets::write_private(&self.manifest_path, &manifest)?)
+    }
+
+    fn directory(&self) -> Result<(Links, Vec<Address>)> {
+        let folder = self.nodes(Role::Directory).find_map(|node| node.flag("--secrets"));
+        let links = secrets::links(folder.context("this cluster has no directory")?)?;
+        Ok((links, self.nodes(Role::Directory).filter_map(|node| node.address.clone()).collect()))
     }
 
     fn anchors_of(&self, cell: Option<usize>) -> Vec<Address> {

@@ -1,8 +1,10 @@
 //! The faults that both fault tests use. A [`Kind`] and some random choices give a [`Plan`] of
 //! primitive [`Step`]s, which the simulation and `chaos` each carry out in their own way.
 
+mod cells;
 mod firewall;
 mod kind;
+mod loss;
 mod membership;
 mod stalls;
 mod step;
@@ -14,10 +16,13 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+pub use self::cells::CellFault;
+pub(crate) use self::cells::Target;
 pub(crate) use self::firewall::{Firewall, Packets};
 pub use self::kind::Kind;
+pub(crate) use self::loss::Loss;
 use self::step::Host::{Anchor, Gateway, Peers};
-pub(crate) use self::step::{DIRECTORY_NODES, DiskLoss, FIRST_DIRECTORY_NODE, Host, Step};
+pub(crate) use self::step::{DIRECTORY_NODES, DiskLoss, FIRST_DIRECTORY_NODE, Host, Part, Step};
 pub(crate) use self::witness::WITNESS;
 use crate::history::{Fault, Harm, Millis, Record, Recorder};
 
@@ -37,7 +42,6 @@ pub(crate) struct Plan {
 
 impl Plan {
     /// A fault that a scenario inflicts by itself.
-    #[cfg(feature = "simulation")]
     pub(crate) fn without_steps(what: String) -> Self {
         Self { what, is_noticed: false, steps: Vec::new(), hold: 0 }
     }

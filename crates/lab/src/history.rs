@@ -53,8 +53,11 @@ pub struct Setup {
     pub seed: u64,
     /// How busy the cluster was.
     pub load: Load,
-    /// How many anchors it had.
+    /// How many anchors it had, or each of its cells had.
     pub anchors: u32,
+    /// How many cells it had under a directory, if it had one.
+    #[serde(default)]
+    pub cells: u32,
     /// The anchors' `--retention`.
     pub retention: Millis,
     /// For a real model, how fast one anchor prefills. It changes three of the limits on time.
@@ -104,6 +107,9 @@ pub enum Behaviour {
     Abandoning,
     /// Erases its stream, and then keeps asking for it.
     Erasing,
+    /// Reconnects now and then, as the chat page does. It gives its request up if the gateway suggests a
+    /// key that names another cell.
+    Page,
 }
 
 /// One request, and every attempt to get its reply.
@@ -117,6 +123,12 @@ pub struct Chat {
     pub caller: usize,
     /// Its Idempotency-Key.
     pub key: Option<String>,
+    /// The cell that this key names, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub named_cell: Option<u32>,
+    /// Set if it continues a private chat without asking for privacy. It is the cell of the first turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private_in: Option<u32>,
     /// What it asks.
     pub body: Value,
     /// Its POST requests, in the order in which they were sent.
@@ -141,6 +153,8 @@ pub struct Attempt {
     pub head: Option<Head>,
     /// The completion id that its events carry.
     pub stream: Option<String>,
+    /// The model that its reply names.
+    pub model: Option<String>,
     /// The events that carried tokens.
     pub events: Vec<Event>,
     /// The reply, if it was not streamed.
@@ -162,6 +176,10 @@ pub struct Head {
     pub retry_after: Option<u64>,
     /// The anchor that the gateway says runs the stream.
     pub anchor: Option<u32>,
+    /// The cell of that anchor, once the cluster has a directory.
+    pub cell: Option<u32>,
+    /// The cell that a new Idempotency-Key should name.
+    pub suggested_cell: Option<u32>,
     /// The seed that the gateway says the stream has.
     pub seed: Option<i64>,
 }
@@ -253,6 +271,12 @@ pub enum Harm {
     Site,
     /// So many anchors that nothing can safely be committed.
     Quorum,
+    /// Anything that this cell does. The other cells must carry on.
+    Cell(u32),
+    /// Anything that the directory does.
+    Directory,
+    /// Nothing, but a cell is being added, drained or removed, or is out of the directory's reach.
+    Layout,
     /// The gateway at this place in the list of URLs, with its connections.
     Gateway(usize),
     /// That gateway's service, though its connections stay open: it is paused, slow or draining.
@@ -272,6 +296,8 @@ pub enum Harm {
 pub enum Observation {
     /// A node exited unasked, say, or a disk lacked a delivered token.
     Violation(Violation),
+    /// Something that a rule of the driver was applied to, and how often.
+    Counted { what: String, times: u64 },
     /// An anchor held this much memory.
     Resident { at: Millis, node: String, bytes: u64 },
     /// The result of searching the disks for text: how many pieces were found `before` erasure was
@@ -344,6 +370,16 @@ impl Chat {
         self.own_attempts().filter(|attempt| attempt.status() == Some(200))
     }
 
+    /// The cell that first answered with the reply. A cluster on its own may become cell 0.
+    pub fn cell(&self) -> Option<u32> {
+        self.accepted().next().map(Attempt::cell)
+    }
+
+    /// The model that made the reply.
+    pub fn model(&self) -> Option<&str> {
+        self.accepted().find_map(|attempt| attempt.model.as_deref())
+    }
+
     /// Every event of every attempt.
     pub fn events(&self) -> impl Iterator<Item = &Event> {
         self.own_attempts().flat_map(|attempt| &attempt.events)
@@ -379,6 +415,11 @@ impl Attempt {
     /// Its HTTP status, if it got one.
     pub fn status(&self) -> Option<u16> {
         self.head.map(|head| head.status)
+    }
+
+    /// The cell that answered, as in [`Chat::cell`].
+    pub fn cell(&self) -> u32 {
+        self.head.and_then(|head| head.cell).unwrap_or(0)
     }
 
     /// How many tokens its client has at its end.

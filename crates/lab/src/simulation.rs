@@ -6,12 +6,15 @@
 
 mod audit;
 mod bad_copies;
+mod cell_audit;
+mod cells;
 mod cluster;
 mod injector;
 mod monitor;
 mod nodes;
 mod operator;
 mod panics;
+mod parts;
 mod process;
 mod scenario;
 
@@ -24,10 +27,11 @@ use std::sync::Mutex;
 
 use model::Model;
 use serde_json::Value;
-use stand_in::{Target, Weights};
+use stand_in::Target;
 
 use self::monitor::{Monitor, Seen};
 pub use self::nodes::{CHANGING_KEY_SEEDS, SITE_SEEDS, WITNESS_SEEDS};
+pub use self::parts::{CELL_SEEDS, LONG_OUTAGE_SEEDS};
 pub use self::scenario::{ABSENT_GATEWAY_SEEDS, DELAY_SEEDS, LATE_READER_SEEDS};
 use crate::check::{Evidence, Rule, Violation, check};
 use crate::history::{Chat, History, Reply};
@@ -65,7 +69,7 @@ fn run(seed: u64) -> Outcome {
     let Seen { records, mut evidence, .. } = std::mem::take(&mut *monitor.seen());
     let lines = records.iter().map(|record| record.to_line()).collect();
     let history = History::of(records).expect("the users record the setup");
-    let expected = |chat: &Chat| Some((chat.number, generate(&chat.seeded_body()?)));
+    let expected = |chat: &Chat| Some((chat.number, generate(&chat.seeded_body()?, chat.model())));
     let report = check(&history, &history.chats.iter().filter_map(expected).collect());
     evidence.extend(report.evidence);
     let violation = report.violations.into_iter().min_by_key(|violation| violation.at);
@@ -73,8 +77,8 @@ fn run(seed: u64) -> Outcome {
 }
 
 /// What `draftmesh generate` would say.
-fn generate(body: &Value) -> Reply {
-    let mut model = Target::new(Weights::built_in());
+fn generate(body: &Value, model: Option<&str>) -> Reply {
+    let mut model = Target::new(parts::weights(model.unwrap_or_default()));
     let (chat, ..) = gateway::parse_chat(body.to_string().as_bytes()).expect("the body is good");
     let request = chat.prepare(&*model.tokenizer(), model.context_tokens(), 0);
     let reply = model::generate(&mut model, &request.expect("the prompt is short"));

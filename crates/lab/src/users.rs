@@ -1,9 +1,11 @@
 //! The traffic of a fault test: many users, each with one of several behaviours.
 
+mod across_cells;
 mod user;
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,6 +18,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+#[cfg(feature = "simulation")]
+pub(crate) use self::across_cells::LIMITED_CALLER;
 use self::user::User;
 use crate::check::time_to_run_unread;
 use crate::client::Client;
@@ -70,6 +74,8 @@ pub struct Users {
     /// seed does not resume the first one's streams.
     began: Millis,
     next_number: AtomicU64,
+    /// The next turns of some private chats.
+    later_turns: Mutex<VecDeque<Chat>>,
 }
 
 impl Users {
@@ -91,6 +97,7 @@ impl Users {
             workload,
             began,
             next_number,
+            later_turns: Mutex::default(),
         }
     }
 
@@ -113,6 +120,9 @@ impl Users {
         users.spawn(self.clone().keep_probing(Stock, stop.clone()));
         if self.setup.load != Load::Tiny {
             users.spawn(self.clone().keep_probing(Erasing, stop.clone()));
+        }
+        if self.setup.cells > 0 {
+            users.spawn(self.clone().ask_across_cells(stop.clone()));
         }
         if self.setup.load == Load::Overload {
             let start = Instant::now();
@@ -144,6 +154,7 @@ impl Users {
         }
         let chat = User { users: self, chat, rng }.run().await;
         let accepted = chat.accepted().next().is_some();
+        self.prepare_later_turn(&chat);
         self.recorder.record(Record::Chat(chat));
         accepted
     }
@@ -225,13 +236,8 @@ impl Users {
     }
 
     fn chat(&self, number: u64, behaviour: Behaviour) -> Chat {
-        let request = self.workload.request(number);
         let key = (behaviour != Stock).then(|| self.key(number));
-        let mut body = request.body();
-        if let Some(model) = &self.client.model {
-            body["model"] = model.as_str().into();
-        }
-        Chat { number, behaviour, caller: request.caller, key, body, ..Chat::default() }
+        Chat { behaviour, key, ..self.client.chat(&self.workload.request(number)) }
     }
 
     fn key(&self, number: u64) -> String {

@@ -94,7 +94,8 @@ impl Scenario {
             Self::Pilot => FLEET_PILOT,
             _ => FLEET_600,
         };
-        Ok(resized(&fleet.parse()?, options.scale()))
+        let copies = if self == Self::Cells { 2.0 } else { 1.0 };
+        Ok(resized(&fleet.parse()?, copies * options.scale()))
     }
 
     fn point(
@@ -126,7 +127,9 @@ impl Scenario {
             name: self.to_string(),
             swept: None,
             seed,
-            anchors: options.anchors.get(),
+            anchors: options.all_anchors(),
+            topology: options.topology.clone(),
+            idempotency_keys: options.idempotency_keys,
             gateways: options.gateways.get(),
             traffic,
             searches_rate,

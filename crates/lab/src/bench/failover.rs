@@ -1,11 +1,12 @@
-//! Taking an anchor away in the middle of a trial, and its effect on the streams.
+//! Taking an anchor, a cell, a site or the directory away in the middle of a trial, and its effect on the streams.
 
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use futures::future::try_join_all;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -13,13 +14,13 @@ use tokio::time::{Instant, sleep};
 use super::counters::Snapshot;
 use super::statistics::{Percentiles, Sample};
 use crate::client::Exchange;
-use crate::cluster::{Cluster, Role};
+use crate::cluster::{Cluster, Node, Role};
 use crate::scrape::Metrics;
 
 /// The trial lasts at least this long after the restart, to show the anchor's return.
 const AFTER_RESTART: Duration = Duration::from_secs(15);
 
-/// What `failover` and `rush` do to an anchor.
+/// What `failover` and `rush` take away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
@@ -34,6 +35,26 @@ pub enum Fault {
     Drain,
     /// Kill three anchors in turn, each as soon as the last serves again.
     ThreeKills,
+    /// Kill every anchor of one of the --cells.
+    LoseCell,
+    /// Pause every anchor and node of the directory on one of the --sites, so that they fall silent.
+    LoseSite,
+    /// Kill every node of the directory.
+    LoseDirectory,
+}
+
+impl Fault {
+    /// Whether it takes `node` away at once, if the anchor that it chooses is `victim`.
+    fn hits(self, node: &Node, victim: &Node) -> bool {
+        match self {
+            Self::LoseCell => node.cell.is_some() && node.cell == victim.cell,
+            Self::LoseSite => {
+                node.site.is_some() && node.site == victim.site && node.data.is_some()
+            }
+            Self::LoseDirectory => node.role == Role::Directory,
+            _ => node.name == victim.name,
+        }
+    }
 }
 
 impl fmt::Display for Fault {
@@ -88,6 +109,14 @@ impl Outage {
         let mut anchors: Vec<_> = anchors.map(leading).collect();
         anchors.sort_by_key(|&(leads, _)| leads == (fault == Fault::KillFollower));
         let (led_the_ledger, victim) = anchors.first().context("there is no anchor")?.clone();
+        let nodes = cluster.manifest().nodes;
+        let chosen = nodes.iter().find(|node| node.name == victim).expect("it was scraped");
+        let hit = nodes.iter().filter(|node| fault.hits(node, chosen));
+        let mut victims = Vec::from_iter(hit.map(|node| node.name.clone()));
+        ensure!(
+            !victims.is_empty(),
+            "--fault {fault}: the cluster has no such part; give --cells or --sites"
+        );
 
         let killed = epoch.elapsed();
         match fault {
@@ -96,18 +125,23 @@ impl Outage {
                 cluster.signal(&victim, Signal::SIGTERM)?;
                 cluster.until_exited(&victim).await?;
             }
-            _ => cluster.kill(&victim).await?,
+            Fault::LoseSite => {
+                victims.iter().try_for_each(|it| cluster.signal(it, Signal::SIGSTOP))?
+            }
+            _ => _ = try_join_all(victims.iter().map(|it| cluster.kill(it))).await?,
         }
         let gone = epoch.elapsed();
-        let (mut victims, mut lost_counters) = (vec![victim.clone()], Vec::new());
+        let mut lost_counters = Vec::new();
         if fault != Fault::ThreeKills {
             sleep(down.end - down.start).await;
         }
         if fault == Fault::Drain {
             cluster.administer("resume", &victim).await?;
+        } else if fault == Fault::LoseSite {
+            victims.iter().try_for_each(|it| cluster.signal(it, Signal::SIGCONT))?;
         } else {
-            cluster.restart(&victim)?;
-            lost_counters.push((victim, before));
+            victims.iter().try_for_each(|it| cluster.restart(it))?;
+            lost_counters.extend(victims.iter().map(|it| (it.clone(), before.clone())));
         }
         for (_, next) in anchors.into_iter().take(3).skip(1).filter(|_| fault == Fault::ThreeKills)
         {

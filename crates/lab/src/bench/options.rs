@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::failover::Fault;
 use super::formula::ANCHORS;
-use crate::cluster::Pacing;
+use crate::cluster::{Pacing, Topology};
 use crate::workload::Requests;
 
 /// Who drafts.
@@ -63,9 +63,17 @@ pub struct Options {
     /// Another fleet.
     #[arg(long, value_name = "FILE")]
     pub fleet: Option<String>,
-    /// How many anchors. The scenario's clients, peers and streams grow in proportion.
+    /// How many anchors, in each cell. The scenario's clients, peers and streams grow in proportion.
     #[arg(long, value_name = "N", default_value = "3")]
     pub anchors: NonZero<usize>,
+    /// The cells and the sites.
+    #[command(flatten)]
+    pub topology: Topology,
+    // With cells, each request then costs the directory a commit in place of a read. It is off because
+    // stock clients send no key. Turn it on to measure that cost. See journal/cells-at-scale.md.
+    /// Send an Idempotency-Key with every request.
+    #[arg(long)]
+    pub idempotency_keys: bool,
     /// How many gateways.
     #[arg(long, value_name = "N", default_value = "1")]
     pub gateways: NonZero<usize>,
@@ -98,7 +106,7 @@ pub struct Options {
     /// The Gbit/s that each anchor has for copies of the KV cache. 0 turns mirroring off.
     #[arg(long, value_name = "RATE", default_value_t = 25.0)]
     pub link_gbit: f64,
-    /// What `failover` and `rush` do to an anchor.
+    /// What `failover` and `rush` take away.
     #[arg(long, default_value_t)]
     pub fault: Fault,
     /// How many times as much one anchor's passes cost in `slow-anchor`. With `inf` it is drained instead [default: 5]
@@ -118,10 +126,14 @@ impl Options {
 
     /// Scales a count that is stated for three anchors, such as 400 clients, to this cluster.
     pub(super) fn in_proportion(&self, usual: usize) -> usize {
-        (usual * self.anchors.get()).div_ceil(ANCHORS)
+        (usual * self.all_anchors()).div_ceil(ANCHORS)
     }
 
     pub(super) fn scale(&self) -> f64 {
-        self.anchors.get() as f64 / ANCHORS as f64
+        self.all_anchors() as f64 / ANCHORS as f64
+    }
+
+    pub(super) fn all_anchors(&self) -> usize {
+        self.anchors.get() * self.topology.cell_count()
     }
 }

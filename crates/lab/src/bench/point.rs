@@ -13,7 +13,7 @@ use serde_json::Value;
 use super::failover::Fault;
 use super::formula::ANCHORS;
 use super::scenario::Scenario;
-use crate::cluster::Pacing;
+use crate::cluster::{Pacing, Topology};
 use crate::load::Traffic;
 use crate::workload::Requests;
 
@@ -25,7 +25,12 @@ pub(super) struct Point {
     /// In a sweep, the name of the quantity that varies, and its value at this point.
     pub(super) swept: Option<(String, f64)>,
     pub(super) seed: u64,
+    /// In all the cells together.
     pub(super) anchors: usize,
+    #[serde(default)]
+    pub(super) topology: Topology,
+    #[serde(default)]
+    pub(super) idempotency_keys: bool,
     pub(super) gateways: usize,
     pub(super) traffic: Traffic,
     /// Whether this is a search for goodput. The rate of `traffic` is then only the first to try.
@@ -111,6 +116,10 @@ impl fmt::Display for Point {
         }
         let Self { cost_name, seed, .. } = self;
         write!(out, ", {} peers, {} anchors at the {cost_name} cost", self.peers(), self.anchors)?;
+        write!(out, "{}", self.topology)?;
+        if self.idempotency_keys {
+            write!(out, ", with idempotency keys")?;
+        }
         if self.pacing == Pacing::Sleep {
             write!(out, ", sleeping through their passes")?;
         }

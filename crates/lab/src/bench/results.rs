@@ -22,7 +22,7 @@ pub(super) struct Results {
     pub(super) constrained: Option<Latencies>,
     /// The same for the streams in neither of those groups, if either group exists.
     pub(super) others: Option<Latencies>,
-    /// In `pilot`, the TPOT of each measured stream, by the number of its request.
+    /// In `pilot` and `cells`, the TPOT of each measured stream, by the number of its request.
     pub(super) tpot_by_request_ms: BTreeMap<u64, f64>,
     /// What the cost formula says that time per token would be with no drafts.
     pub(super) predicted_ms: Option<f64>,

@@ -43,6 +43,8 @@ pub enum Scenario {
     FarPeers,
     /// As peak, with 2,400 peers that are a quarter as fast as a recent desktop.
     SlowPeers,
+    /// 400 clients and 1,200 peers for each three anchors. One key and one site send most of the requests.
+    Cells,
     /// From 1 to 600 clients.
     LoadSweep,
     /// From 150 to 2,400 peers.

@@ -23,10 +23,9 @@ use super::scenario::Scenario;
 use super::statistics::{Percentiles, Sample, milliseconds, ratio};
 use super::timeline::Timeline;
 use super::{slow_anchor, sparse};
-use crate::client::{Client, Exchange, Outcome};
+use crate::client::{Exchange, Outcome};
 use crate::cluster::{Cluster, Role, Settings};
 use crate::load::{Load, Traffic};
-use crate::oracle;
 use crate::workload::constraints::is_constrained;
 use crate::workload::{Replay, Requests, SampleRequest, Workload};
 
@@ -73,7 +72,7 @@ impl Trial<'_> {
         drop(cluster);
 
         progress.show("checking outputs", 0, exchanges.len() as u64);
-        let mismatches = oracle::mismatches(self.program, &exchanges).await?;
+        let mismatches = self.point.mismatches(self.program, exchanges).await?;
         let Percentiles { p50, p99, .. } = results.all.tpot_ms;
         progress.finish(&match is_too_fast(self.point, results.misses) {
             true => "too many misses".into(),
@@ -90,7 +89,7 @@ impl Trial<'_> {
         let Point { cost, scenario, fault, .. } = self.point;
         let (workload, manifest) = (self.workload()?, cluster.manifest());
         let at_rest = Snapshot::take(cluster).await?;
-        let client = Client::new(&manifest.urls, &manifest.api_keys);
+        let client = self.point.client(manifest);
         let epoch = client.epoch();
         let load = Load::start(client, workload.clone(), self.traffic);
         let mut run = Run::new(self.point, self.traffic, load, cluster, progress);
@@ -159,7 +158,10 @@ impl Trial<'_> {
                 !request.private && !is_constrained(&request.chat)
             }),
             tpot_by_request_ms: measured()
-                .filter(|each| self.point.scenario == Scenario::Pilot && each.is_finished())
+                .filter(|each| {
+                    matches!(self.point.scenario, Scenario::Pilot | Scenario::Cells)
+                        && each.is_finished()
+                })
                 .filter_map(|each| Some((each.request.number, milliseconds(each.tpot()?))))
                 .collect(),
             predicted_ms: self.point.steady_clients().map(|n| totals.tpot_ms(&self.point.cost, n)),
@@ -179,7 +181,8 @@ impl Trial<'_> {
         let policy = serde_json::Value::Object(policy).to_string();
         let privacy = self.point.requests.privacy.to_string();
         Settings {
-            anchors: self.point.anchors,
+            anchors: self.point.anchors / self.point.topology.cell_count(),
+            topology: self.point.topology.clone(),
             gateways: self.point.gateways,
             fleet: self.arm.has_peers().then(|| self.point.fleet.to_string()),
             seed: self.point.seed,

@@ -1,11 +1,14 @@
 //! Inflicts faults on real processes, one at a time, and records when.
 
+mod cells;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use protocol::CellId;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -15,7 +18,9 @@ use tokio::time::{sleep, timeout};
 use super::disks;
 use crate::check::{Rule, Violation};
 use crate::cluster::{Cluster, Node, Role, Signal};
-use crate::faults::{DiskLoss, Firewall, Host, InForce, Kind, Plan, Step, WITNESS, line_up};
+use crate::faults::{
+    CellFault, DiskLoss, Firewall, Host, InForce, Kind, Part, Plan, Step, WITNESS, line_up,
+};
 use crate::history::{Load, Observation, Record, Recorder, Setup, now};
 
 /// How long the cluster may take to do anything that it should do by itself, such as recover.
@@ -39,6 +44,10 @@ pub(super) struct Injector<'a> {
     stopped: BTreeSet<String>,
     drained: Vec<u32>,
     retired: Vec<Node>,
+    /// The ledger that faults are inflicted on.
+    aim: Part,
+    /// The present number of each cell, if there is a directory.
+    cells: Vec<CellId>,
 }
 
 impl<'a> Injector<'a> {
@@ -48,8 +57,21 @@ impl<'a> Injector<'a> {
         recorder: &'a dyn Recorder,
         programs: &'a [PathBuf],
     ) -> Self {
-        let (restarts, paused, stopped, drained, retired) = Default::default();
-        Self { cluster, firewall, recorder, programs, restarts, paused, stopped, drained, retired }
+        let (restarts, paused, stopped, drained, retired, cells) = Default::default();
+        let aim = Part::Cell(0);
+        Self {
+            cluster,
+            firewall,
+            recorder,
+            programs,
+            restarts,
+            paused,
+            stopped,
+            drained,
+            retired,
+            aim,
+            cells,
+        }
     }
 
     /// Inflicts each of `kinds` in a random order, and stops early if the cluster does not recover.
@@ -59,8 +81,18 @@ impl<'a> Injector<'a> {
     ///
     /// At the peak, the limit of one second applies only to a fault that is noticed at once and
     /// follows a long calm. So each such kind is inflicted once more, after such a calm.
-    pub(super) async fn inflict_all(&mut self, mut kinds: Vec<Kind>, setup: Setup) -> Result<()> {
+    pub(super) async fn inflict_all(
+        &mut self,
+        mut kinds: Vec<Kind>,
+        cell_faults: Vec<CellFault>,
+        setup: Setup,
+    ) -> Result<()> {
         let rng = &mut StdRng::seed_from_u64(setup.seed);
+        if !self.inflict_on_cells(cell_faults, setup, rng).await? {
+            return Ok(());
+        }
+        // A new anchor would take the number of one in the next cell.
+        kinds.retain(|kind| setup.cells == 0 || !kind.is_lasting());
         if self.has_witness() {
             // Two of four voters are no majority.
             kinds.retain(|kind| *kind != Kind::StaleMajority);
@@ -75,9 +107,13 @@ impl<'a> Injector<'a> {
         let lasting = lasting.into_iter().map(soon);
         for (kind, calm) in kinds.into_iter().map(soon).chain(repeated).chain(lasting) {
             sleep(calm + Duration::from_millis(rng.random_range(2_000..4_000))).await;
+            self.aim_at(|part| part != Part::Directory || kind.suits_a_directory(), rng);
             let leader = self.leader().await;
             let anchors = line_up(self.anchors(), leader, rng);
             let mut plan = Plan::draw(kind, &anchors, false, &[LARGE_BYTES], rng);
+            if setup.cells > 0 {
+                plan = plan.confined_to(&self.target(anchors));
+            }
             plan.what.extend(leader.map(|id| format!(", with {} leading", Host::Anchor(id))));
             if !self.inflict(&plan).await? {
                 break;
@@ -122,7 +158,8 @@ impl<'a> Injector<'a> {
             self.operate("resume", id).await;
         }
         let awaited = format!("every node to serve after {}", plan.what);
-        let came_back = self.expect(&awaited, self.cluster.until_serving()).await;
+        let came_back =
+            self.expect(&awaited, self.cluster.until_serving()).await && self.restore_cells().await;
         eprintln!("{} for {} ms; served {} ms later", plan.what, plan.hold, now() - until);
         let mut anchors = self.anchors();
         anchors.retain(|&id| id != WITNESS || !self.has_witness());
@@ -191,6 +228,8 @@ impl<'a> Injector<'a> {
                 }
                 self.retired.push(self.cluster.retire(&Host::Anchor(id).to_string()).await?);
             }
+            Step::ChangeCell(cell, change) => self.change_cell(cell, change).await,
+            Step::Recover(_) => self.recover().await,
             _ => bail!("only the simulation can do {step:?}"),
         }
         Ok(())
@@ -280,10 +319,13 @@ impl<'a> Injector<'a> {
         nodes.find(|node| node.name == name).with_context(|| format!("no node is named {name}"))
     }
 
-    /// The ids of the anchors that should serve.
+    /// The ids of the anchors that should serve, in the ledger that faults are aimed at.
     fn anchors(&self) -> Vec<u32> {
-        let nodes = self.cluster.manifest().nodes;
-        nodes.iter().filter_map(|node| node.flag("--id")?.parse().ok()).collect()
+        let id = |node: Node| match node.host() {
+            Host::Anchor(id) if cells::part_of(&node) == self.aim => Some(id),
+            _ => None,
+        };
+        self.cluster.manifest().nodes.into_iter().filter_map(id).collect()
     }
 
     /// An anchor's data folder, and where a copy of it is kept.

@@ -13,6 +13,7 @@ pub(super) fn check(history: &History, report: &mut Report) {
     for observation in &history.observations {
         match *observation {
             Observation::Violation(ref violation) => report.violations.push(violation.clone()),
+            Observation::Counted { ref what, times } => report.count(what, times as usize),
             Observation::Resident { at, ref node, bytes } => {
                 most_resident = most_resident.max(bytes);
                 if bytes >= MOST_RESIDENT_BYTES {

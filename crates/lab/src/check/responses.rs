@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use super::{LONGEST_PAUSE, Report, Rule, outages_of, real_model};
+use super::{LONGEST_PAUSE, Report, Rule, cells, real_model};
 use crate::history::{Attempt, Behaviour, Chat, Ending, Fault, Harm, History, Load, Millis};
 
 /// How late a cluster may be in finishing a stream that no one reads, or in erasing a finished one.
@@ -51,9 +51,10 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
         !matches!(chat.behaviour, Behaviour::Stock | Behaviour::Abandoning | Behaviour::Erasing);
     // A stream need not finish if overlapping faults kept its client away until it expired. Whether
     // that 410 came too early is checked with the attempt itself, above.
-    let expired = chat.attempts.last().is_some_and(|last| {
-        last.status() == Some(410) && history.harmed(&[Harm::Unbounded], chat.sent()..=last.ended)
-    });
+    let expired = chat
+        .attempts
+        .last()
+        .is_some_and(|last| last.status() == Some(410) && was_kept_away(history, chat, last));
     if accepted && persistent && chat.finished().is_none() && !expired {
         let seen = format!("chat {} ({:?}) was resumed in vain", chat.number, chat.behaviour);
         report.broken(Rule::Finishes, chat.sent(), seen);
@@ -69,6 +70,14 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
     }
     report.count("streams accepted", accepted.into());
     report.count("streams finished", chat.finished().is_some().into());
+}
+
+/// Whether the client may have been unable to reach a stream whose retention was running out. A cell that
+/// is cut off as a whole keeps its quorum, so its replies expire.
+fn was_kept_away(history: &History, chat: &Chat, attempt: &Attempt) -> bool {
+    let mut harms = cells::needs_of(history, chat, attempt.sent);
+    harms.push(Harm::Unbounded);
+    history.harmed(&harms, chat.sent()..=attempt.ended)
 }
 
 const LOST: &str = "the ledger lacks what a client was given";
@@ -175,9 +184,11 @@ impl Case<'_> {
     fn unserved(&self) -> Broken {
         let impatient =
             self.attempt.ending == Ending::TimedOut && self.chat.behaviour != Behaviour::Stock;
-        let Attempt { gateway, sent, ended, .. } = *self.attempt;
-        let outage = self.history.harmed(&outages_of(gateway), sent..=ended)
-            || self.history.harmed(&[Harm::Restart], sent..=ended);
+        let Attempt { sent, ended, .. } = *self.attempt;
+        let outages = self.history.outages_of(self.chat, self.attempt, sent);
+        let outage = self.history.harmed(&outages, sent..=ended)
+            || self.history.harmed(&[Harm::Restart], sent..=ended)
+            || cells::is_sent_elsewhere(self.history, self.chat, self.attempt);
         (!impatient && !outage && !self.is_early_in_partial_failure())
             .then_some((Rule::Available, "not served though there was a quorum"))
     }
@@ -239,7 +250,7 @@ impl Case<'_> {
     fn outlasted_retention(&self) -> bool {
         let Self { history, chat, attempt, .. } = self;
         attempt.ended >= chat.sent() + history.setup.retention
-            && history.harmed(&[Harm::Unbounded], chat.sent()..=attempt.ended)
+            && was_kept_away(history, chat, attempt)
     }
 
     fn is_being_erased(&self) -> bool {

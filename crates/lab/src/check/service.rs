@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use super::responses::GENERATING;
-use super::{AFTERMATH, LONGEST_PAUSE, Report, Rule, outages_of, real_model};
+use super::{AFTERMATH, LONGEST_PAUSE, Report, Rule, real_model};
 use crate::history::{
     Attempt, Behaviour, Chat, Ending, FIRST_PROBE, Fault, Harm, History, Load, Millis,
 };
@@ -67,7 +67,8 @@ fn gaps(history: &History, chat: &Chat, report: &mut Report) {
         for (_, longest) in report.faults.iter_mut().filter(|(f, _)| f.touches(&gap)) {
             *longest = length.max(*longest);
         }
-        let limit = gap_limit(history, &gap).max(real_model::gap_limit(history, &gap).unwrap_or(0));
+        let limit =
+            gap_limit(history, chat, &gap).max(real_model::gap_limit(history, &gap).unwrap_or(0));
         if length > limit && !is_excused(history, chat, &gap, limit) {
             let seen = format!("chat {}: a gap of {length} ms", chat.number);
             report.broken(Rule::ShortGaps, *gap.end(), seen);
@@ -100,8 +101,8 @@ fn time_covered<'a>(spans: impl Iterator<Item = &'a RangeInclusive<Millis>>) -> 
 /// and already have copies of the streams' KV caches. A silent anchor, or a fault within the last
 /// 10 s, adds a lease. An outage, or two faults within 2 s, allows the longest pause. Overload allows
 /// that too, and near a fault any gap that a client will wait out. Stalls and the loss of a site have
-/// limits of their own.
-fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
+/// limits of their own. A fault of the directory or of another cell raises no limit.
+fn gap_limit(history: &History, chat: &Chat, gap: &RangeInclusive<Millis>) -> Millis {
     let mut present = history.faults.iter().filter(|it| it.touches(gap)).peekable();
     let only_stalls = present.peek().is_some() && present.all(|it| it.harm == Harm::Stalls);
     let lost_a_site = history.harmed(&[Harm::Site], gap.clone());
@@ -114,8 +115,16 @@ fn gap_limit(history: &History, gap: &RangeInclusive<Millis>) -> Millis {
         Load::Peak | Load::Overload => {}
     }
     let span = gap.start().saturating_sub(SETTLING - AFTERMATH)..=*gap.end();
-    let recent: Vec<&Fault> = history.faults.iter().filter(|it| it.touches(&span)).collect();
-    let is_outage = |it: &&Fault| matches!(it.harm, Harm::Quorum | Harm::Restart | Harm::Unbounded);
+    let concerns_it = |fault: &&Fault| match fault.harm {
+        Harm::Cell(cell) => chat.cell() == Some(cell),
+        Harm::Directory | Harm::Layout => false,
+        _ => true,
+    };
+    let recent =
+        Vec::from_iter(history.faults.iter().filter(|it| it.touches(&span)).filter(concerns_it));
+    let is_outage = |it: &&Fault| {
+        matches!(it.harm, Harm::Quorum | Harm::Restart | Harm::Unbounded | Harm::Cell(_))
+    };
     let are_close = |[one, next]: &[&Fault; 2]| next.from < one.over() - AFTERMATH + MIRRORING;
     match recent[..] {
         [] if history.setup.load == Load::Overload => LONGEST_PAUSE,
@@ -213,7 +222,8 @@ fn has_other_excuse(
     let (start, end) = (*gap.start(), *gap.end());
     let allowed = start..=start + limit;
     let waited = chat.attempts.iter().filter(|it| it.sent < start + limit && start < it.ended);
-    let harms: Vec<Harm> = waited.flat_map(|attempt| outages_of(attempt.gateway)).collect();
+    let harms: Vec<Harm> =
+        waited.flat_map(|attempt| history.outages_of(chat, attempt, start)).collect();
     let ends_in_time =
         |it: &Fault| it.harm == Harm::Restart && it.touches(&allowed) && end <= it.over();
     history.faults.iter().any(ends_in_time) || history.harmed(&harms, allowed)
@@ -314,6 +324,12 @@ fn shares_during(history: &History, fault: &Fault, calm: Range<Millis>, report: 
         }
     }
     let anchors = fault.anchors.clone().unwrap_or((0..history.setup.anchors).collect());
+    if history.setup.cells > 0 {
+        // The rule is about the anchors of one cell, which are those that the fault lists.
+        [&mut new, &mut old, &mut prefilling]
+            .into_iter()
+            .for_each(|it| it.retain(|id| anchors.contains(id)));
+    }
     let count = |owners: &[u32], anchor| owners.iter().filter(|&&owner| owner == anchor).count();
     old.extend(prefilling.iter().filter(|&&anchor| count(&prefilling, anchor) >= SAMPLE));
     let fewest = anchors.iter().map(|&anchor| count(&old, anchor)).min().unwrap_or(0);

@@ -1,6 +1,8 @@
 //! Tests of the checker. Each has a hand-made history with one thing wrong, and a similar one with
 //! nothing wrong.
 
+mod cells;
+
 use serde_json::json;
 
 use super::*;
@@ -13,6 +15,7 @@ const SETUP: Setup = Setup {
     seed: 0,
     load: Load::Quiet,
     anchors: 3,
+    cells: 0,
     retention: 30_000,
     prefill_tokens_per_s: None,
     tpot_ms: None,
@@ -45,8 +48,13 @@ fn paced(times: [Millis; 4]) -> Attempt {
 }
 
 fn answered(sent: Millis, after: Option<u64>, status: u16) -> Attempt {
-    let head =
-        Some(Head { at: sent + 1, status, retry_after: Some(1), anchor: Some(0), seed: None });
+    let head = Some(Head {
+        at: sent + 1,
+        status,
+        retry_after: Some(1),
+        anchor: Some(0),
+        ..Head::default()
+    });
     let ending = Ending::Refused(String::new());
     Attempt { sent, after, head, ending, ended: sent + 1, ..Attempt::default() }
 }

@@ -90,7 +90,12 @@ impl Exchange {
 impl Client {
     /// The same client, for a cluster that serves this model instead of the stand-in.
     pub fn asking_for(self, model: &str) -> Self {
-        Self { model: Some(model.into()), ..self }
+        self.asking_for_each(vec![model.into()])
+    }
+
+    /// The same client, whose chats take turns to ask for these models.
+    pub fn asking_for_each(self, models: Vec<String>) -> Self {
+        Self { models, ..self }
     }
 
     /// The moment from which the times of exchanges count.
@@ -111,7 +116,8 @@ impl Client {
         hang_up: &CancellationToken,
         mut on_token: impl FnMut(),
     ) -> Exchange {
-        let chat = self.chat(&request);
+        let key = self.sends_keys.then(|| rand::random::<u128>().to_string());
+        let chat = Chat { key, ..self.chat(&request) };
         let gateway = request.number as usize % self.gateways();
         let options = Options { gateway, timeout: TIMEOUT, ..Options::default() };
         let mut exchange = Exchange::new(request, self.epoch.elapsed());
@@ -138,9 +144,9 @@ impl Client {
         tokens.with_context(|| format!("the server answered {}", String::from_utf8_lossy(&body)))
     }
 
-    fn chat(&self, request: &SampleRequest) -> Chat {
+    pub(crate) fn chat(&self, request: &SampleRequest) -> Chat {
         let mut body = request.body();
-        if let Some(model) = &self.model {
+        if let Some(model) = self.models.get(request.number as usize % self.models.len().max(1)) {
             body["model"] = model.as_str().into();
         }
         Chat { number: request.number, caller: request.caller, body, ..Chat::default() }

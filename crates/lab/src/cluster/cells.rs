@@ -4,9 +4,9 @@ use std::fs;
 
 use anyhow::{Context, Result, bail, ensure};
 use link::{Links, Purpose};
-use protocol::Address;
 use protocol::cells::Stage;
-use protocol::cells::operating::{CellsError, CellsRequest, ServiceStatus};
+use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceStatus};
+use protocol::{Address, CellId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, sleep, timeout};
 
@@ -72,4 +72,26 @@ pub(crate) async fn operate_cells(
 
 fn is_joining(status: &ServiceStatus) -> bool {
     status.added.is_some_and(|cell| status.layout.stage(cell) == Some(Stage::Joining))
+}
+
+/// Has each cluster serve as a cell, and returns their numbers. One that is being removed is added again
+/// once it has gone.
+pub(crate) async fn restore_cells(
+    links: &Links,
+    directory: &[Address],
+    clusters: Vec<Vec<Address>>,
+) -> Result<Vec<CellId>> {
+    let mut numbers = Vec::new();
+    while let Some(anchors) = clusters.get(numbers.len()) {
+        let status = operate_cells(links, directory, CellsRequest::Add(anchors.clone())).await?;
+        match status.added.and_then(|cell| Some((cell, status.layout.stage(cell)?))) {
+            Some((cell, Stage::Serving)) if status.awaited.is_empty() => numbers.push(cell),
+            Some((cell, Stage::Draining)) => {
+                operate_cells(links, directory, CellsRequest::Change(cell, CellChange::Resume))
+                    .await?;
+            }
+            _ => sleep(RETRY).await,
+        }
+    }
+    Ok(numbers)
 }

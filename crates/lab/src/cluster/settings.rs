@@ -34,6 +34,8 @@ pub struct Settings {
     pub anchors: usize,
     /// The cells and the sites.
     pub topology: Topology,
+    /// Whether the cells are added to their directory at the start. Until then the first serves alone.
+    pub adds_cells: bool,
     /// Whether a witness joins them.
     pub witness: bool,
     /// How many gateways.
@@ -72,6 +74,7 @@ impl Settings {
             data: data.into(),
             anchors: 3,
             topology: Topology::default(),
+            adds_cells: true,
             witness: false,
             gateways: 1,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),

@@ -1,5 +1,6 @@
 //! How a local cluster is divided into cells and sites.
 
+use std::fmt;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -44,6 +45,16 @@ impl Topology {
     /// The site of the node with this number. Only an anchor has a `cell`.
     pub(super) fn site_of(&self, number: usize, cell: Option<usize>) -> Option<usize> {
         Some(cell.filter(|_| self.cell_per_site).unwrap_or(number) % self.sites?)
+    }
+}
+
+/// Nothing for the default. Otherwise each clause begins with a comma.
+impl fmt::Display for Topology {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.cells.iter().try_for_each(|cells| write!(out, ", in {cells} cells"))?;
+        let spread = if self.cell_per_site { "each on one of" } else { "across" };
+        self.sites.iter().try_for_each(|sites| write!(out, ", {spread} {sites} sites"))?;
+        self.round_trip.iter().try_for_each(|time| write!(out, " that are {time:?} apart"))
     }
 }
 

@@ -13,7 +13,7 @@ use link::Connector;
 use tokio_util::sync::CancellationToken;
 
 use crate::client::Client;
-use crate::faults::Kind;
+use crate::faults::{CellFault, Kind};
 use crate::history::{Load, Setup};
 use crate::users::Users;
 use crate::{chaos, cluster};
@@ -40,6 +40,9 @@ enum Part {
         /// The real model that the cluster served, if any.
         #[arg(long, value_name = "MODEL")]
         model: Option<PathBuf>,
+        /// The model of some other cells. Without --model, this is a second stand-in's text.
+        #[arg(long, value_name = "FILE")]
+        other_model: Vec<PathBuf>,
     },
 }
 
@@ -51,9 +54,14 @@ struct Local {
     /// Fixes the requests and the faults [default: a random one].
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// The kinds of fault, separated by commas [default: all].
+    /// The kinds of fault, separated by commas [default: all, unless --cell-faults is given].
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     faults: Vec<Kind>,
+    /// Those that need --cells or three --sites [default: all, unless --faults is given].
+    #[arg(long, value_name = "KIND", value_delimiter = ',')]
+    cell_faults: Vec<CellFault>,
+    #[command(flatten)]
+    topology: cluster::Topology,
     // It is off because most sites have three machines. Turn it on to test those that have a fourth. See
     // journal/witness.md.
     /// Add a witness, and begin by taking away each of the four machines while others restart.
@@ -93,9 +101,9 @@ struct Remote {
     /// A file of API keys, one a line. Twenty give each caller its own.
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
-    /// The model to ask for.
-    #[arg(long, value_name = "NAME", default_value = "stand-in")]
-    model_name: String,
+    /// The model to ask for. Chats take turns if there are several, separated by commas.
+    #[arg(long, value_name = "NAME", default_value = "stand-in", value_delimiter = ',')]
+    model_name: Vec<String>,
     /// For a real model: how fast one anchor prefills, which the check then allows for.
     #[arg(long, value_name = "RATE")]
     prefill_tokens_per_s: Option<NonZero<u32>>,
@@ -118,6 +126,9 @@ struct Remote {
     /// How many anchors the cluster has. Beyond three, the quiet and peak loads grow with them.
     #[arg(long, value_name = "N", default_value_t = 3)]
     anchors: u32,
+    /// How many cells it has, if it has a directory. The load still grows only with --anchors.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    cells: u32,
     /// The anchors' --retention.
     #[arg(long, value_name = "DURATION", default_value = "15m", value_parser = humantime::parse_duration)]
     retention: Duration,
@@ -125,12 +136,17 @@ struct Remote {
 
 pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     cli::models::resolve("--model", &mut flags.local.model)?;
-    let (model, files) = match flags.part {
+    let (model, others, files) = match flags.part {
         Some(Part::Load(remote)) => return send_load(remote).await,
-        Some(Part::Check { model, files }) => (model, files),
-        None => (flags.local.model.clone(), vec![chaos::run(flags.local.settings()?).await?]),
+        Some(Part::Check { model, other_model, files }) => (model, other_model, files),
+        None => {
+            let others = flags.local.topology.cell_model.iter().map(|(_, file)| file.clone());
+            let (model, others) = (flags.local.model.clone(), others.collect());
+            (model, others, vec![chaos::run(flags.local.settings()?).await?])
+        }
     };
-    let report = chaos::check_files(&cli::sibling("draftmesh")?, model.as_deref(), &files).await?;
+    let report =
+        chaos::check_files(&cli::sibling("draftmesh")?, model.as_deref(), &others, &files).await?;
     println!("{report}");
     ensure!(report.violations.is_empty(), "promises were broken; see {}", files[0].display());
     Ok(())
@@ -144,12 +160,18 @@ impl Local {
         ensure!(!used, "--data: {} is not empty; remove it, or choose another", data.display());
         eprintln!("Seed {seed}, in {}", data.display());
         let fleet = self.fleet.map_or(Ok(cluster::FLEET_600.into()), text_file::read);
-        let kinds = if self.faults.is_empty() { Kind::value_variants() } else { &self.faults };
+        let (mut kinds, mut cell_faults) = (self.faults, self.cell_faults);
+        if kinds.is_empty() && cell_faults.is_empty() {
+            (kinds, cell_faults) =
+                (Kind::value_variants().into(), CellFault::value_variants().into());
+            cell_faults.retain(|&fault| fault != CellFault::LongOutage);
+        }
         let mut cluster = cluster::Settings {
             seed,
             fleet: Some(fleet.context("--fleet")?),
             pacing: self.pacing,
             witness: self.witness,
+            topology: self.topology,
             ..cluster::Settings::new(cli::sibling("draftmesh")?, data)
         };
         let mut faults = kinds.repeat(self.rounds);
@@ -167,6 +189,7 @@ impl Local {
                 .context("--other-program")?,
             load: self.load,
             faults,
+            cell_faults: cell_faults.repeat(self.rounds),
             erasure_wait: Some(self.erasure_wait).filter(|wait| !wait.is_zero()),
         })
     }
@@ -186,11 +209,19 @@ async fn send_load(remote: Remote) -> Result<()> {
     let api_keys: Vec<String> = api_keys.split_whitespace().map(Into::into).collect();
     ensure!(!api_keys.is_empty(), "--api-keys: the file holds no key");
     let retention = retention.as_millis() as u64;
-    let mut client = Client::new(&urls, &api_keys).asking_for(&remote.model_name);
+    let mut client = Client::new(&urls, &api_keys).asking_for_each(remote.model_name);
     client.http.tls = tls;
     let recorder = Arc::new(Mutex::new(File::create(history).context("--history")?));
     let (prefill_tokens_per_s, tpot_ms) = (remote.prefill_tokens_per_s, remote.tpot_ms);
-    let setup = Setup { seed, load, anchors, retention, prefill_tokens_per_s, tpot_ms };
+    let setup = Setup {
+        seed,
+        load,
+        anchors,
+        cells: remote.cells,
+        retention,
+        prefill_tokens_per_s,
+        tpot_ms,
+    };
     let users = Users::new(client, setup, recorder);
     let stop = CancellationToken::new();
     let traffic = tokio::spawn(Arc::new(users).run(stop.clone()));

@@ -2,12 +2,15 @@
 
 use std::fmt;
 
+use protocol::CellId;
+use protocol::cells::operating::CellChange;
+
 use super::Packets;
 use crate::history::{Harm, Millis};
 
 /// The nodes of a directory count as anchors from this number on, so that any fault of a ledger can be
 /// inflicted on theirs.
-pub(crate) const FIRST_DIRECTORY_NODE: u32 = 1_000;
+pub(crate) const FIRST_DIRECTORY_NODE: u32 = 3_000;
 /// How many nodes a directory has.
 pub(crate) const DIRECTORY_NODES: u32 = 3;
 
@@ -30,6 +33,14 @@ impl fmt::Display for Host {
             Self::Peers => write!(out, "peers"),
         }
     }
+}
+
+/// One ledger of a service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    /// A cell, by its first number. The directory gives it another whenever it is added again.
+    Cell(usize),
+    Directory,
 }
 
 /// One action. A `u32` is an anchor's id.
@@ -84,6 +95,10 @@ pub(crate) enum Step {
     Recover(Millis),
     /// It loses power and never returns, though it is still a member.
     Destroy(u32),
+    /// Drains or removes a cell, until the fault is undone.
+    ChangeCell(CellId, CellChange),
+    /// Orders the cell that the fault is aimed at to change its model.
+    ChangeModel,
 }
 
 /// What is left of a stopped anchor's disk.

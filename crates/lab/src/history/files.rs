@@ -124,6 +124,7 @@ mod tests {
             seed: 0,
             load: Load::Peak,
             anchors: 3,
+            cells: 0,
             retention: 0,
             prefill_tokens_per_s: None,
             tpot_ms: None,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub enum Rule {
     /// Tokens, text and finish reason are the oracle's.
     Exact,
-    /// Every attempt at one key gets the same reply.
+    /// Every attempt at one key gets the same reply, and only one cell makes one.
     OneStream,
     /// Events count up from the Last-Event-ID, with none missed or repeated.
     InOrder,
@@ -29,6 +29,10 @@ pub enum Rule {
     KeyBindsBody,
     /// An API key works from its confirmed addition to its revocation, and does nothing after that.
     KeysInForce,
+    /// A later turn of a private chat is private, in whichever cell it runs.
+    StaysPrivate,
+    /// All the cells together run no more of a key's streams than its limit.
+    QuotaInSum,
     /// With no quorum no stream begins or advances.
     NeedsQuorum,
     /// An accepted stream finishes.

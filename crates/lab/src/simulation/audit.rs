@@ -3,6 +3,7 @@
 //! A client cannot tell: a token that was lost would be made again from its seed, and be equal. So
 //! these checks look at the disks and into the replicas, before that can happen.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -12,8 +13,9 @@ use replication::{DiskCopy, MemoryDisk, Replayed};
 use tokio::time::{sleep, timeout};
 
 use super::monitor::{Delivered, Monitor, now};
+use super::parts::anchor_id;
 use crate::check::Rule;
-use crate::faults::Host;
+use crate::faults::{Host, Part};
 use crate::history::Millis;
 
 const BETWEEN_READS: Duration = Duration::from_millis(200);
@@ -30,20 +32,21 @@ impl Delivered {
 /// Checks that an anchor's replica holds every delivered token once it has caught up. It checks as
 /// soon as the anchor begins to serve, and five times a second after that.
 pub(super) async fn keep_reading(
-    node: Host,
-    ledger: Ledger,
+    id: u32,
+    ledger: &Ledger,
     cache_tokens: usize,
     monitor: Monitor,
 ) -> Infallible {
+    let node = Host::Anchor(id);
     let (mut serving, mut previous) = (ledger.serving(), None);
     loop {
         let mut passing = 0;
         tokio::select! {
             biased;
             _ = timeout(BETWEEN_READS, serving.changed()) => {}
-            never = count_anchors(&ledger, &mut passing) => match never {},
+            never = count_anchors(ledger, &mut passing) => match never {},
         }
-        let delivered = monitor.delivered();
+        let delivered = monitor.delivered_by(Part::of(id));
         let Ok(state) = ledger.inspect().await else { continue };
         monitor.count("replicas read", 1);
         if let Some(part) = delivered.iter().find(|part| !part.is_held_by(&state)) {
@@ -88,37 +91,44 @@ impl Booking {
 
 /// The anchors' disks.
 pub(super) struct Disks {
-    pub(super) all: Vec<MemoryDisk>,
-    pub(super) copies: Vec<DiskCopy>,
+    pub(super) all: BTreeMap<u32, MemoryDisk>,
+    pub(super) copies: BTreeMap<u32, DiskCopy>,
     /// The anchor that has lost its disk, if any. It is excused until it has been seen to catch up.
     pub(super) lost: Option<u32>,
-    cluster: Option<u64>,
+    clusters: BTreeMap<Part, u64>,
     monitor: Monitor,
 }
 
 impl Disks {
     pub(super) fn new(monitor: Monitor) -> Self {
-        let (all, copies, lost, cluster) = Default::default();
-        Self { all, copies, lost, cluster, monitor }
+        let (all, copies, lost, clusters) = Default::default();
+        Self { all, copies, lost, clusters, monitor }
     }
 
-    pub(super) fn add(&mut self) {
-        self.copies.push(self.all.push_mut(MemoryDisk::new()).copy());
+    pub(super) fn add(&mut self, id: u32) {
+        self.copies.insert(id, self.all.entry(id).or_insert_with(MemoryDisk::new).copy());
     }
 
     /// Checks what would be left if every anchor lost power at this instant.
     pub(super) fn audit(&mut self) {
-        let excused = self.lost;
-        let sound = (0..self.all.len() as u32).filter(|id| Some(*id) != excused);
+        let cells = self.all.keys().map(|&id| Part::of(id)).filter(|&it| it != Part::Directory);
+        BTreeSet::from_iter(cells).into_iter().for_each(|cell| self.audit_cell(cell));
+    }
+
+    fn audit_cell(&mut self, cell: Part) {
+        let excused = self.lost.filter(|&id| Part::of(id) == cell);
+        let sound =
+            self.all.keys().copied().filter(|&id| Part::of(id) == cell && Some(id) != excused);
+        let sound = Vec::from_iter(sound).into_iter();
         let (logs, states): (Vec<_>, Vec<_>) = sound.clone().map(|id| self.read(id)).unzip();
         // The lost disk may be unreadable. If it can be read, it must not be another cluster's.
         _ = excused.map(|id| self.try_to_read(id));
         // The most advanced log has every commit, and so names the voters that are in force.
         let latest = logs.into_iter().flatten().max_by_key(|log| log.last);
         let memberships = latest.map_or_else(Vec::new, |log| log.voters);
-        for part in self.monitor.delivered() {
+        for part in self.monitor.delivered_by(cell) {
             let holders = sound.clone().zip(&states).filter(|(_, state)| part.is_held_by(state));
-            let holders = Vec::from_iter(holders.map(|(id, _)| id).chain(excused).map(AnchorId));
+            let holders = Vec::from_iter(holders.map(|(id, _)| id).chain(excused).map(anchor_id));
             // At least two disks are required whatever the logs say, or a cluster could pass by
             // wrongly shrinking itself to one voter.
             let is_majority = |voters: &Vec<AnchorId>| {
@@ -151,8 +161,9 @@ impl Disks {
         &mut self,
         id: u32,
     ) -> Result<(Option<Replayed>, Inspection), replication::Error> {
-        let (log, state) = Inspection::of(&self.all[id as usize].copy())?;
-        if log.as_ref().is_some_and(|log| *self.cluster.get_or_insert(log.cluster) != log.cluster) {
+        let (log, state) = Inspection::of(&self.all[&id].copy())?;
+        let first = self.clusters.entry(Part::of(id));
+        if log.as_ref().is_some_and(|log| *first.or_insert(log.cluster) != log.cluster) {
             let seen = format!("{} has another cluster's log", Host::Anchor(id));
             self.monitor.fail(Rule::OneCluster, seen);
         }

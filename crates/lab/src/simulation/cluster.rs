@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, select};
+use ledger::Ledger;
 use link::Simulated;
+use protocol::Address;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::Handle;
@@ -19,13 +21,15 @@ use tokio_util::sync::CancellationToken;
 use turmoil::Sim;
 
 use super::audit::Disks;
+use super::cell_audit::CellAudit;
 use super::monitor::{Monitor, NOW, now};
-use super::nodes::{self, API_KEYS, Launch};
+use super::nodes::{self, KeptLayout, Launch};
 use super::panics;
+use super::parts::FINGERPRINTS;
 use super::process::{Process, TICK};
 use crate::check::Rule;
 use crate::client::Client;
-use crate::faults::{Firewall, GATEWAYS, Host};
+use crate::faults::{Firewall, GATEWAYS, Host, Part};
 use crate::history::{Millis, Setup};
 use crate::scrape::Metrics;
 use crate::users::Users;
@@ -33,6 +37,9 @@ use crate::users::Users;
 /// The longest that a recovery may take.
 const RECOVERY: Millis = 20_000;
 const POLL: Millis = 50;
+/// How often the audit of cells reads the streams that run, and those that have ended.
+const AUDIT_RUNNING: Millis = 10;
+const AUDIT_ENDED: Millis = 1_000;
 const CLIENTS: &str = "clients";
 pub(super) const USUAL_LATENCY: Duration = Duration::from_millis(4);
 
@@ -70,6 +77,16 @@ pub(super) struct Cluster {
     pub(super) members: Vec<u32>,
     pub(super) leaving: BTreeMap<u32, Done>,
     pub(super) drained: Vec<(u32, Done)>,
+    /// The ledger that faults are inflicted on.
+    pub(super) aim: Part,
+    /// Whether the operator has begun to add the cells to their directory.
+    pub(super) has_cells: bool,
+    /// Whether each of the operator's orders for cells has been carried out.
+    pub(super) orders: Vec<Done>,
+    /// For each anchor that has changed its model, the place of the new one in `MODELS`.
+    pub(super) models: BTreeMap<u32, usize>,
+    layouts: BTreeMap<Host, KeptLayout>,
+    cell_audit: CellAudit,
     /// Whether a recovery has been ordered, after which an anchor may restart itself to follow it.
     pub(super) was_recovered: bool,
     pub(super) setup: Setup,
@@ -110,11 +127,18 @@ impl Cluster {
             }
             Ok(())
         });
+        let founders = Part::all(setup).flat_map(|part| part.founders(setup));
         let mut cluster = Self {
             running: BTreeMap::new(),
             kernels: Rc::default(),
             firewall: Firewall::default(),
-            members: (0..setup.anchors).chain(nodes::witness_of(setup)).collect(),
+            members: founders.chain(nodes::witness_of(setup)).collect(),
+            aim: Part::Cell(0),
+            has_cells: false,
+            orders: Vec::new(),
+            models: BTreeMap::new(),
+            layouts: BTreeMap::new(),
+            cell_audit: CellAudit::new(monitor.clone()),
             leaving: BTreeMap::new(),
             drained: Vec::new(),
             was_recovered: false,
@@ -135,10 +159,10 @@ impl Cluster {
 
     /// Adds a machine with no program running. This takes one tick of simulated time.
     pub(super) fn add_host(&mut self, host: Host) {
-        if let Host::Anchor(_) = host {
-            self.disks.add();
+        if let Host::Anchor(id) = host {
+            self.disks.add(id);
             let mut seen = self.monitor.seen();
-            seen.most_anchors = seen.most_anchors.max(self.members.len());
+            seen.most_anchors = seen.most_anchors.max(self.members_of(Part::of(id)).count());
         }
         let kernels = self.kernels.clone();
         self.network.client(host.to_string(), async move {
@@ -158,6 +182,20 @@ impl Cluster {
         self.members.clone().into_iter().map(Host::Anchor)
     }
 
+    /// Those of one ledger.
+    pub(super) fn members_of(&self, part: Part) -> impl Iterator<Item = u32> {
+        self.members.iter().copied().filter(move |&id| Part::of(id) == part)
+    }
+
+    pub(super) fn addresses(&self, part: Part) -> Vec<Address> {
+        self.members_of(part).map(|id| Host::Anchor(id).address()).collect()
+    }
+
+    /// The replica of a running anchor that has a model.
+    pub(super) fn ledger(&self, id: u32) -> Option<Rc<Ledger>> {
+        self.running.get(&Host::Anchor(id))?.launch.ledger.borrow().upgrade()
+    }
+
     /// The anchors that should serve, and the gateways.
     pub(super) fn nodes(&self) -> impl Iterator<Item = Host> + use<> {
         self.anchors().chain((0..GATEWAYS).map(Host::Gateway))
@@ -168,8 +206,14 @@ impl Cluster {
         if self.running.contains_key(&node) {
             return;
         }
-        let anchors = self.hosts().into_iter().filter(|host| matches!(host, Host::Anchor(_)));
+        // A gateway is told only of the first cell.
+        let id = if let Host::Anchor(id) = node { id } else { 0 };
+        let is_fellow =
+            |host: &Host| matches!(*host, Host::Anchor(it) if Part::of(it) == Part::of(id));
+        let anchors = self.hosts().into_iter().filter(is_fellow);
         let launch = Launch {
+            model: self.models.get(&id).copied().unwrap_or(0),
+            layout: self.layouts.entry(node).or_default().clone(),
             seed: self.rng.random(),
             anchors: anchors.collect(),
             started: Duration::from_millis(now()),
@@ -180,7 +224,7 @@ impl Cluster {
         let firewall = self.firewall.clone();
         let process = Process::start(node, kernel, firewall, launch.seed, |network| match node {
             Host::Anchor(id) => {
-                let (disk, monitor) = (self.disks.all[id as usize].clone(), self.monitor.clone());
+                let (disk, monitor) = (self.disks.all[&id].clone(), self.monitor.clone());
                 nodes::anchor(id, setup, launch.clone(), network, disk, monitor).boxed_local()
             }
             Host::Gateway(id) => nodes::gateway(id, setup, launch.clone(), network).boxed_local(),
@@ -194,16 +238,16 @@ impl Cluster {
         let Host::Anchor(id) = node else { return self.remove(node) };
         // Make the disk refuse further writes. Otherwise dropping the database would close its file
         // cleanly, which a kill does not.
-        self.disks.all[id as usize].fail_after(0);
+        self.disks.all[&id].fail_after(0);
         self.remove(node);
-        self.disks.all[id as usize].repair();
+        self.disks.all[&id].repair();
     }
 
     pub(super) fn cut_power(&mut self, anchor: u32) {
         let node = Host::Anchor(anchor);
         self.running.get(&node).inspect(|running| running.process.lose_power());
         self.kill(node);
-        self.disks.all[anchor as usize].lose_power();
+        self.disks.all[&anchor].lose_power();
     }
 
     /// As SIGTERM would.
@@ -244,7 +288,7 @@ impl Cluster {
 
     pub(super) fn leader(&self) -> Option<u32> {
         let leads = |id: &u32| self.metrics(Host::Anchor(*id)).sum("draftmesh_ledger_leader") > 0.0;
-        self.members.iter().copied().find(leads)
+        self.members_of(self.aim).find(leads)
     }
 
     /// Runs a task on the clients' host.
@@ -290,7 +334,13 @@ impl Cluster {
             let _node = tracing::error_span!("on", %node).entered();
             let Some(running) = self.running.get_mut(&node) else { continue };
             let Some(exit) = running.process.step() else { continue };
-            let restarts = self.was_recovered && exit.as_ref().is_err_and(follows_a_recovery);
+            let mut restarts = self.was_recovered && exit.as_ref().is_err_and(follows_a_recovery);
+            if let (Host::Anchor(id), Some(model)) = (node, exit.as_ref().err().and_then(new_model))
+            {
+                self.monitor.count("anchors restarted with another model", 1);
+                self.models.insert(id, model);
+                restarts = true;
+            }
             let excused = match &exit {
                 _ if panics::first().is_some() => return,
                 _ if restarts => true,
@@ -310,9 +360,26 @@ impl Cluster {
                 self.start(node);
             }
         }
+        if now().is_multiple_of(AUDIT_RUNNING) {
+            self.audit_cells(now().is_multiple_of(AUDIT_ENDED));
+        }
+    }
+
+    fn audit_cells(&mut self, is_thorough: bool) {
+        if self.setup.cells == 0 {
+            return;
+        }
+        let inspect = |&id: &u32| Some((Part::of(id), self.ledger(id)?.inspect_now()));
+        let replicas = Vec::from_iter(self.disks.all.keys().filter_map(inspect));
+        self.cell_audit.check_running(&replicas);
+        if is_thorough {
+            self.cell_audit.check_ended(&replicas);
+        }
     }
 
     fn remove(&mut self, node: Host) {
+        // This replica may be the only one that has applied the latest commit.
+        self.audit_cells(true);
         let metrics = self.metrics(node);
         for (evidence, name, label) in COUNTERS {
             self.monitor.count(evidence, metrics.sum_where(name, label) as u64);
@@ -325,7 +392,10 @@ impl Cluster {
 }
 
 fn users(setup: Setup, monitor: Monitor) -> Users {
-    let mut client = Client::new(&nodes::gateway_urls(), &API_KEYS.map(String::from));
+    let mut client = Client::new(&nodes::gateway_urls(), &nodes::callers_keys());
+    if setup.cells > 0 {
+        client = client.asking_for("default");
+    }
     client.http.network = Some(Arc::new(Simulated));
     client.clock = now;
     let mut users = Users::new(client, setup, Arc::new(monitor.clone()));
@@ -339,6 +409,11 @@ fn blames_the_disk(error: &anyhow::Error) -> bool {
 
 fn follows_a_recovery(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(anchor::Error::Ledger(replication::Error::Recovering)))
+}
+
+fn new_model(error: &anyhow::Error) -> Option<usize> {
+    let anchor::Error::OtherModel { served, .. } = error.downcast_ref()? else { return None };
+    FINGERPRINTS.iter().position(|model| model == served)
 }
 
 fn has_diverged(error: &anyhow::Error) -> bool {

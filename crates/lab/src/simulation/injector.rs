@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use protocol::AnchorId;
 use protocol::operating::{AdminRequest, AnchorInfo};
-use protocol::{Address, AnchorId};
 
 use super::cluster::{Cluster, Done, Stopped, USUAL_LATENCY};
 use super::operator::{force_recovery, repeat};
-use crate::faults::{DiskLoss, Host, Packets, Step};
+use super::parts::anchor_id;
+use crate::faults::{DiskLoss, Host, Packets, Part, Step};
 use crate::history::Behaviour;
 
 const USUAL_DISK_DELAY: Duration = Duration::from_millis(2);
@@ -44,17 +45,17 @@ impl Cluster {
                 self.network.set_link_max_message_latency(a, b, millis(most));
             }),
             Step::Heal => self.heal(),
-            Step::SlowDisk(id, delay) => self.disks.all[id as usize].set_delay(millis(delay)),
-            Step::FullDisk(id, changes) => self.disks.all[id as usize].fail_after(changes),
+            Step::SlowDisk(id, delay) => self.disks.all[&id].set_delay(millis(delay)),
+            Step::FullDisk(id, changes) => self.disks.all[&id].fail_after(changes),
             Step::CopyDisk(id) => {
-                self.disks.copies[id as usize] = self.disks.all[id as usize].copy()
+                self.disks.copies.insert(id, self.disks.all[&id].copy());
             }
             Step::LoseDisk(id, loss) => {
                 self.disks.lost = self.members.contains(&id).then_some(id).or(self.disks.lost);
-                let disk = &self.disks.all[id as usize];
+                let disk = &self.disks.all[&id];
                 match loss {
                     DiskLoss::Empty => disk.wipe(),
-                    DiskLoss::Old => disk.roll_back(&self.disks.copies[id as usize]),
+                    DiskLoss::Old => disk.roll_back(&self.disks.copies[&id]),
                     DiskLoss::Corrupt(choice) => disk.corrupt(choice),
                 }
             }
@@ -64,19 +65,24 @@ impl Cluster {
                 self.start(Host::Anchor(id));
             }
             Step::Drain(id) => {
-                let done = self.request(AdminRequest::Drain(AnchorId(id)));
+                let done = self.request(id, AdminRequest::Drain);
                 self.drained.push((id, done));
             }
             Step::Remove(id) => {
-                let is_gone = move |list: &[AnchorInfo]| list.iter().all(|it| it.id.0 != id);
-                let request = AdminRequest::Remove(AnchorId(id));
-                let done = self.spawn(repeat(request, self.addresses(), is_gone));
+                let is_gone =
+                    move |list: &[AnchorInfo]| list.iter().all(|it| it.id != anchor_id(id));
+                let request = AdminRequest::Remove(anchor_id(id));
+                let done = self.spawn(repeat(request, self.addresses(Part::of(id)), is_gone));
                 self.leaving.insert(id, done);
             }
             Step::Recover(wait) => {
                 self.was_recovered = true;
-                self.spawn(force_recovery(self.addresses(), millis(wait)));
+                // A directory can read all that it loses from its cells.
+                let most_missing = if self.aim == Part::Directory { usize::MAX } else { 1 };
+                self.spawn(force_recovery(self.addresses(self.aim), most_missing, millis(wait)));
             }
+            Step::ChangeCell(cell, change) => self.change_cell(cell, change),
+            Step::ChangeModel => self.change_model(),
             Step::Destroy(id) => {
                 self.cut_power(id);
                 self.members.retain(|member| *member != id);
@@ -100,10 +106,11 @@ impl Cluster {
         self.revive();
         for (id, drained) in std::mem::take(&mut self.drained) {
             self.revive_until("a drain to begin", |_| drained.get())?;
-            let resumed = self.request(AdminRequest::Resume(AnchorId(id)));
+            let resumed = self.request(id, AdminRequest::Resume);
             self.revive_until("a drain to end", |_| resumed.get())?;
         }
-        self.apply(Step::AwaitServing)
+        self.apply(Step::AwaitServing)?;
+        self.restore_cells()
     }
 
     /// Restarts any node that exits meanwhile.
@@ -136,12 +143,8 @@ impl Cluster {
             && self.anchors().all(|host| self.is_ready(host))
     }
 
-    fn request(&mut self, request: AdminRequest) -> Done {
-        self.spawn(repeat(request, self.addresses(), |_| true))
-    }
-
-    fn addresses(&self) -> Vec<Address> {
-        self.anchors().map(Host::address).collect()
+    fn request(&mut self, id: u32, request: fn(AnchorId) -> AdminRequest) -> Done {
+        self.spawn(repeat(request(anchor_id(id)), self.addresses(Part::of(id)), |_| true))
     }
 
     pub(super) fn heal(&self) {

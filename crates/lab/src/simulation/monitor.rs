@@ -1,12 +1,13 @@
 //! The history of a simulated run, and what the audits need to know while it is still going.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use protocol::StreamId;
 
 use crate::check::{Evidence, Rule, Violation};
+use crate::faults::Part;
 use crate::history::{Attempt, Behaviour, Chat, Millis, Observation, Record, Recorder};
 
 thread_local! {
@@ -23,6 +24,8 @@ pub(super) fn now() -> Millis {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Delivered {
     pub(super) stream: StreamId,
+    /// The number of the cell that sent them.
+    cell: u32,
     pub(super) tokens: usize,
     /// The stream cannot have been erased before this.
     pub(super) kept_until: Millis,
@@ -37,8 +40,12 @@ pub(super) struct Seen {
     pub(super) records: Vec<Record>,
     pub(super) evidence: Evidence,
     pub(super) failed: bool,
-    /// The most anchors that there have been at once.
+    /// The most anchors that one ledger has had at once.
     pub(super) most_anchors: usize,
+    /// Which cell has, or once had, each number.
+    pub(super) parts: BTreeMap<u32, Part>,
+    /// The streams that continue private chats, and have yet to be audited.
+    pub(super) later_turns: BTreeSet<StreamId>,
     delivered: BTreeMap<StreamId, Delivered>,
 }
 
@@ -59,14 +66,25 @@ impl Monitor {
         };
         let sent = chat.attempts.first().unwrap_or(attempt).sent;
         let kept_until = if chat.behaviour == Behaviour::Erasing { sent } else { sent + retention };
+        let cell = attempt.cell();
+        if let Some(first) = chat.private_in.filter(|_| attempt.reached() == 1) {
+            self.count("private chats continued in another cell", (first != cell).into());
+            self.seen().later_turns.insert(stream);
+        }
         let mut seen = self.seen();
-        let known =
-            seen.delivered.entry(stream).or_insert(Delivered { stream, tokens: 0, kept_until });
+        let known = seen.delivered.entry(stream).or_insert(Delivered {
+            stream,
+            cell,
+            tokens: 0,
+            kept_until,
+        });
         known.tokens = known.tokens.max(attempt.reached() as usize);
     }
 
-    pub(super) fn delivered(&self) -> Vec<Delivered> {
-        self.seen().delivered.values().copied().collect()
+    pub(super) fn delivered_by(&self, part: Part) -> Vec<Delivered> {
+        let seen = self.seen();
+        let part_of = |cell| seen.parts.get(&cell).copied().unwrap_or(Part::Cell(0));
+        seen.delivered.values().copied().filter(|it| part_of(it.cell) == part).collect()
     }
 
     /// Ends the run, at its next tick.

@@ -1,10 +1,11 @@
-//! What `draftmesh anchors` does, over the simulated network.
+//! What `draftmesh anchors` and `draftmesh model` do, over the simulated network.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use link::{Identity, Links, Purpose, Simulated};
 use protocol::Address;
+use protocol::maintenance::{Reply, Request};
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
 use replication::operator::{plan_recovery, recover};
 use tokio::time::{sleep, timeout};
@@ -12,11 +13,15 @@ use tokio::time::{sleep, timeout};
 const TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
 
+pub(super) fn links() -> Links {
+    Links::new(Arc::new(Simulated), Identity::unchecked())
+}
+
 /// Forces a recovery if the anchors allow one, and gives up after `wait`.
-pub(super) async fn force_recovery(anchors: Vec<Address>, wait: Duration) {
-    let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+pub(super) async fn force_recovery(anchors: Vec<Address>, most_missing: usize, wait: Duration) {
+    let links = links();
     if let Ok(plan) = plan_recovery(&links, &anchors).await
-        && plan.missing.len() <= 1
+        && plan.missing.len() <= most_missing
     {
         _ = recover(&links, &anchors, &plan, wait).await;
     }
@@ -28,7 +33,7 @@ pub(super) async fn repeat(
     mut anchors: Vec<Address>,
     is_done: impl Fn(&[AnchorInfo]) -> bool,
 ) {
-    let links = Links::new(Arc::new(Simulated), Identity::unchecked());
+    let links = links();
     loop {
         anchors.rotate_left(1);
         let ask = async {
@@ -49,5 +54,20 @@ pub(super) async fn repeat(
             _ => {}
         }
         sleep(RETRY).await;
+    }
+}
+
+/// Gives an order to each anchor in turn, until one has carried it out.
+pub(super) async fn order(request: Request, anchors: Vec<Address>) {
+    for anchor in anchors {
+        let ask = async {
+            let link = links().dial(&anchor, Purpose::Maintenance).await?;
+            let (mut sender, mut receiver) = link.split::<Request, Reply>();
+            sender.send(&request).await?;
+            receiver.recv().await
+        };
+        if let Ok(Ok(Ok(_))) = timeout(TIMEOUT, ask).await {
+            return;
+        }
     }
 }

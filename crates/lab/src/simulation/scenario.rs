@@ -4,6 +4,7 @@
 //! streams.
 
 mod absent_gateways;
+mod cells;
 mod changing_keys;
 mod delays;
 mod late_readers;
@@ -26,8 +27,9 @@ use super::cluster::{Cluster, Stopped};
 use super::monitor::{Monitor, now};
 use super::nodes::{CHANGING_KEY_SEEDS, SITE_SEEDS, SITES, WITNESS_SEEDS, witness_of};
 use super::panics;
+use super::parts::CELL_SEEDS;
 use crate::check::SAMPLE;
-use crate::faults::{InForce, Kind, Plan, Step, line_up};
+use crate::faults::{InForce, Kind, Part, Plan, Step, line_up};
 use crate::history::{Behaviour, Fault, Harm, Load, Millis, Setup};
 
 const BURSTS: usize = 2;
@@ -53,7 +55,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
     let mut rng = StdRng::seed_from_u64(seed);
     let anchors = match rng.random_ratio(1, 8) {
         _ if SITE_SEEDS.contains(&seed) => SITES * rng.random_range(2..=3),
-        true if !WITNESS_SEEDS.contains(&seed) => 5,
+        true if !WITNESS_SEEDS.contains(&seed) && !CELL_SEEDS.contains(&seed) => 5,
         _ => 3,
     };
     // The retention time is short, since it also decides how often the ledger takes a snapshot.
@@ -62,6 +64,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
         seed,
         load: Load::Tiny,
         anchors,
+        cells: if CELL_SEEDS.contains(&seed) { rng.random_range(2..=3) } else { 0 },
         retention,
         prefill_tokens_per_s: None,
         tpot_ms: None,
@@ -76,6 +79,7 @@ pub(super) fn run(seed: u64, monitor: Monitor) {
         _ if DELAY_SEEDS.contains(&seed) => scenario.play_delays(),
         _ if LATE_READER_SEEDS.contains(&seed) => scenario.play_late_readers(),
         _ if SITE_SEEDS.contains(&seed) => scenario.play_sites(),
+        _ if CELL_SEEDS.contains(&seed) => scenario.play_cells(),
         _ => scenario.play(),
     };
     scenario.record_faults(now());
@@ -154,7 +158,11 @@ impl Scenario {
             match self.rng.random_range(0..8) {
                 0 => self.cluster.heal(),
                 1 => self.cluster.revive(),
-                _ => self.overlap(kind, unlucky, stays)?,
+                2..5 if self.cluster.has_cells => self.overlap_fault_of_cells()?,
+                _ => {
+                    self.take_aim(kind);
+                    self.overlap(kind, unlucky, stays)?;
+                }
             }
             let most = 1 << self.rng.random_range(3..11);
             self.wait(most / 2..most)?;
@@ -176,17 +184,26 @@ impl Scenario {
             _ if kind == Kind::ReplaceAnchor && Some(anchors[0]) == stays => anchors.swap(0, 1),
             _ => {}
         }
-        let (inflicted, faults) = (self.inflict(kind, &anchors, true), &mut self.faults.0);
+        let inflicted = self.inflict(kind, &anchors, true);
+        self.promise_no_speed(first);
+        inflicted.map(drop)
+    }
+
+    /// Records the faults in force as unbounded. Those from index `first` on have just been inflicted.
+    fn promise_no_speed(&mut self, first: usize) {
+        let faults = &mut self.faults.0;
         let unbounded = Fault { harm: Harm::Unbounded, ..faults[first].clone() };
         faults.retain(|fault| matches!(fault.harm, Harm::Gateway(_) | Harm::Unbounded));
         faults.push(unbounded);
-        inflicted.map(drop)
     }
 
     /// Draws a plan and carries out its steps. Returns how long the fault should then stay in
     /// force.
     fn inflict(&mut self, kind: Kind, anchors: &[u32], brief: bool) -> Result<Millis, Stopped> {
-        let plan = Plan::draw(kind, anchors, brief, &LARGE_BYTES, &mut self.rng);
+        let mut plan = Plan::draw(kind, anchors, brief, &LARGE_BYTES, &mut self.rng);
+        if self.cluster.has_cells {
+            plan = plan.confined_to(&self.cluster.target(anchors.into()));
+        }
         self.cluster.monitor.count(format!("faults: {kind:?}"), 1);
         self.carry_out(plan)
     }
@@ -210,13 +227,13 @@ impl Scenario {
         self.cluster.disks.audit();
         self.cluster.repair()?;
         self.record_faults(until);
-        if self.cluster.disks.lost.is_some_and(|id| self.cluster.members.contains(&id)) {
+        if let Some(lost) = self.cluster.disks.lost.filter(|id| self.cluster.members.contains(id)) {
             let users = self.cluster.users.clone();
             let answered = self
                 .cluster
                 .spawn(async move { while !users.ask(Some(Behaviour::Stock)).await {} });
             self.cluster.revive_until("a new request to be answered", |_| answered.get())?;
-            let delivered = self.cluster.monitor.delivered();
+            let delivered = self.cluster.monitor.delivered_by(Part::of(lost));
             self.cluster
                 .revive_until("the disk to catch up", |it| it.disks.has_recovered(&delivered))?;
         }
@@ -227,6 +244,8 @@ impl Scenario {
     fn record_faults(&mut self, until: Millis) {
         let mut anchors = self.cluster.members.clone();
         anchors.retain(|&id| Some(id) != witness_of(self.cluster.setup));
+        // The rule `Shares` could not tell the anchors of two cells apart, since they have the same ids.
+        anchors.retain(|_| self.cluster.setup.cells == 0);
         self.faults.record(until, now(), &anchors, &self.cluster.monitor);
     }
 
@@ -287,8 +306,8 @@ impl Scenario {
     }
 
     fn line_up(&mut self) -> Vec<u32> {
-        let Cluster { members, leaving, .. } = &self.cluster;
-        let staying = members.iter().copied().filter(|id| !leaving.contains_key(id));
+        let Cluster { aim, leaving, .. } = &self.cluster;
+        let staying = self.cluster.members_of(*aim).filter(|id| !leaving.contains_key(id));
         line_up(staying.collect(), self.cluster.leader(), &mut self.rng)
     }
 }

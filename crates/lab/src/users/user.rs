@@ -66,6 +66,11 @@ impl User<'_> {
                     self.read_to_the_end(0).await;
                 }
             }
+            Behaviour::Page => {
+                if self.attempt(briefly).await.head.is_none_or(|it| it.suggested_cell.is_none()) {
+                    self.read_the_rest().await;
+                }
+            }
             Behaviour::Racing => self.race(options).await,
             Behaviour::Slow => {
                 let stall = Some(Duration::from_millis(self.rng.random_range(1_000..6_000)));

@@ -38,7 +38,7 @@ impl Scenario {
         self.close()
     }
 
-    fn start_changing_keys(&mut self, stop: CancellationToken) {
+    pub(super) fn start_changing_keys(&mut self, stop: CancellationToken) {
         let http = Http { network: Some(Arc::new(Simulated)), ..Http::default() };
         let changes = KeyChanges::new(http, &gateway_urls(), OPERATOR_KEY, self.rng.random());
         let monitor = self.cluster.monitor.clone();

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use tokio_util::sync::CancellationToken;
 
 use super::{CALM, ONE_ANCHOR_HOLD, Scenario, Stopped, now};
-use crate::faults::{Host, Kind, Packets, Plan, Step};
+use crate::faults::{Host, Kind, Loss, Plan, Step};
 use crate::history::{Harm, Millis};
 use crate::simulation::nodes::site_of;
 
@@ -20,15 +20,6 @@ const STAGGER: [Millis; 4] = [0, 0, 30, 600];
 const ABSENCES: [Range<Millis>; 3] = [100..1_500, 8_500..9_500, LONG_ABSENCE..LONG_ABSENCE + 1_000];
 /// After this long, the other sites must be able to restart an anchor.
 const LONG_ABSENCE: Millis = 15_000;
-
-#[derive(Clone, Copy, Debug)]
-enum Loss {
-    Killed,
-    WithoutPower,
-    Paused,
-    /// Its machines go on running, and hear one another.
-    CutOff,
-}
 
 impl Scenario {
     pub(super) fn play_sites(&mut self) -> Result<(), Stopped> {
@@ -52,7 +43,7 @@ impl Scenario {
     }
 
     /// Moves the sites apart, inflicts a fault after a calm, and recovers from it.
-    fn while_far_apart(
+    pub(super) fn while_far_apart(
         &mut self,
         inflict: impl FnOnce(&mut Self) -> Result<(), Stopped>,
     ) -> Result<(), Stopped> {
@@ -78,8 +69,7 @@ impl Scenario {
     /// Takes a site away, with any gateway on it. At least half of the time it is the leader's.
     fn lose_site(&mut self) -> Result<(), Stopped> {
         let site = site_of(Host::Anchor(self.line_up()[0]));
-        let losses = [Loss::Killed, Loss::WithoutPower, Loss::Paused, Loss::CutOff];
-        let loss = *losses.choose(&mut self.rng).expect("four");
+        let loss = Loss::draw(&mut self.rng);
         let stagger = *STAGGER.choose(&mut self.rng).expect("four");
         let (lost, left): (Vec<_>, Vec<_>) =
             self.cluster.nodes().partition(|&it| site_of(it) == site);
@@ -108,22 +98,5 @@ impl Scenario {
         self.cluster.monitor.count("restarts beside a lost site", 1);
         self.carry_out(plan)?;
         self.cluster.wait_for("a restarted anchor to serve", |it| it.is_ready(anchor))
-    }
-}
-
-impl Loss {
-    /// What happens to one machine of the lost site. The machines of the other sites are `left`.
-    fn steps(self, host: Host, left: &[Host]) -> Vec<Step> {
-        let cut =
-            |&other| [(host, other), (other, host)].map(|(a, b)| Step::Cut(a, b, Packets::All));
-        match (self, host) {
-            (_, Host::Gateway(number)) => {
-                vec![Step::Begin(Harm::Gateway(number)), Step::Kill(host)]
-            }
-            (Self::WithoutPower, Host::Anchor(id)) => vec![Step::PowerLoss(id)],
-            (Self::Paused, _) => vec![Step::Pause(host)],
-            (Self::CutOff, _) => left.iter().flat_map(cut).collect(),
-            _ => vec![Step::Kill(host)],
-        }
     }
 }

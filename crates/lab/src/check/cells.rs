@@ -1,0 +1,69 @@
+//! The rules about a service of several cells, and what the loss of a cell or of the directory excuses.
+
+use super::{Report, Rule};
+use crate::history::{Attempt, Chat, Fault, Harm, History, Millis};
+
+/// After a cell has been lost for this long, no gateway may send it a new request.
+const NOTICING: Millis = 2_000;
+
+pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
+    let Some(cell) = chat.cell() else { return };
+    let due = chat.named_cell.unwrap_or(cell);
+    if let Some(other) = chat.accepted().find(|attempt| attempt.cell() != due) {
+        let seen =
+            format!("chat {} is of cell {due}, and cell {} answered", chat.number, other.cell());
+        report.broken(Rule::OneStream, other.sent, seen);
+    }
+    let asked = chat.body["model"].as_str().filter(|&name| name != "default");
+    if let Some((asked, got)) = asked.zip(chat.model()).filter(|(asked, got)| asked != got) {
+        let seen = format!("chat {} asked for {asked}, and {got} answered", chat.number);
+        report.broken(Rule::Exact, chat.sent(), seen);
+    }
+    for fault in &history.faults {
+        let missing = match fault.harm {
+            Harm::Directory => "the directory",
+            Harm::Cell(lost) if lost != cell => "another cell",
+            _ => continue,
+        };
+        let is_during =
+            |it: &&Attempt| fault.from + fault.onset < it.sent && it.ended < fault.until;
+        for attempt in chat.accepted().filter(is_during) {
+            let what = match (&chat.key, chat.named_cell) {
+                _ if attempt.sent > chat.sent() => "resumes",
+                (None, _) => "stock clients' requests",
+                (_, Some(_)) => "keys that name a cell",
+                _ => "other keys",
+            };
+            report.count(&format!("{what} served without {missing}"), 1);
+        }
+    }
+}
+
+/// The harms to cells and to the directory that may hold a chat up, from the moment `since` on.
+///
+/// A reply that has been accepted needs only its own cell. Until then a request needs the directory for a
+/// claim, or to record that it is private. It also needs any cell that it can have been sent to.
+pub(super) fn needs_of(history: &History, chat: &Chat, since: Millis) -> Vec<Harm> {
+    if let Some(attempt) = chat.accepted().find(|it| it.head.is_some_and(|head| head.at <= since)) {
+        return vec![Harm::Cell(attempt.cell())];
+    }
+    let is_needed = |fault: &&Fault| match (fault.harm, chat.named_cell) {
+        (Harm::Cell(cell), Some(named)) => cell == named,
+        (Harm::Cell(_), None) => {
+            !(fault.from + fault.onset + NOTICING..fault.until).contains(&chat.sent())
+        }
+        (Harm::Directory, named) => {
+            chat.body["private"] == true || chat.key.is_some() && named.is_none()
+        }
+        _ => false,
+    };
+    history.faults.iter().filter(is_needed).map(|fault| fault.harm).collect()
+}
+
+/// Whether a new request named a cell that may be draining, and was told which cell to name instead.
+pub(super) fn is_sent_elsewhere(history: &History, chat: &Chat, attempt: &Attempt) -> bool {
+    chat.named_cell.is_some()
+        && chat.accepted().all(|it| it.sent > attempt.sent)
+        && attempt.head.is_some_and(|head| head.suggested_cell.is_some())
+        && history.harmed(&[Harm::Layout], attempt.sent..=attempt.ended)
+}

@@ -1,0 +1,76 @@
+//! Checks the promises that hold across cells, by reading every replica while the run goes on.
+//!
+//! A client cannot check them. A second reply to one request has the same seed and so the same text, and
+//! nothing in a reply shows which peers were allowed to read it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::Inspection;
+use protocol::{AccountId, Privacy, StreamId};
+
+use super::monitor::Monitor;
+use super::nodes::{LIMIT, limited_key};
+use crate::check::Rule;
+use crate::faults::Part;
+
+/// What the replicas have shown so far. Each holds only what was committed, however far behind it is.
+pub(super) struct CellAudit {
+    /// The cell in which each stream or tombstone was first seen.
+    homes: BTreeMap<StreamId, Part>,
+    /// The streams that have run at a level below private.
+    shown_to_peers: BTreeSet<StreamId>,
+    limited: AccountId,
+    /// The limited key's streams that some replica has seen begin, and none has seen end.
+    counted: BTreeSet<StreamId>,
+    monitor: Monitor,
+}
+
+impl CellAudit {
+    pub(super) fn new(monitor: Monitor) -> Self {
+        let (homes, shown_to_peers, counted) = Default::default();
+        Self { homes, shown_to_peers, limited: limited_key().caller().into(), counted, monitor }
+    }
+
+    /// Takes the states of all the cells' replicas at one instant.
+    pub(super) fn check_running(&mut self, replicas: &[(Part, Inspection)]) {
+        let mut has_grown = false;
+        for (part, state) in replicas {
+            self.monitor.seen().parts.extend(state.cell().map(|cell| (cell.0, *part)));
+            for (stream, account, privacy) in state.running() {
+                if self.note_home(stream, *part, state) && account == self.limited {
+                    has_grown |= self.counted.insert(stream);
+                }
+                self.shown_to_peers.extend((privacy < Privacy::Private).then_some(stream));
+            }
+        }
+        self.counted.retain(|&stream| !replicas.iter().any(|(_, state)| state.has_ended(stream)));
+        let cells = Vec::from_iter(self.counted.iter().map(|stream| self.homes[stream]));
+        if cells.len() > LIMIT.get() as usize {
+            self.monitor.fail(Rule::QuotaInSum, format!("a key for {LIMIT} runs in {cells:?}"));
+        } else if has_grown && cells.iter().any(|cell| *cell != cells[0]) {
+            self.monitor.count("times that a limited key ran in two cells", 1);
+        }
+    }
+
+    /// This takes longer. It can be done seldom, since no tombstone expires during a run.
+    pub(super) fn check_ended(&mut self, replicas: &[(Part, Inspection)]) {
+        for (part, state) in replicas {
+            state.ended().for_each(|stream| _ = self.note_home(stream, *part, state));
+        }
+        let later_turns = std::mem::take(&mut self.monitor.seen().later_turns);
+        if let Some(stream) = later_turns.intersection(&self.shown_to_peers).next() {
+            let seen = format!("{stream:?} continues a private chat, and peers could read it");
+            self.monitor.fail(Rule::StaysPrivate, seen);
+        }
+    }
+
+    /// Returns whether the stream is new.
+    fn note_home(&mut self, stream: StreamId, part: Part, state: &Inspection) -> bool {
+        let home = self.homes.insert(stream, part);
+        if let Some(home) = home.filter(|&home| home != part) {
+            let rule = if state.is_erased(stream) { Rule::Erased } else { Rule::OneStream };
+            self.monitor.fail(rule, format!("{stream:?} is on record in {home:?} and in {part:?}"));
+        }
+        home.is_none()
+    }
+}
