@@ -20,7 +20,7 @@ pub(crate) use self::real_model::longest_unstreamed_reply;
 pub(crate) use self::responses::time_to_run_unread;
 #[cfg(feature = "simulation")]
 pub(crate) use self::service::SAMPLE;
-use crate::history::{Chat, Fault, Harm, History, Millis, Reply};
+use crate::history::{Attempt, Chat, Fault, Harm, History, Millis, Reply};
 pub use crate::history::{Rule, Violation};
 
 /// What `draftmesh generate` says, by chat number.

@@ -50,7 +50,7 @@ pub(super) async fn ask_briefly<T: Expected>(
     let (delays, mut asked, mut failures) = (&upstream.shared.delays, Vec::new(), 0);
     let asking = async {
         loop {
-            asked.extend(upstream.router().ask(&request, first, &asked, &sender));
+            asked.extend(upstream.router().ask(&request, first, &asked, &mut Vec::new(), &sender));
             if failures == asked.len() {
                 return Err(Refusal::Unavailable);
             }

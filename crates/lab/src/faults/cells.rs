@@ -72,7 +72,7 @@ impl Kind {
 
 impl Target {
     fn harm(&self) -> Harm {
-        self.cell.map_or(Harm::Directory, |cell| Harm::Cell(cell.0))
+        self.cell.map_or(Harm::Directory, |cell| Harm::Cell(cell.0.into()))
     }
 }
 
@@ -96,8 +96,9 @@ impl Plan {
         match fault {
             LoseSite => {
                 plan.what = format!("{fault:?}: that of {}", victims[0]);
-                plan.steps
-                    .extend(target.cells_of_site.iter().map(|it| Step::Begin(Harm::Cell(it.0))));
+                plan.steps.extend(
+                    target.cells_of_site.iter().map(|it| Step::Begin(Harm::Cell(it.0.into()))),
+                );
                 plan.lose(&target.site, target, rng);
             }
             LoseCell | LoseDirectory => plan.lose(&victims, target, rng),

@@ -35,7 +35,7 @@ impl CellAudit {
     pub(super) fn check_running(&mut self, replicas: &[(Part, Inspection)]) {
         let mut has_grown = false;
         for (part, state) in replicas {
-            self.monitor.seen().parts.extend(state.cell().map(|cell| (cell.0, *part)));
+            self.monitor.seen().parts.extend(state.cell().map(|cell| (cell, *part)));
             for (stream, account, privacy) in state.running() {
                 if self.note_home(stream, *part, state) && account == self.limited {
                     has_grown |= self.counted.insert(stream);

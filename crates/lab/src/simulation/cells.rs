@@ -21,9 +21,7 @@ impl Cluster {
             Part::Cell(_) => {
                 let seen = self.monitor.seen();
                 let latest = seen.parts.iter().rfind(|(_, part)| **part == self.aim);
-                Some(CellId(
-                    latest.map_or(0, |(number, _)| *number).try_into().expect("it was an id"),
-                ))
+                Some(latest.map_or(CellId(0), |(number, _)| *number))
             }
             Part::Directory => None,
         };

@@ -99,7 +99,7 @@ impl Cluster {
     /// Ends every fault, and waits until every member serves.
     pub(super) fn repair(&mut self) -> Result<(), Stopped> {
         self.heal();
-        for disk in &self.disks.all {
+        for disk in self.disks.all.values() {
             disk.repair();
             disk.set_delay(USUAL_DISK_DELAY);
         }

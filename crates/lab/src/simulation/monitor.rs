@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use protocol::StreamId;
+use protocol::{CellId, StreamId};
 
 use crate::check::{Evidence, Rule, Violation};
 use crate::faults::Part;
@@ -43,7 +43,7 @@ pub(super) struct Seen {
     /// The most anchors that one ledger has had at once.
     pub(super) most_anchors: usize,
     /// Which cell has, or once had, each number.
-    pub(super) parts: BTreeMap<u32, Part>,
+    pub(super) parts: BTreeMap<CellId, Part>,
     /// The streams that continue private chats, and have yet to be audited.
     pub(super) later_turns: BTreeSet<StreamId>,
     delivered: BTreeMap<StreamId, Delivered>,
@@ -83,7 +83,7 @@ impl Monitor {
 
     pub(super) fn delivered_by(&self, part: Part) -> Vec<Delivered> {
         let seen = self.seen();
-        let part_of = |cell| seen.parts.get(&cell).copied().unwrap_or(Part::Cell(0));
+        let part_of = |cell| seen.parts.get(&CellId(cell as u16)).copied().unwrap_or(Part::Cell(0));
         seen.delivered.values().copied().filter(|it| part_of(it.cell) == part).collect()
     }
 

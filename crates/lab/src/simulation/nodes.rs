@@ -40,7 +40,7 @@ pub const WITNESS_SEEDS: Range<u64> = 9_000_000..10_000_000;
 /// The seeds whose clusters have two or three anchors on each of three sites.
 pub const SITE_SEEDS: Range<u64> = 10_000_000..11_000_000;
 pub(super) const SITES: u32 = 3;
-const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
+pub(super) const API_KEYS: [&str; 3] = ["ash", "elm", "oak"];
 const LIMITED_KEY: &str = "fir";
 /// How many streams that key may have at once.
 pub(super) const LIMIT: NonZero<u32> = NonZero::new(2).expect("it is not zero");
