@@ -42,6 +42,7 @@ It found no fault in the design. These came from reading the code against it, an
 - Two recoveries at once could each enrol every cell, in different orders, and end up with one cell each. A compare-and-swap does not prevent that. A cell therefore passes only to a generation that has *replaced* its own.
   Two rivals then both wait, until an operator chooses.
 - A recovery can lose the entry that added a cell. So a new cell serves only once an older one has a layout that lists it, and a recovered directory takes in the cells that those layouts name.
+- A recovery can also lose the entry that let a cell serve. The first version did not wait for such a cell, as an independent reading found. A new generation now awaits every cell that it lists.
 - Forgetting a lost cell must not free its keys, or a repeat would get a second reply. Its claims stay for half an hour, and count as tombstones.
 
 ## What it costs

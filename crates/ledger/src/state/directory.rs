@@ -74,7 +74,10 @@ impl Directory {
         if self.layout.verified().directory != ledger {
             replaced.into_iter().chain([former]).for_each(|it| self.add_ancestor(it));
             (self.imported, self.claims) = Default::default();
-            self.edit(|layout| layout.directory = ledger);
+            self.edit(|layout| {
+                layout.directory = ledger;
+                layout.cells.values_mut().for_each(assume_joined);
+            });
         }
     }
 
@@ -153,10 +156,7 @@ impl Directory {
         let Some(mut former) = former else { return };
         self.edit(|layout| {
             for (id, mut missed) in former.cells.split_off(&layout.next_cell) {
-                // It may have begun to serve since that layout was copied.
-                if missed.stage == Stage::Joining {
-                    missed.stage = Stage::Serving;
-                }
+                assume_joined(&mut missed);
                 let listed = layout.cell_of(missed.description.cluster);
                 if let Some(listed) = listed.and_then(|listed| layout.cells.remove(&listed)) {
                     missed.description = listed.description;
@@ -199,6 +199,13 @@ impl Directory {
         self.imported.retain(|id| layout.cells.contains_key(id));
         self.edit(|present| *present = layout);
         Ok(())
+    }
+}
+
+/// A cell that was joining in an old copy of the layout may have served since, so it must be awaited.
+fn assume_joined(cell: &mut Cell) {
+    if cell.stage == Stage::Joining {
+        cell.stage = Stage::Serving;
     }
 }
 

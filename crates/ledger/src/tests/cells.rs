@@ -294,6 +294,17 @@ fn a_recovered_directory_answers_only_once_it_has_read_every_cell_even_one_that_
 }
 
 #[test]
+fn a_recovered_directory_awaits_a_cell_that_it_last_saw_joining() {
+    let mut directory = Cluster::directory();
+    let description = description(CellId(2), "small");
+    directory.direct(DirectoryCommand::Add { description, enrolled: None }).unwrap();
+    let former = directory.layout();
+    directory.begin(GENERATION + 1);
+    [FIRST, SECOND_CELL].into_iter().for_each(|cell| directory.import(cell, &[], &former));
+    assert_eq!(directory.route(claiming(1, FIRST, None)), Err(Refusal::Unavailable));
+}
+
+#[test]
 fn a_new_directory_takes_over_a_whole_service_through_any_of_its_cells() {
     let former = Cluster::directory().layout();
     let mut directory = Cluster::new();
