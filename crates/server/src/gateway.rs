@@ -13,6 +13,7 @@ use gateway::{Settings, TrustedProxy};
 use link::{Acceptor, Tcp};
 use prometheus_client::registry::Registry;
 use protocol::Address;
+use protocol::cells::Layout;
 use secrets::{Folder, Keyring, Role};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::watch;
@@ -121,6 +122,8 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
     let old_keys = crate::upgrade::old_keys(&flags.secrets).context("cannot use --secrets")?;
     let keys = keys.keeping_revocations(&old_keys.unwrap_or_default());
     tokio::spawn(record_keys(keys.clone(), secrets.clone()));
+    let (layout, layouts) = watch::channel(secrets.gateway_layout().map(Arc::new));
+    tokio::spawn(record_layout(layouts, secrets.clone()));
     let settings = Settings {
         name: Some(format!("{}:{}", gethostname::gethostname().display(), flags.listen.port())),
         certificate: flags.certificate(identity.acceptor())?,
@@ -133,7 +136,7 @@ async fn run(flags: Flags, resident_bytes: watch::Receiver<usize>, links: Handle
         anchor_list: flags.anchors.is_empty().then(|| secrets.clone()),
         cluster: secrets.cluster().context("cannot use --secrets")?,
         last_membership: secrets.membership().filter(|_| secrets.anchors().len() > 1),
-        layout: watch::Sender::default(),
+        layout,
         keys,
         patrons: flags.patrons,
         seed: None,
@@ -165,6 +168,18 @@ async fn record_keys(keys: Keyring, folder: Folder) {
             tracing::warn!(%error, "cannot copy the keys to the secrets folder");
         }
         known.changed().await.expect("`keys` is a sender");
+    }
+}
+
+/// Copies each new layout to `folder`, so that the gateway can start while its own cluster is down.
+async fn record_layout(mut layouts: watch::Receiver<Option<Arc<Layout>>>, folder: Folder) {
+    while layouts.changed().await.is_ok() {
+        let (layout, folder) = (layouts.borrow_and_update().clone(), folder.clone());
+        if let Some(layout) = layout
+            && let Ok(Err(error)) = spawn_blocking(move || folder.set_gateway_layout(&layout)).await
+        {
+            tracing::warn!(%error, "cannot copy the layout to the secrets folder");
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! What a gateway and an operator see of two cells and their directory.
 
+mod client;
+mod routing;
 mod service;
 
 use std::time::Duration;

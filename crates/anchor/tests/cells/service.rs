@@ -30,6 +30,9 @@ pub(crate) const DIRECTORY: u16 = 2;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
+/// Changes the settings of an anchor of the cell that has this number.
+type Adjust = fn(u16, &mut Settings);
+
 pub(crate) struct Service {
     pub sim: turmoil::Sim<'static>,
     pub disks: [MemoryDisk; 9],
@@ -39,6 +42,11 @@ pub(crate) struct Service {
 impl Service {
     /// Starts every node. The directory has no cells yet.
     pub(crate) fn apart() -> Self {
+        Self::apart_with(|_, _| {})
+    }
+
+    /// The same, once `adjust` has seen each anchor's settings.
+    pub(crate) fn apart_with(adjust: Adjust) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(1)
             .simulation_duration(Duration::from_secs(150))
@@ -48,7 +56,9 @@ impl Service {
         let disks: [MemoryDisk; 9] = Default::default();
         for (id, disk) in (0..).zip(disks.clone()) {
             let starts = RefCell::new(0..);
-            sim.host(host(id), move || node(id, starts.borrow_mut().next().unwrap(), disk.clone()));
+            sim.host(host(id), move || {
+                node(id, starts.borrow_mut().next().unwrap(), disk.clone(), adjust)
+            });
         }
         Self { sim, disks, clients: 0 }
     }
@@ -85,7 +95,7 @@ impl Service {
 }
 
 /// Runs one node, and starts it again whenever its ledger asks for that.
-async fn node(id: u32, start: u64, disk: MemoryDisk) -> turmoil::Result {
+async fn node(id: u32, start: u64, disk: MemoryDisk, adjust: Adjust) -> turmoil::Result {
     let (group, cost) = ((id / 3) as u16, Cost::reference());
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
@@ -97,7 +107,7 @@ async fn node(id: u32, start: u64, disk: MemoryDisk) -> turmoil::Result {
             export: Export::of((group == 0).then(key)),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
-        match run(ledger, cost, Arc::new(disk.clone())).await {
+        match run(ledger, cost, Arc::new(disk.clone()), |it| adjust(group, it)).await {
             Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
             ended => ended?,
         }
@@ -105,7 +115,12 @@ async fn node(id: u32, start: u64, disk: MemoryDisk) -> turmoil::Result {
     Ok(())
 }
 
-async fn run(ledger: ledger::Settings, cost: Cost, disk: Arc<MemoryDisk>) -> Result<(), Error> {
+async fn run(
+    ledger: ledger::Settings,
+    cost: Cost,
+    disk: Arc<MemoryDisk>,
+    adjust: impl Fn(&mut Settings),
+) -> Result<(), Error> {
     let (listen, identity) = (ledger.anchors[&ledger.id].clone(), Identity::unchecked());
     let (network, registry, never) =
         (Arc::new(Simulated), &mut Registry::default(), std::future::pending::<()>());
@@ -116,7 +131,7 @@ async fn run(ledger: ledger::Settings, cost: Cost, disk: Arc<MemoryDisk>) -> Res
     let clock = SimulatedClock::default();
     let models = Models::new(Box::new(Target::new(Weights::built_in())), ledger.seed)
         .wrapped(|model| Charged::new(model, cost, Pacing::Simulated(clock.clone())));
-    let settings = Settings {
+    let mut settings = Settings {
         peer_listen: format!("{}:7001", ledger.id),
         model_name: "stand-in".into(),
         kv_cache: KvCacheSettings::new(cost.cache_tokens, 0.0),
@@ -132,6 +147,7 @@ async fn run(ledger: ledger::Settings, cost: Cost, disk: Arc<MemoryDisk>) -> Res
         draft_models: None,
         instructions: None,
     };
+    adjust(&mut settings);
     Anchor::start(settings, models, network, disk, registry).await?.run(never).await
 }
 

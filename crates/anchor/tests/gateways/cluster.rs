@@ -378,6 +378,8 @@ impl Gateway {
             | ToGateway::Page(_)
             | ToGateway::Layout(_)
             | ToGateway::Routed { .. }
+            | ToGateway::Searched { .. }
+            | ToGateway::Load(_)
             | ToGateway::PageChanged { .. }
             | ToGateway::Report { .. }
             | ToGateway::Tokenized { .. } => {

@@ -1,0 +1,147 @@
+//! Real gateways beside the service, and a client of their API.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use link::{Identity, Io, Network, Simulated};
+use prometheus_client::registry::Registry;
+use secrets::Keyring;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::watch;
+
+use crate::service::{DIRECTORY, Service, addresses, eventually};
+
+pub(crate) const CHAT: &str = "POST /v1/chat/completions";
+pub(crate) const RESPOND: &str = "POST /v1/responses";
+
+/// Starts a gateway for each group of nodes, which is told of no others. It keeps its layout over a restart.
+pub(crate) fn start_gateways(service: &mut Service) {
+    for group in 0..=DIRECTORY {
+        let layout = watch::Sender::default();
+        service.sim.host(gateway(group), move || {
+            let layout = layout.clone();
+            async move {
+                let seed = turmoil::sim_elapsed().unwrap().as_micros() as u64 + u64::from(group);
+                let listen = format!("{}:80", gateway(group));
+                let usual =
+                    gateway::Settings::new(listen, addresses(group), Keyring::default(), seed);
+                let (settings, never) =
+                    (gateway::Settings { layout, ..usual }, std::future::pending());
+                let (network, mut registry) = (Arc::new(Simulated), Registry::default());
+                Ok(gateway::run(settings, network, Identity::unchecked(), &mut registry, never)
+                    .await?)
+            }
+        });
+    }
+}
+
+pub(crate) fn gateway(group: u16) -> String {
+    format!("gateway-{group}")
+}
+
+pub(crate) async fn until_linked(gateway: u16, anchors: u32) {
+    eventually(async || {
+        let health = Request::new("GET /health").try_send(gateway).await?.json().await;
+        (health["anchors_serving"] == anchors).then_some(())
+    })
+    .await;
+}
+
+#[derive(Clone)]
+pub(crate) struct Request {
+    head: String,
+    body: Value,
+}
+
+pub(crate) struct Answer {
+    pub status: u16,
+    pub headers: BTreeMap<String, String>,
+    body: BufReader<Box<dyn Io>>,
+}
+
+impl Request {
+    pub(crate) fn new(method_and_path: &str) -> Self {
+        Self::by("key", method_and_path)
+    }
+
+    pub(crate) fn by(secret: &str, method_and_path: &str) -> Self {
+        let head = format!("{method_and_path} HTTP/1.0\r\nauthorization: Bearer {secret}\r\n");
+        Self { head, body: json!({}) }
+    }
+
+    /// The first turn of the chat that has this number.
+    pub(crate) fn chat(number: usize) -> Self {
+        let messages = json!([{"role": "user", "content": format!("Where is shelf {number}?")}]);
+        Self::new(CHAT).with(json!({"model": "default", "messages": messages, "max_tokens": 4}))
+    }
+
+    pub(crate) fn response(number: usize) -> Self {
+        let input = format!("Where is shelf {number}?");
+        Self::new(RESPOND).with(json!({"model": "default", "input": input, "max_output_tokens": 4}))
+    }
+
+    /// Makes it a streamed reply of so many tokens.
+    pub(crate) fn lasting(self, tokens: u32) -> Self {
+        self.with(json!({"stream": true, "ignore_eos": true, "max_tokens": tokens}))
+    }
+
+    pub(crate) fn with(mut self, fields: Value) -> Self {
+        self.body.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        self
+    }
+
+    pub(crate) fn keyed(self, key: impl std::fmt::Display) -> Self {
+        Self { head: format!("{}idempotency-key: {key}\r\n", self.head), ..self }
+    }
+
+    pub(crate) async fn send(&self, gateway: u16) -> Answer {
+        self.try_send(gateway).await.unwrap()
+    }
+
+    async fn try_send(&self, group: u16) -> Option<Answer> {
+        let mut io = Simulated.connect(&format!("{}:80", gateway(group))).await.ok()?;
+        let body =
+            if self.head.starts_with("POST") { self.body.to_string() } else { String::new() };
+        let request = format!("{}content-length: {}\r\n\r\n{body}", self.head, body.len());
+        io.write_all(request.as_bytes()).await.ok()?;
+        let mut lines = BufReader::new(io).lines();
+        let status = lines.next_line().await.ok()??.split(' ').nth(1)?.parse().ok()?;
+        let mut headers = BTreeMap::new();
+        while let Some((name, value)) = lines.next_line().await.ok()??.split_once(": ") {
+            headers.insert(name.to_owned(), value.to_owned());
+        }
+        Some(Answer { status, headers, body: lines.into_inner() })
+    }
+}
+
+impl Answer {
+    /// The cell that serves it.
+    #[track_caller]
+    pub(crate) fn cell(&self) -> u16 {
+        assert_eq!(self.status, 200);
+        self.headers["x-draftmesh-cell"].parse().unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn privacy(&self) -> &str {
+        assert_eq!(self.status, 200);
+        &self.headers["x-draftmesh-privacy"]
+    }
+
+    pub(crate) async fn text(mut self) -> String {
+        let mut text = String::new();
+        self.body.read_to_string(&mut text).await.unwrap();
+        text
+    }
+
+    pub(crate) async fn json(self) -> Value {
+        serde_json::from_str(&self.text().await).unwrap()
+    }
+
+    /// The id of a response.
+    pub(crate) async fn id(self) -> String {
+        let response = self.json().await;
+        response["id"].as_str().unwrap_or_else(|| panic!("{response}")).to_owned()
+    }
+}
