@@ -19,6 +19,8 @@ const FIRST_PAUSE_MS = 100;
 const LONGEST_PAUSE_MS = 2000;
 const ATTEMPTS = 20;
 const RETRIED_STATUSES = [502, 503, 504];
+// A service of several cells may refuse a request, and offer the start of a key that it would take.
+const KEY_PREFIX = "x-draftmesh-key-prefix";
 // The codes of an attempt that sent nothing.
 const UNSENT = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 // Only these end a stream. The end of the body does not, since a proxy may end it for a dead gateway.
@@ -86,6 +88,7 @@ class Call {
   // Events since the last one with an id. A repeat sends those again.
   unnumbered = 0;
   hasSteppedBack = false;
+  hasBegun = false;
   hasEnded = false;
   // Whether an attempt that failed may yet have been carried out.
   mayHaveActed = false;
@@ -112,13 +115,20 @@ class Call {
         const response = await this.unlessSilent(this.shared.fetch.call(undefined, url, init));
         if (isEvents(response)) return response;
         const whole = await this.readWhole(response);
-        if (!RETRIED_STATUSES.includes(whole.status) || !(await this.mayRetry())) return whole;
+        if (!this.wantsRepeat(whole) || !(await this.mayRetry())) return whole;
         this.mayHaveActed = true;
       } catch (error) {
         this.mayHaveActed ||= !isUnsent(error);
         if (!(await this.mayRetry())) throw error;
       }
     }
+  }
+
+  /** Whether to ask again after `response`. It takes a key that is offered, if no one could tell. */
+  wantsRepeat(response) {
+    const prefix = this.ownsKey && !this.hasBegun && response.headers.get(KEY_PREFIX);
+    if (prefix) this.headers.set("idempotency-key", prefix + crypto.randomUUID());
+    return Boolean(prefix) || RETRIED_STATUSES.includes(response.status);
   }
 
   /** Waits for all of an answer that is not a stream, and leaves out any keep-alives. */
@@ -159,6 +169,7 @@ class Call {
   }
 
   async *events(response) {
+    this.hasBegun = true;
     while (isEvents(response)) {
       try {
         return yield* this.newEvents(

@@ -39,6 +39,8 @@ FIRST_PAUSE_S = 0.1
 LONGEST_PAUSE_S = 2
 ATTEMPTS = 20
 RETRIED_STATUSES = (502, 503, 504)
+# A service of several cells may refuse a request, and offer the start of a key that it would take.
+KEY_PREFIX = "x-draftmesh-key-prefix"
 # The errors of an attempt that sent nothing.
 UNSENT = (httpx.ConnectError, httpx.ConnectTimeout)
 # The SDK's own limits, which it does not apply to a transport that it is given.
@@ -81,6 +83,8 @@ class _Call:
         # The failures since a gateway last served it, and how often the caller's timeout has passed.
         self.failures, self.timeouts = 0, 0.0
         self.is_repeat = self.is_closed = self.has_stepped_back = self.has_ended = False
+        # Whether the caller has had any of the answer.
+        self.has_begun = False
         # Whether an attempt that failed may yet have been carried out.
         self.may_have_acted = False
         # Events since the last one with an id. A repeat sends those again.
@@ -100,6 +104,14 @@ class _Call:
             content=self.request.content,
             extensions={"timeout": self.timeout},
         )
+
+    def wants_repeat(self, response: httpx.Response) -> bool:
+        """Whether to ask again after `response`. It takes a key that is offered, if no one could tell."""
+        self.has_begun |= _is_events(response)
+        if self.owns_key and not self.has_begun and (prefix := response.headers.get(KEY_PREFIX)):
+            self.headers["idempotency-key"] = f"{prefix}{uuid.uuid4()}"
+            return True
+        return response.status_code in RETRIED_STATUSES
 
     def may_retry(self, error: Exception | None = None) -> bool:
         """Notes a failure. The gateway goes to the back of the list, for later requests too."""
@@ -257,7 +269,7 @@ class ResumingTransport(httpx.BaseTransport):
                         response = _after_keep_alives(map(call.in_time, response.iter_bytes()))
                 elif not _is_events(response):
                     response.read()
-                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
+                if not call.wants_repeat(response) or not call.may_retry():
                     return response
             except httpx.TransportError as error:
                 if not call.may_retry(error):
@@ -347,7 +359,7 @@ class AsyncResumingTransport(httpx.AsyncBaseTransport):
                     response = _after_keep_alives(chunks)
                 elif not _is_events(response):
                     await response.aread()
-                if response.status_code not in RETRIED_STATUSES or not call.may_retry():
+                if not call.wants_repeat(response) or not call.may_retry():
                     return response
             except httpx.TransportError as error:
                 if not call.may_retry(error):

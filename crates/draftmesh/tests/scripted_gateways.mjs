@@ -33,7 +33,9 @@ async function outcome(script) {
   let [made, text, cancellations, first] = [0, "", ""];
   const fetch = async (url, { method, headers, body, signal }) => {
     let attempt = attempts[Math.min(made++, attempts.length - 1)];
+    if (attempt.prefix) first = undefined;
     first ??= { method, path: url.pathname, key: headers.get("idempotency-key") };
+    assert(!attempt.prefix || first.key.startsWith(attempt.prefix));
     assert.equal(headers.get("idempotency-key"), first.key);
     if (method !== first.method || url.pathname !== first.path) {
       assert(!body);
@@ -55,7 +57,9 @@ async function outcome(script) {
       return new Response(events(attempt), { headers: EVENT_HEADERS });
     }
     failIfAsked(attempt);
-    return new Response(attempt.body ?? String(attempt.status), { status: attempt.status });
+    const { status, offers } = attempt;
+    const offer = offers ? { "x-draftmesh-key-prefix": offers } : {};
+    return new Response(attempt.body ?? String(status), { status, headers: offer });
   };
   try {
     const resuming = resumingFetch(["http://one", "http://two"], { fetch });

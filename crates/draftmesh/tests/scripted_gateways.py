@@ -5,6 +5,7 @@ request that was made to cancel the reply.
 
 A case lists its attempts, of which the last repeats. An attempt takes its `seconds`, and happens so
 many `times`. One that is `kept_alive` sends that text, keep-alives included, as a slow answer.
+One that `offers` a prefix sends it with its status, and the key must begin with an attempt's `prefix`.
 `others` is how many other requests want a connection meanwhile. The first attempt also gives the
 request's `method`, `path`, `fields` and `key`, and its `caller`:
 - One that is `slow` blocks its thread for a minute before it takes each event.
@@ -78,7 +79,8 @@ class Script:
         if max_connections and attempt.get("others", 0) >= max_connections:
             raise httpx.PoolTimeout("no connection came free")
         this = request.method, request.url.path, request.headers.get("idempotency-key")
-        if self.made == 0:
+        assert (this[2] or "").startswith(attempt.get("prefix", ""))
+        if self.made == 0 or "prefix" in attempt:
             self.first = this
         assert this[2] == self.first[2]
         if this != self.first:
@@ -94,7 +96,8 @@ class Script:
         if "events" not in attempt:
             fail_if_asked(attempt)
             text = attempt.get("body", str(attempt["status"]))
-            return httpx.Response(attempt["status"], text=text)
+            offer = {"x-draftmesh-key-prefix": attempt["offers"]} if "offers" in attempt else {}
+            return httpx.Response(attempt["status"], text=text, headers=offer)
         headers, events = {"content-type": "text/event-stream"}, attempt["events"].encode()
         chunks = events.splitlines(keepends=True) if self.caller else [events]
         if attempt.get("compresses"):

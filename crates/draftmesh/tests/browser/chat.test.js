@@ -188,6 +188,16 @@ test("a busy service is waited for, and markup in its reply is only text", async
   );
 });
 
+test("a key that the gateway offers is taken, and the unused one needs no erasing", async (t) => {
+  const patron = await arrive(t, 10);
+  const offer = { status: 503, json: {}, headers: { "x-draftmesh-key-prefix": "offered-" } };
+  await patron.page.route(COMPLETIONS, (route) => route.fulfill(offer), { times: 1 });
+  await patron.ask("Hello");
+  await patron.hasEnded();
+  const stored = await patron.page.evaluate(() => Object.values(sessionStorage).join());
+  assert.match(stored, /"keys":\["offered-[^"]+"\]/);
+});
+
 test("a reply that ends with an error says so, and is not asked for again", async (t) => {
   for (const code of ["stream_crashed_servers", "invalid_logits"]) {
     const patron = await arrive(t, 10);

@@ -82,7 +82,7 @@ function noteCopy() {
   emptyClipboardAt(chat.expires);
 }
 
-async function write(turn) {
+async function write(turn, { isNew = false } = {}) {
   const { signal } = (writing = new AbortController());
   const tokens = follow({
     credential: chat.credential,
@@ -90,9 +90,10 @@ async function write(turn) {
     key: turn.keys.at(-1),
     seen: turn.seen,
     isRepeat: turn.isRepeat,
+    isUnused: isNew,
     shown: () => turn.reply,
     shownReasoning: () => turn.reasoning,
-    newKey: () => chat.newKey(turn),
+    newKey: (options) => chat.newKey(turn, options),
     onTrouble: (trouble) => setStatus({ trouble }),
     signal,
   });
@@ -169,7 +170,7 @@ function ask(asking) {
   putOffErasure();
   setStatus({ notice: null });
   draw();
-  write(turn);
+  write(turn, { isNew: true });
 }
 
 function send() {

@@ -142,8 +142,9 @@ export class Conversation {
   }
 
   /** Saved before it is used, so that no stream can exist that this chat could not erase. */
-  newKey(turn) {
-    turn.keys.push(secret());
+  newKey(turn, { prefix = "", isLastUnused = false } = {}) {
+    if (isLastUnused) turn.keys.pop();
+    turn.keys.push(prefix + secret());
     // Until the new stream has been compared with what is shown, a reload must not skip its start.
     turn.isRepeat = turn.seen > 0;
     this.save();

@@ -6,12 +6,14 @@ const COMPLETIONS = "v1/chat/completions";
 /** The gateway pings every 3 s, and takes at most 4 s to open a stream. */
 const SILENCE_MS = 10_000;
 const HEALTH_MS = 2000;
+/** Every key must be erased in the end, so a turn takes only so many that the gateway offers. */
+const MOST_OFFERS = 8;
 
 /** The service will not serve this request, however often it is asked. */
 export class Refusal extends Error {
-  constructor(status, { code, param, message }) {
+  constructor(status, { code, param, message }, keyPrefix) {
     super(message);
-    Object.assign(this, { status, code, param });
+    Object.assign(this, { status, code, param, keyPrefix });
   }
 }
 
@@ -50,12 +52,12 @@ export async function erase(credential, key) {
  *
  * `shown` and `shownReasoning` return the answer and the reasoning so far. `newKey` records and
  * returns a new Idempotency-Key. `isRepeat` says that `key` came from it, and has not yet yielded a
- * token. `onTrouble` hears "busy", "offline" or null.
+ * token, and `isUnused` that it has never been sent. `onTrouble` hears "busy", "offline" or null.
  */
-export async function* follow({ key, seen, isRepeat, ...options }) {
+export async function* follow({ key, seen, isRepeat, isUnused, ...options }) {
   const { credential, body, shown, shownReasoning, newKey, onTrouble, signal } = options;
   let [resumeAfter, text, reasoning] = [isRepeat ? 0 : seen, "", ""];
-  for (let failures = 0; ; failures++) {
+  for (let failures = 0, offers = 0; ; failures++, isUnused = false) {
     let waitMs = Math.min(200 * 2 ** failures, 3000);
     try {
       for await (const token of attempt({ credential, body, key, resumeAfter, signal })) {
@@ -89,6 +91,9 @@ export async function* follow({ key, seen, isRepeat, ...options }) {
       if (hasLapsed(error, resumeAfter)) {
         // The body names its seed, so a new stream repeats the old one, and then goes on.
         [key, resumeAfter, text, reasoning] = [newKey(), 0, "", ""];
+      } else if (error.keyPrefix && offers++ < MOST_OFFERS) {
+        // A request that is answered with an offer has started nothing under an ordinary key.
+        [key, waitMs] = [newKey({ prefix: error.keyPrefix, isLastUnused: isUnused }), 0];
       } else if (error.status === 429) {
         waitMs = Math.max(waitMs, 1000);
         onTrouble("busy");
@@ -134,7 +139,8 @@ async function* attempt({ credential, body, key, resumeAfter, signal }) {
     const answer = await fetch(COMPLETIONS, request);
     if (!answer.ok) {
       const explained = await answer.json().catch(() => null);
-      throw new Refusal(answer.status, explained?.error ?? {});
+      const keyPrefix = answer.headers.get("X-Draftmesh-Key-Prefix");
+      throw new Refusal(answer.status, explained?.error ?? {}, keyPrefix);
     }
     const reader = answer.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let unfinished = ""; ;) {
