@@ -244,10 +244,11 @@ impl Connection {
                     ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
                 });
             }
-            FromGateway::Search { request_id, stream, turn } => {
+            FromGateway::Search { request_id, stream, turn, is_exact } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    ToGateway::Searched { request_id, outcome: ledger.search(stream, turn).await }
+                    let outcome = ledger.search(stream, turn, is_exact).await;
+                    ToGateway::Searched { request_id, outcome }
                 });
             }
             // This anchor has taken over the address of a directory's node.

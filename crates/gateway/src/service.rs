@@ -27,12 +27,13 @@ pub(crate) use self::locating::Holder;
 pub(crate) use self::names::{Location, StreamName, key_prefix, stream_id};
 pub(crate) use self::opening::Opening;
 
+use self::candidates::Budget;
 use self::catch_up::CatchUps;
 use self::cells::Linker;
 use self::randomness::Randomness;
 use crate::Settings;
 use crate::metrics::Metrics;
-use crate::upstream::{Contacts, KnownPage, Shared, Upstream};
+use crate::upstream::{Contacts, KnownPage, LiveChats, Shared, Upstream};
 
 /// The part of the anchors' KV caches that a key's unread streams may come to fill, for each gateway. With
 /// three anchors that is an eighth of what they admit, as for the patrons at one address.
@@ -48,7 +49,8 @@ pub(crate) struct Service {
     randomness: Randomness,
     /// These go on when their clients have left.
     openings: TaskTracker,
-    detours: candidates::Budget,
+    detours: Budget,
+    live_chats: LiveChats,
 }
 
 impl Service {
@@ -71,7 +73,8 @@ impl Service {
             catch_ups: CatchUps::default(),
             randomness: Randomness::new(settings.seed),
             openings: TaskTracker::new(),
-            detours: candidates::Budget::default(),
+            detours: Budget::default(),
+            live_chats: LiveChats::default(),
         });
         tasks.spawn(catch_up::serve(service.clone()));
         tasks.spawn(service.clone().follow_layout());

@@ -10,6 +10,7 @@ mod discovery;
 #[cfg(test)]
 pub(crate) mod fixtures;
 mod follows;
+mod live_chats;
 mod page;
 mod reply;
 mod reports;
@@ -36,6 +37,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use answers::Expected;
+pub(crate) use live_chats::{LiveChats, LiveTurn};
 pub(crate) use page::KnownPage;
 pub(crate) use reply::{Finished, MAX_STEPS, Reply, Step, finish_reason};
 pub(crate) use retry::MAX_UNANSWERED;

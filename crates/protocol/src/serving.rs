@@ -145,6 +145,8 @@ pub enum FromGateway {
         stream: Option<StreamId>,
         /// A turn of the chat to look for.
         turn: Option<ChatTurn>,
+        /// The anchor must first catch up, since the gateway will rely on a record's absence.
+        is_exact: bool,
     },
 }
 

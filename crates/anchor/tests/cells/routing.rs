@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use draftmesh_anchor::{KvCacheSettings, Settings};
 use futures::future::join_all;
 use protocol::CellId;
 use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::keys::{Grant, Kind};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -93,10 +95,19 @@ fn a_chats_turns_meet_in_one_cell_through_any_gateway_and_other_chats_spread_out
 }
 
 #[test]
+fn overlapping_requests_that_begin_alike_do_not_all_go_to_one_cell() {
+    serving().run(async {
+        // These are too few for either cell to count as busy.
+        let answers = join_all((0..6).map(async |_| Request::chat(0).lasting(100).send(0).await));
+        assert_eq!(BTreeSet::from_iter(answers.await.iter().map(Answer::cell)).len(), 2);
+    });
+}
+
+#[test]
 fn requests_leave_a_full_cell_and_each_key_gets_one_stream_from_three_gateways_at_once() {
-    let small_first_cell = |cell, settings: &mut draftmesh_anchor::Settings| {
+    let small_first_cell = |cell, settings: &mut Settings| {
         if cell == 0 {
-            settings.ledger.cache_tokens = 4000;
+            settings.kv_cache = KvCacheSettings::new(4000, 0.0);
         }
     };
     with_gateways(Service::apart_with(small_first_cell)).run(async {
@@ -205,6 +216,8 @@ fn without_the_directory_only_a_new_key_or_a_new_private_chat_is_refused() {
         assert!(began.elapsed() < Duration::from_secs(1));
 
         assert_eq!(private(4).send(2).await.status, 503);
+        let refused = private(4).keyed("draftmesh-cell-0-new").send(2).await;
+        assert_eq!((refused.status, refused.headers.get(OFFER)), (503, None));
         let refused = Request::chat(5).keyed("new").send(2).await;
         assert_eq!(refused.status, 503);
         let offered = Request::chat(5).keyed(format!("{}new", refused.headers[OFFER]));
@@ -227,7 +240,7 @@ fn a_key_that_names_a_draining_cell_is_offered_another() {
 
 #[test]
 fn each_model_is_listed_and_served_by_its_own_cells() {
-    let two_models = |cell, settings: &mut draftmesh_anchor::Settings| {
+    let two_models = |cell, settings: &mut Settings| {
         settings.model_name = format!("model-{cell}");
     };
     with_gateways(Service::apart_with(two_models)).run(async {
@@ -251,8 +264,7 @@ fn each_model_is_listed_and_served_by_its_own_cells() {
 
 #[test]
 fn a_key_that_is_added_or_revoked_through_one_gateway_is_so_at_once_through_all() {
-    let with_operator = |_, settings: &mut draftmesh_anchor::Settings| {
-        use protocol::keys::{Grant, Kind};
+    let with_operator = |_, settings: &mut Settings| {
         settings.ledger.export.keys.merge([Grant::new(
             "op",
             Kind::OperatorKey,
@@ -261,7 +273,7 @@ fn a_key_that_is_added_or_revoked_through_one_gateway_is_so_at_once_through_all(
         )]);
     };
     with_gateways(Service::apart_with(with_operator)).run(async {
-        let new = json!({"name": "new", "kind": protocol::keys::Kind::ApiKey});
+        let new = json!({"name": "new", "kind": Kind::ApiKey});
         let added = Request::by("op", "POST /operator/keys").with(new).send(0).await.json().await;
         let models = Request::by(added["secret"].as_str().unwrap(), "GET /v1/models");
         assert_eq!(models.send(1).await.status, 200);

@@ -11,9 +11,10 @@ use protocol::serving::{CellLoad, OpenStream, Refusal};
 use protocol::{CellId, digest};
 
 use super::cells::{Cells, LinkedCell};
+use crate::upstream::LiveTurn;
 
 /// A cell is passed over if its streams for each anchor exceed the mean by this factor and this number.
-const LOAD_FACTOR: f64 = 1.02;
+const LOAD_FACTOR: f64 = 1.05;
 const LOAD_SLACK: f64 = 1.0;
 /// A request may always try this many cells. Each further one is a *detour*, and is paid from the [`Budget`].
 const FREE_ATTEMPTS: usize = 3;
@@ -64,8 +65,11 @@ impl Budget {
 }
 
 impl Candidates {
-    pub(super) fn of(opening: &OpenStream) -> Self {
-        Self::of_model(opening.model.clone(), opening.turn().chat.0)
+    /// A conversation takes one `turn` at a time. Requests that begin alike and overlap are an application's
+    /// template, whose load no one cell could bear, so all but one of them are spread out by their ids.
+    pub(super) fn of(opening: &OpenStream, turn: Option<&LiveTurn>) -> Self {
+        let affinity = turn.map_or(opening.stream.0 as u64, |turn| turn.chat().0);
+        Self::of_model(opening.model.clone(), affinity)
     }
 
     pub(super) fn of_model(model: Option<String>, affinity: u64) -> Self {
@@ -146,4 +150,37 @@ fn best_of(mut standings: Vec<Standing>) -> Option<Standing> {
 
 fn streams_per_anchor(load: CellLoad) -> f64 {
     f64::from(load.streams) / f64::from(load.anchors.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 3,000 chats go to each cell, given each one's streams and anchors.
+    fn shares<const CELLS: usize>(loads: [(u32, u32); CELLS]) -> [u32; CELLS] {
+        let mut shares = [0; CELLS];
+        for chat in 0..3000 {
+            let standings = (0..).map(CellId).zip(loads).map(|(cell, (streams, anchors))| {
+                let (rank, load) = (rank(chat, cell, anchors), CellLoad { streams, anchors });
+                Standing { cell, rank, load, is_full: false }
+            });
+            shares[usize::from(best_of(standings.collect()).unwrap().cell.0)] += 1;
+        }
+        shares
+    }
+
+    #[test]
+    fn cells_get_chats_in_proportion_to_their_anchors_unless_one_is_much_busier() {
+        let [small, large] = shares([(310, 3), (590, 6)]);
+        assert!(small.abs_diff(1000) < 100, "{small} and {large}");
+        assert_eq!(shares([(340, 3), (560, 6)]), [0, 3000]);
+    }
+
+    #[test]
+    fn a_full_service_is_searched_only_as_fast_as_requests_pay_for_it() {
+        let budget = Budget::default();
+        assert_eq!((0..5000).filter(|_| budget.spend()).count(), MOST_SAVED_DETOURS as usize);
+        (0..REQUESTS_PER_DETOUR).for_each(|_| budget.earn());
+        assert_eq!([budget.spend(), budget.spend()], [true, false]);
+    }
 }

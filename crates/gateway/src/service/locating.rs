@@ -228,7 +228,9 @@ impl Service {
     async fn search(&self, request: RouteRequest) -> Option<Route> {
         let (cells, stream, turn) =
             (self.cells_now(), request.claim.map(|it| it.stream), request.turn);
-        let question = move |request_id| FromGateway::Search { request_id, stream, turn };
+        // That no cell has a stream answers only a request which would make no claim.
+        let is_exact = request.claim.is_some_and(|it| it.cell.is_none());
+        let question = move |request_id| FromGateway::Search { request_id, stream, turn, is_exact };
         let mut answers = FuturesUnordered::new();
         for LinkedCell { id, upstream, .. } in cells.iter() {
             answers.push(async move { (*id, upstream.ask_unless_down::<Traces>(question).await) });
@@ -244,7 +246,6 @@ impl Service {
         }
         // A new cell serves only once an older one knows of it, and that one would have told of it by now.
         let is_complete = have_all_answered && self.knows_only(&cells);
-        let only_reads = request.claim.is_some_and(|it| it.cell.is_none());
-        (is_complete && only_reads).then(|| Route::Directed(Routing::default()))
+        (is_complete && is_exact).then(|| Route::Directed(Routing::default()))
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::candidates::Candidates;
 use super::locating::{MOST_REROUTES, Route};
 use super::{Holder, Location, Service};
-use crate::upstream::{Reading, Reply, committed};
+use crate::upstream::{LiveTurn, Reading, Reply, committed};
 
 /// How often a request that has nowhere to go looks again.
 const POLL_EVERY: Duration = Duration::from_millis(25);
@@ -32,6 +32,14 @@ struct Attempt {
     opening: Opening,
     reading: Reading,
     arrived: Instant,
+    turn: Option<LiveTurn>,
+    has_been_sent: bool,
+}
+
+impl Attempt {
+    fn candidates(&self) -> Candidates {
+        Candidates::of(&self.opening.request, self.turn.as_ref())
+    }
 }
 
 /// Every choice of a completion, and where it is.
@@ -55,11 +63,12 @@ impl Service {
         // Run in a separate task, which finishes even if the client leaves meanwhile. Its replies
         // are then dropped, as they would be if it had left later.
         let task = self.openings.spawn(async move {
-            let mut attempt = Attempt { opening, reading, arrived };
+            let mut attempt =
+                Attempt { opening, reading, arrived, turn: None, has_been_sent: false };
             let (holder, choices) = match service.place(&mut attempt).await {
                 Ok(placed) => placed,
                 Err(refusal) => {
-                    return Err((refusal.clone(), service.alternative(&attempt.opening, &refusal)));
+                    return Err((refusal.clone(), service.alternative(&attempt, &refusal)));
                 }
             };
             let paid = pay(committed(&choices)).await;
@@ -67,7 +76,7 @@ impl Service {
                 let request = &attempt.opening.request;
                 let mut reply =
                     holder.upstream.follow(request, index, opened, reading, arrived, asked);
-                reply.cell = holder.cell;
+                (reply.cell, reply.turn) = (holder.cell, attempt.turn.take());
                 reply
             };
             Ok(paid.map(|()| (0..).zip(choices).map(follow).collect()))
@@ -76,12 +85,13 @@ impl Service {
     }
 
     async fn place(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
-        let Attempt { opening, reading, arrived } = &*attempt;
+        let Attempt { opening, reading, arrived, .. } = &*attempt;
         let at_home = self.home.start_or_find(&opening.request, *reading, *arrived);
         if let Some(outcome) = self.try_alone(at_home).await {
             return Ok((self.home_as_holder(), outcome?));
         }
         self.detours.earn();
+        attempt.turn = self.live_chats.begin(opening.request.turn().chat);
         match opening.location {
             Location::Any if opening.request.resuming => Err(Refusal::Unknown),
             Location::Any => self.place_anywhere(attempt).await,
@@ -92,7 +102,7 @@ impl Service {
 
     async fn place_anywhere(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
         let routing = Some(self.route_without_claim(&attempt.opening).await?);
-        let mut candidates = Candidates::of(&attempt.opening.request);
+        let mut candidates = attempt.candidates();
         loop {
             let cell = self.choose(&candidates).await?;
             match self.open_at(cell, routing, attempt).await {
@@ -119,7 +129,7 @@ impl Service {
     async fn place_by_claim(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
         let request = &attempt.opening.request;
         let OpenStream { stream, caller, account, resuming, .. } = *request;
-        let (turn, mut candidates) = ((!resuming).then(|| request.turn()), Candidates::of(request));
+        let (turn, mut candidates) = ((!resuming).then(|| request.turn()), attempt.candidates());
         // A repeat is found even if no cell could start the stream now.
         let cell = candidates.best(&self.cells_now()).and_then(Result::ok).filter(|_| !resuming);
         let mut claim = ClaimRequest { stream, cell, fenced: None };
@@ -158,10 +168,13 @@ impl Service {
         &self,
         cell: CellId,
         routing: Option<Routing>,
-        Attempt { opening, reading, arrived }: &mut Attempt,
+        Attempt { opening, reading, arrived, has_been_sent, .. }: &mut Attempt,
     ) -> Result<Placed, Refusal> {
         let holder = self.holder(cell).await?;
-        opening.request.routing = routing;
+        if holder.upstream.is_down() {
+            return Err(Refusal::Unavailable);
+        }
+        (opening.request.routing, *has_been_sent) = (routing, true);
         let choices = holder.upstream.start_or_find(&opening.request, *reading, *arrived).await?;
         Ok((holder, choices))
     }
@@ -181,16 +194,13 @@ impl Service {
     }
 
     /// A cell that could serve a refused request, if its client were to take a key that names that cell.
-    fn alternative(
-        &self,
-        Opening { request, location, .. }: &Opening,
-        refusal: &Refusal,
-    ) -> Option<CellId> {
-        let cells = self.cells().filter(|_| !request.resuming)?;
-        let mut candidates = Candidates::of(request);
-        match (*location, refusal) {
-            (Location::Claimed, Refusal::Unavailable) => {}
-            (Location::Cell(cell), Refusal::Unavailable) => candidates.exclude(cell),
+    fn alternative(&self, attempt: &Attempt, refusal: &Refusal) -> Option<CellId> {
+        let cells = self.cells().filter(|_| !attempt.opening.request.resuming)?;
+        let mut candidates = attempt.candidates();
+        match (attempt.opening.location, refusal) {
+            // The client may conclude that this attempt has left nothing to erase.
+            (Location::Claimed, Refusal::Unavailable) if !attempt.has_been_sent => {}
+            (Location::Cell(cell), Refusal::Unavailable) if !cells.get(cell)?.is_reachable() => {}
             (Location::Cell(cell), _) => {
                 candidates.leave(cell, refusal.clone(), &self.detours).ok()?
             }

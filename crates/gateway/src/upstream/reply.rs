@@ -12,10 +12,10 @@ use tokio::sync::watch;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
-use super::Upstream;
 use super::checked_parser::CheckedParser;
 use super::transcript::{PackedPiece, StreamError, Transcript};
 use super::unread::Left;
+use super::{LiveTurn, Upstream};
 
 /// The most tokens in one write, so that writes to a client who is far behind stay small.
 pub(crate) const MAX_STEPS: usize = 32;
@@ -39,6 +39,8 @@ pub(crate) struct Reply {
     pub(crate) opened: Opened,
     /// The cell that has the stream, unless its cluster is on its own.
     pub(crate) cell: Option<CellId>,
+    /// Held for as long as the reply is read.
+    pub(crate) turn: Option<LiveTurn>,
     pub(super) on_hang_up: HangUp,
     /// The caller whose usage the reply counts towards. `None` if it is only being read again.
     pub(super) charged_to: Option<CallerId>,
@@ -136,6 +138,7 @@ impl Reply {
             reasoning_tokens: 0,
             opened,
             cell: None,
+            turn: None,
             on_hang_up: HangUp::Ignore,
             charged_to: None,
             caller: CallerId::default(),

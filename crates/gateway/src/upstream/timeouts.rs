@@ -25,7 +25,7 @@ impl Upstream {
     }
 
     /// Whether no anchor has served for longer than a request would wait for one.
-    pub(super) fn is_down(&self) -> bool {
+    pub(crate) fn is_down(&self) -> bool {
         let since = self.router().unserved_since;
         since.is_some_and(|since| !self.shared.delays.is_within(QUORUM_TIMEOUT, since))
     }

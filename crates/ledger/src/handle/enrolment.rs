@@ -78,13 +78,17 @@ impl Ledger {
         load_of(&self.local.state())
     }
 
-    /// What the cell has on record of a stream and a chat, with all that was committed before the call.
+    /// What the cell has on record of a stream and a chat. Unless it `is_exact`, the answer may miss the
+    /// latest records, and costs the leader nothing.
     pub async fn search(
         &self,
         stream: Option<StreamId>,
         turn: Option<ChatTurn>,
+        is_exact: bool,
     ) -> Result<Traces, Refusal> {
-        self.catch_up().await?;
+        if is_exact {
+            self.catch_up().await?;
+        }
         let state = self.local.state();
         state.streams().check_whole()?;
         let recorded =
