@@ -5,13 +5,13 @@ pub mod enrolment;
 pub mod operating;
 mod routing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 pub use self::routing::{Claim, ClaimRequest, RouteRequest, Routing};
 use crate::cluster::LedgerId;
-use crate::{Address, CellId, ClusterId};
+use crate::{Address, CellId, ClusterId, Site};
 
 /// The parts of a service. Only the directory changes it, and every cell commits a copy.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub struct CellDescription {
     pub cluster: ClusterId,
     /// Where its anchors take links.
     pub anchors: Vec<Address>,
+    /// The named sites that they are on.
+    pub sites: BTreeSet<Site>,
     /// The name of its model.
     pub model: String,
 }

@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, MutexGuard};
 
-use protocol::StreamId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::Refusal;
+use protocol::{Site, StreamId};
 use tokio::sync::watch;
 
 use super::Ledger;
@@ -49,10 +49,12 @@ impl Ledger {
     /// The cell, with all that was committed before the call.
     pub async fn cell_status(&self) -> Result<CellStatus, Refusal> {
         self.catch_up().await?;
-        let listings = self.listings().borrow().clone().into_values();
+        let listings = self.listings().borrow().clone().into_values().filter(|it| !it.witness);
+        let (anchors, sites): (_, Vec<_>) = listings.map(|it| (it.address, it.site)).unzip();
         let description = CellDescription {
             cluster: self.id().ok_or(Refusal::Unavailable)?.cluster,
-            anchors: listings.filter(|it| !it.witness).map(|it| it.address).collect(),
+            anchors,
+            sites: sites.into_iter().filter(Site::is_named).collect(),
             model: self.local.model.name.clone(),
         };
         let state = self.local.state();
