@@ -85,8 +85,8 @@ impl Service {
     }
 
     async fn place(&self, attempt: &mut Attempt) -> Result<Placed, Refusal> {
-        let Attempt { opening, reading, arrived, .. } = &*attempt;
-        let at_home = self.home.start_or_find(&opening.request, *reading, *arrived);
+        let opening = &attempt.opening;
+        let at_home = self.home.start_or_find(&opening.request, attempt.reading, attempt.arrived);
         if let Some(outcome) = self.try_alone(at_home).await {
             return Ok((self.home_as_holder(), outcome?));
         }
