@@ -6,7 +6,7 @@ use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::{CellLoad, Refusal, Traces};
-use protocol::{ChatTurn, Privacy, StreamId};
+use protocol::{ChatTurn, Privacy, Site, StreamId};
 use tokio::sync::watch;
 
 use super::Ledger;
@@ -55,10 +55,12 @@ impl Ledger {
     /// The cell, with all that was committed before the call.
     pub async fn cell_status(&self) -> Result<CellStatus, Refusal> {
         self.catch_up().await?;
-        let listings = self.listings().borrow().clone().into_values();
+        let listings = self.listings().borrow().clone().into_values().filter(|it| !it.witness);
+        let (anchors, sites): (_, Vec<_>) = listings.map(|it| (it.address, it.site)).unzip();
         let description = CellDescription {
             cluster: self.id().ok_or(Refusal::Unavailable)?.cluster,
-            anchors: listings.filter(|it| !it.witness).map(|it| it.address).collect(),
+            anchors,
+            sites: sites.into_iter().filter(Site::is_named).collect(),
             model: self.local.model.name.clone(),
         };
         let state = self.local.state();
@@ -78,13 +80,17 @@ impl Ledger {
         load_of(&self.local.state())
     }
 
-    /// What the cell has on record of a stream and a chat, with all that was committed before the call.
+    /// What the cell has on record of a stream and a chat. Unless it `is_exact`, the answer may miss the
+    /// latest records, and costs the leader nothing.
     pub async fn search(
         &self,
         stream: Option<StreamId>,
         turn: Option<ChatTurn>,
+        is_exact: bool,
     ) -> Result<Traces, Refusal> {
-        self.catch_up().await?;
+        if is_exact {
+            self.catch_up().await?;
+        }
         let state = self.local.state();
         state.streams().check_whole()?;
         let recorded =
