@@ -130,6 +130,7 @@ impl Client {
             anchor: number("x-draftmesh-anchor").map(|id| id as u32),
             cell: number("x-draftmesh-cell").map(|id| id as u32),
             suggested_cell: header("x-draftmesh-key-prefix").and_then(cell_in),
+            privacy: header("x-draftmesh-privacy").and_then(|level| level.parse().ok()),
             seed: number("x-draftmesh-seed"),
         });
         let accepted = response.status() == 200;

@@ -13,6 +13,7 @@ use std::num::NonZero;
 use std::sync::Mutex;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use protocol::Privacy;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -180,6 +181,8 @@ pub struct Head {
     pub cell: Option<u32>,
     /// The cell that a new Idempotency-Key should name.
     pub suggested_cell: Option<u32>,
+    /// Which peers the gateway says may read the stream, once the cluster has a directory.
+    pub privacy: Option<Privacy>,
     /// The seed that the gateway says the stream has.
     pub seed: Option<i64>,
 }

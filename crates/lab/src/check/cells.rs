@@ -1,5 +1,7 @@
 //! The rules about a service of several cells, and what the loss of a cell or of the directory excuses.
 
+use protocol::Privacy;
+
 use super::{Report, Rule};
 use crate::history::{Attempt, Chat, Fault, Harm, History, Millis};
 
@@ -13,6 +15,14 @@ pub(super) fn check(history: &History, chat: &Chat, report: &mut Report) {
         let seen =
             format!("chat {} is of cell {due}, and cell {} answered", chat.number, other.cell());
         report.broken(Rule::OneStream, other.sent, seen);
+    }
+    let level = chat.accepted().filter_map(|attempt| attempt.head?.privacy).min();
+    if let Some((first, level)) = chat.private_in.zip(level) {
+        report.count("private chats continued in another cell", (first != cell).into());
+        if level < Privacy::Private {
+            let seen = format!("chat {} continues a private chat, and was {level}", chat.number);
+            report.broken(Rule::StaysPrivate, chat.sent(), seen);
+        }
     }
     let asked = chat.body["model"].as_str().filter(|&name| name != "default");
     if let Some((asked, got)) = asked.zip(chat.model()).filter(|(asked, got)| asked != got) {

@@ -1,7 +1,7 @@
 //! Checks the promises that hold across cells, by reading every replica while the run goes on.
 //!
-//! A client cannot check them. A second reply to one request has the same seed and so the same text, and
-//! nothing in a reply shows which peers were allowed to read it.
+//! A client would have to take the gateway's word for them. A second reply to one request has the same seed
+//! and so the same text, and it may never be delivered at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -67,11 +67,8 @@ impl Monitor {
         let sent = chat.attempts.first().unwrap_or(attempt).sent;
         let kept_until = if chat.behaviour == Behaviour::Erasing { sent } else { sent + retention };
         let cell = attempt.cell();
-        if let Some(first) = chat.private_in.filter(|_| attempt.reached() == 1) {
-            self.count("private chats continued in another cell", (first != cell).into());
-            self.seen().later_turns.insert(stream);
-        }
         let mut seen = self.seen();
+        seen.later_turns.extend(chat.private_in.and(Some(stream)));
         let known = seen.delivered.entry(stream).or_insert(Delivered {
             stream,
             cell,
