@@ -48,7 +48,7 @@ use self::maintenance::Maintenance;
 pub use self::maintenance::ModelChanges;
 pub use self::model_folder::{DRAFT_MODELS, ModelFolder, ModelSettings};
 pub use self::models::Models;
-use self::peers::{JoinRules, TerminalLimits};
+use self::peers::{JoinRules, OtherCells, TerminalLimits};
 pub use self::voter::{Voter, VoterSettings};
 
 /// The size of the queue of peers' events. It has room for every peer's drafts during a long pass.
@@ -209,19 +209,28 @@ impl Anchor {
             status_client,
         };
         let terminal_limits = Arc::<TerminalLimits>::default();
+        let other_cells = Arc::<OtherCells>::default();
         let join_rules = JoinRules {
             tls,
             keyring: keyring.clone(),
             terminal_limits: terminal_limits.clone(),
+            other_cells: other_cells.clone(),
             vocabulary: model.tokenizer().fingerprint(),
             max_peers,
             draft_models,
         };
-        let pass_settings = PassSettings { id, cache, kv_transfer, model_thread, policy };
+        let pass_settings = PassSettings {
+            id,
+            cache,
+            kv_transfer,
+            model_thread,
+            policy,
+            other_cells: other_cells.clone(),
+        };
         let (events, peer_events) = mpsc::channel(PEER_EVENTS);
 
         let mut parts = JoinSet::new();
-        parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance));
+        parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance, other_cells));
         parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             let keeping = member::keep_folder(folder, configured, ledger.clone(), network);
@@ -316,6 +325,7 @@ async fn take_links(
     receiving: Receiving,
     service: Arc<GatewayService>,
     maintenance: Arc<Maintenance>,
+    other_cells: Arc<OtherCells>,
 ) -> Error {
     let mut connections = JoinSet::new();
     loop {
@@ -323,7 +333,9 @@ async fn take_links(
             (Purpose::KvTransfer, link) => connections.spawn(receiving.clone().serve(link)),
             (Purpose::Gateway, link) => connections.spawn(gateways::serve(service.clone(), link)),
             (Purpose::Cell, link) => {
-                connections.spawn(directory::cell::serve(service.ledger.clone(), link))
+                let cells = other_cells.clone();
+                let exchange = Box::new(move |census| cells.exchange(census));
+                connections.spawn(directory::cell::serve(service.ledger.clone(), exchange, link))
             }
             (purpose, link) => connections.spawn(member::serve(maintenance.clone(), purpose, link)),
         };

@@ -2,6 +2,7 @@
 //! start at `MainLoop::run`.
 
 mod metrics;
+mod other_cells;
 mod outage;
 mod redirects;
 mod runner;
@@ -14,6 +15,7 @@ mod watchdog;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -27,6 +29,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use self::metrics::PassMetrics;
+use self::other_cells::CellSharing;
 use self::outage::Interrupted;
 use self::redirects::Redirects;
 pub use self::runner::ModelThread;
@@ -36,7 +39,7 @@ use self::stalls::{StallDetector, Watched};
 pub use self::status::{StatusClient, StatusRecorder};
 use self::watchdog::{Watchdog, watch_copy};
 use crate::kv_transfer::{Event, KvTransfer};
-use crate::peers::PeerEvent;
+use crate::peers::{OtherCells, PeerEvent};
 use crate::{Error, Models, now};
 
 /// How often the gauges are refreshed, and peers' probes are advanced when no passes are running.
@@ -63,6 +66,8 @@ pub struct PassSettings {
     pub model_thread: ModelThread,
     /// How to speculate.
     pub policy: Policy,
+    /// What it knows of the peers of other cells.
+    pub other_cells: Arc<OtherCells>,
 }
 
 /// Sets up the loop, which runs for as long as the returned future does. That ends only in failure.
@@ -75,7 +80,7 @@ pub fn start(
     status: StatusRecorder,
     registry: &mut Registry,
 ) -> impl Future<Output = Error> + use<> {
-    let PassSettings { id, cache, kv_transfer, model_thread, policy } = settings;
+    let PassSettings { id, cache, kv_transfer, model_thread, policy, other_cells } = settings;
     let Models { target, draft_models, probe_text, timed_passes, .. } = models;
     let mut engine = Engine::new(policy, target.tokenizer(), cache, probe_text);
     engine.calibrate(&timed_passes);
@@ -91,6 +96,7 @@ pub fn start(
         MainLoop {
             interrupted,
             redirects,
+            sharing: CellSharing::new(other_cells),
             engine,
             runner,
             draft_models,
@@ -114,6 +120,7 @@ struct MainLoop {
     /// `None` once the anchor has joined.
     interrupted: Option<Interrupted>,
     redirects: Redirects,
+    sharing: CellSharing,
     engine: Engine,
     runner: Runner,
     draft_models: mpsc::Receiver<Box<dyn BatchDraftModel>>,
@@ -328,8 +335,9 @@ impl MainLoop {
     fn on_peer(&mut self, event: PeerEvent) {
         match event {
             PeerEvent::Joined { peer, clearance, name, outbox, token, ticket, ready } => {
-                let welcome = ToPeer::Welcome { anchors: self.redirects.welcome() };
                 let has_room = ticket.is_some() || !self.redirects.is_crowded();
+                let referral = || ToPeer::Welcome { anchors: self.redirects.welcome() };
+                let welcome = if has_room { self.welcome() } else { referral() };
                 if outbox.try_send(welcome).is_ok() && has_room {
                     self.status.peer_joined(peer, name);
                     self.outboxes.insert(peer, outbox);
@@ -355,6 +363,7 @@ impl MainLoop {
         self.speed.slowness = self.ledger.slowness();
         self.metrics.slowness.set(self.speed.slowness);
         self.share_peers();
+        self.share_peers_with_cells();
     }
 
     /// Drops the KV blocks of the streams whose text the ledger no longer has.
@@ -405,8 +414,7 @@ impl MainLoop {
         self.ledger.report_peers(self.engine.peer_supply());
         let (shares, serving) = (self.ledger.peer_shares(), *self.ledger.serving().borrow());
         if self.redirects.review(&self.ledger.members(), &shares, serving, now()) {
-            let peers: Vec<PeerId> = self.outboxes.keys().copied().collect();
-            peers.into_iter().for_each(|peer| self.hang_up(peer));
+            self.peers().into_iter().for_each(|peer| self.hang_up(peer));
         }
         for (peer, to, ticket) in self.engine.give_peers(self.redirects.anchor, &shares) {
             self.move_peer(peer, to, ticket);
@@ -424,6 +432,10 @@ impl MainLoop {
         if self.outboxes.get(&peer).is_some_and(|outbox| outbox.try_send(message).is_err()) {
             self.hang_up(peer);
         }
+    }
+
+    fn peers(&self) -> Vec<PeerId> {
+        self.outboxes.keys().copied().collect()
     }
 
     fn hang_up(&mut self, peer: PeerId) {

@@ -6,6 +6,7 @@
 mod connection;
 mod download;
 mod handshake;
+mod other_cells;
 mod terminal_limits;
 mod throttle;
 
@@ -31,6 +32,8 @@ use tokio::time::{sleep, timeout};
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
 use self::handshake::{Accepted, Admitted};
+pub use self::other_cells::OtherCells;
+pub(crate) use self::other_cells::{Allowance, Standing};
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
 use crate::draft_models::DraftModels;
@@ -60,12 +63,24 @@ pub struct JoinRules {
     pub keyring: Keyring,
     /// How many peers use each join token that is limited to a number of terminals.
     pub terminal_limits: Arc<TerminalLimits>,
+    /// Where else peers can be sent, if the cluster is a cell.
+    pub other_cells: Arc<OtherCells>,
     /// The fingerprint of the anchor's tokenizer.
     pub vocabulary: Fingerprint,
     /// The most peers joined at once.
     pub max_peers: usize,
     /// What peers may fetch.
     pub draft_models: Option<Arc<DraftModels>>,
+}
+
+impl JoinRules {
+    fn permits(&self) -> usize {
+        self.max_peers.min(Semaphore::MAX_PERMITS)
+    }
+
+    fn in_use(&self, semaphore: &Semaphore) -> usize {
+        self.permits() - semaphore.available_permits()
+    }
 }
 
 /// What peers do, as the pass loop sees it.
@@ -116,6 +131,8 @@ type Socket = WebSocketStream<Box<dyn Io>>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum CloseReason {
     Refused,
+    /// It was sent on to other anchors of the service.
+    Referred,
     /// Its join token was revoked.
     Revoked,
     /// Its join token has as many terminals as it may.
@@ -134,6 +151,7 @@ impl CloseReason {
     fn label(self) -> &'static str {
         match self {
             Self::Refused => "refused",
+            Self::Referred => "referred",
             Self::Revoked => "revoked",
             Self::OverLimit => "over_limit",
             Self::SlowHandshake => "slow_handshake",
@@ -231,7 +249,7 @@ pub fn serve(
 
 impl PeerServer {
     fn new(rules: JoinRules, events: mpsc::Sender<PeerEvent>, registry: &mut Registry) -> Self {
-        let slots = Arc::new(Semaphore::new(rules.max_peers.min(Semaphore::MAX_PERMITS)));
+        let slots = Arc::new(Semaphore::new(rules.permits()));
         let drafts = add(registry, "draftmesh_peer_drafts_read", "Drafts read from peers");
         let help = "Connections from peers that ended, by reason";
         let closed = add(registry, "draftmesh_peer_connections_closed", help);
@@ -253,6 +271,7 @@ impl PeerServer {
 
     /// Serves a connection from the end of its handshake until it closes.
     async fn attend(self: Arc<Self>, peer: PeerId, outcome: Result<Accepted, CloseReason>) {
+        self.report_sockets();
         match outcome {
             Ok(Accepted::Peer(admitted)) => self.host(peer, admitted).await,
             Ok(Accepted::Download(download, first)) => {
@@ -263,6 +282,12 @@ impl PeerServer {
             }
             Err(reason) => self.count(peer, reason),
         }
+        self.report_sockets();
+    }
+
+    fn report_sockets(&self) {
+        let downloads = self.rules.in_use(&self.downloads);
+        self.rules.other_cells.note_sockets(self.slots.available_permits() == 0, downloads);
     }
 
     async fn host(&self, peer: PeerId, admitted: Admitted) {

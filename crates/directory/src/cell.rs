@@ -2,7 +2,9 @@
 
 use ledger::Ledger;
 use link::{Link, Sender};
+use protocol::AnchorId;
 use protocol::cells::enrolment::{CellReply, CellRequest, ToCell};
+use protocol::cells::peers::{Census, PeerFigures};
 use protocol::serving::Refusal;
 
 /// Why the directory gets no answer.
@@ -24,11 +26,14 @@ impl From<Refusal> for Error {
     }
 }
 
+/// Takes the directory's census of peers, and returns the anchor's own figures.
+pub type CensusExchange = Box<dyn Fn(Census) -> Option<(AnchorId, PeerFigures)> + Send + Sync>;
+
 /// Answers each request, until the link ends.
-pub async fn serve(ledger: Ledger, link: Link) {
+pub async fn serve(ledger: Ledger, exchange: CensusExchange, link: Link) {
     let (mut replies, mut requests) = link.split();
     while let Ok(message) = requests.recv().await {
-        let reply = answer(&ledger, message, &mut replies).await;
+        let reply = answer(&ledger, &exchange, message, &mut replies).await;
         let reply = reply.unwrap_or_else(|error| CellReply::Failed(error.to_string()));
         if replies.send(&reply).await.is_err() {
             return;
@@ -39,6 +44,7 @@ pub async fn serve(ledger: Ledger, link: Link) {
 /// Returns the last reply, having sent any that come before it.
 async fn answer(
     ledger: &Ledger,
+    exchange: &CensusExchange,
     ToCell { cluster, generation, request }: ToCell,
     replies: &mut Sender<CellReply>,
 ) -> Result<CellReply, Error> {
@@ -52,6 +58,7 @@ async fn answer(
             ledger.update_cell(generation, *update).await?;
             CellReply::Status(ledger.cell_status().await?)
         }
+        CellRequest::Peers(census) => CellReply::Peers(exchange(census)),
         CellRequest::Inventory => {
             let inventory = ledger.inventory(generation).await?;
             for records in inventory.records() {

@@ -11,11 +11,13 @@
 //! | `copies` | has every cell commit a change of the keys before it is confirmed | every node |
 //! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
 //! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
-//! | `cell_links` | carries the requests of those four to the cells | |
+//! | `census` | tells every anchor how the service's peers are spread | the leader |
+//! | `cell_links` | carries the requests of those to the cells | |
 //! | [`cell`] | answers them | every anchor |
 
 pub mod cell;
 mod cell_links;
+mod census;
 mod copies;
 mod metrics;
 mod node;

@@ -14,7 +14,7 @@ use protocol::serving::Refusal;
 use crate::cell_links::CellLinks;
 use crate::metrics::Metrics;
 use crate::routes::Routes;
-use crate::{copies, operators, sweep, upkeep};
+use crate::{census, copies, operators, sweep, upkeep};
 
 /// One node's share of the directory's work.
 #[derive(Clone)]
@@ -90,6 +90,7 @@ async fn lead(cells: &CellLinks) -> Infallible {
             () = cells.ledger.until_leading(false) => {}
             never = upkeep::run(cells) => return never,
             never = sweep::run(cells) => return never,
+            never = census::run(cells) => return never,
         }
     }
 }

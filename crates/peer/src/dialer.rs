@@ -24,9 +24,9 @@ use crate::{Connection, Disconnect};
 /// peers do not all return at once. Each further failure doubles it.
 const FIRST_JITTER: Duration = Duration::from_millis(500);
 pub(crate) const MAX_JITTER: Duration = Duration::from_secs(4);
-/// With more anchors than this to choose from, a peer tries this many at once and takes the
+/// With at least this many anchors to choose from, a peer tries this many at once and takes the
 /// quickest to answer. Drawing them at random keeps it from always picking the same one.
-const CANDIDATES: usize = 3;
+const CANDIDATES: usize = 4;
 const RACE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most addresses that are kept on disk.
 const MAX_REMEMBERED: usize = 16;
@@ -204,6 +204,11 @@ impl Dialer {
         self.ticket.is_some()
     }
 
+    /// Has the next attempt go to `anchor`, if there is one.
+    pub(crate) fn try_first(&mut self, anchor: Option<Address>) {
+        self.redirect = anchor;
+    }
+
     /// Delays the next attempt by a random time, since all of a branch's terminals may start in the
     /// same minute.
     pub(crate) fn stagger(&mut self) {
@@ -229,7 +234,7 @@ impl Dialer {
         let mut drawn = known.iter().copied().sample(&mut self.random, CANDIDATES);
         drawn.shuffle(&mut self.random);
         let nearest =
-            if known.len() > CANDIDATES { nearest(&*self.network, &drawn).await } else { None };
+            if known.len() >= CANDIDATES { nearest(&*self.network, &drawn).await } else { None };
         nearest.or(drawn.first().copied()).unwrap_or(&self.given[0]).clone()
     }
 }

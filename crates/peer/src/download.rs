@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::{SinkExt, StreamExt};
 use link::Network;
 use protocol::Address;
-use protocol::download::{Answer, Catalog, ModelFile, PATH};
+use protocol::download::{Answer, Catalog, Holding, ModelFile, PATH, Source};
 use protocol::drafting::VERSION;
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
@@ -19,6 +19,7 @@ use tokio_tungstenite::tungstenite::Message;
 
 use crate::connection::{self, JOIN_TIMEOUT, Socket};
 use crate::model_cache::ModelCache;
+use crate::source::FollowedSource;
 use crate::{Dialer, Disconnect, Refused};
 
 /// An anchor sends something every two seconds to a peer that waits for its turn. It rests for
@@ -26,6 +27,8 @@ use crate::{Dialer, Disconnect, Refused};
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How often a peer looks whether another that shares its cache has finished a download.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The longest pause between questions, while no anchor with the terminal's model answers.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Allows for a damaged file, a damaged part of one, and then a whole download.
 const MAX_WRONG_DIGESTS: u32 = 3;
 const HASHED_AT_ONCE_BYTES: usize = 256 * 1024;
@@ -48,18 +51,23 @@ pub enum DownloadError {
 pub struct Downloader {
     dialer: Dialer,
     pub(crate) cache: ModelCache,
+    pub(crate) source: FollowedSource,
 }
 
 impl Downloader {
     /// Keeps models in `cache`, which is made only when one is fetched.
     pub fn new(dialer: Dialer, cache: PathBuf) -> Self {
-        Self { dialer, cache: ModelCache::new(cache) }
+        Self {
+            dialer,
+            source: FollowedSource::new(cache.join("model")),
+            cache: ModelCache::new(cache),
+        }
     }
 
     /// What some anchor offers, and any model in the cache that another still offers. So while
     /// anchors differ, a peer does not delete and fetch the same model over and over.
     pub async fn catalog(&self) -> Result<Catalog, Refused> {
-        let (_, mut catalog) = self.dialer.another().dial(|to, at| self.ask(to, at)).await?;
+        let (_, mut catalog) = self.ask_source(&mut self.dialer.another()).await?;
         let mut unlisted = self.cache.held();
         unlisted.retain(|held| catalog.files.iter().all(|file| file.digest != held.digest));
         if unlisted.is_empty() {
@@ -67,7 +75,7 @@ impl Downloader {
         }
         let ask = |anchor| self.ask(self.dialer.network.clone(), anchor);
         let answers = join_all(self.dialer.all_anchors().into_iter().map(ask)).await;
-        for (_, mut other) in answers.into_iter().flatten() {
+        for (_, mut other, _) in answers.into_iter().flatten() {
             if other.vocabulary == catalog.vocabulary {
                 other.files.retain(|file| unlisted.iter().any(|held| held.digest == file.digest));
                 catalog.add(other.files);
@@ -107,7 +115,7 @@ impl Downloader {
                 fs::remove_file(partial).ok();
                 break;
             }
-            let (socket, _) = dialer.dial(|to, at| self.ask(to, at)).await?;
+            let (socket, _) = self.ask_source(&mut dialer).await?;
             match receive(socket, &mut part, file).await {
                 Ok(true) => fs::rename(partial, whole)?,
                 Ok(false) => dialer.stagger(),
@@ -121,21 +129,48 @@ impl Downloader {
         Ok(())
     }
 
+    /// Asks an anchor that has the model for which this terminal is to draft.
+    async fn ask_source(&self, dialer: &mut Dialer) -> Result<(Socket, Catalog), Refused> {
+        let mut pause = Duration::ZERO;
+        loop {
+            dialer.try_first(self.source.next_anchor());
+            let (socket, catalog, source) = dialer.dial(|to, at| self.ask(to, at)).await?;
+            let is_here = source.as_ref().is_none_or(|source| source.is_here);
+            self.source.follow(source);
+            if is_here {
+                return Ok((socket, catalog));
+            }
+            drop(socket);
+            sleep(pause).await;
+            pause = (2 * pause).clamp(Duration::from_secs(1), LONGEST_PAUSE);
+        }
+    }
+
+    fn holding(&self) -> Holding {
+        match self.source.model() {
+            Some(model) => Holding::Model(model),
+            None if self.cache.held().is_empty() => Holding::Nothing,
+            None => Holding::Unknown,
+        }
+    }
+
     async fn ask(
         &self,
         network: Arc<dyn Network>,
         anchor: Address,
-    ) -> Result<(Socket, Catalog), Disconnect> {
+    ) -> Result<(Socket, Catalog, Option<Source>), Disconnect> {
         let asking = async {
             let mut socket = connection::open_socket(&*network, &anchor, PATH).await?;
-            let question = protocol::encode(&(&self.dialer.hello.join_token, VERSION));
+            let question =
+                protocol::encode(&(&self.dialer.hello.join_token, VERSION, self.holding()));
             socket.send(Message::binary(question)).await?;
             let answer = socket.next().await.ok_or(Disconnect::Closed)??.into_data();
             if let Ok(Err(reason)) = protocol::decode::<Answer>(&answer) {
                 return Err(Disconnect::Refused { reason, lasting: true });
             }
             let parts = protocol::decode::<(Answer, Catalog)>(&answer);
-            Ok((socket, parts.map_err(|_| Disconnect::ProtocolViolation)?.1))
+            let source = protocol::decode::<(Answer, Catalog, Source)>(&answer).ok().map(|it| it.2);
+            Ok((socket, parts.map_err(|_| Disconnect::ProtocolViolation)?.1, source))
         };
         timeout(JOIN_TIMEOUT, asking).await.map_err(|_| Disconnect::Unanswered)?
     }

@@ -17,6 +17,7 @@ mod model_cache;
 mod model_thread;
 mod program;
 mod proxy;
+mod source;
 mod supply;
 mod user_activity;
 #[cfg(windows)]

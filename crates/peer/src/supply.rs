@@ -307,7 +307,8 @@ impl Offers<'_> {
             let mut catalog = self.downloader.catalog().await?;
             if catalog.vocabulary != present.vocabulary {
                 // One anchor with the wrong model must not draw peers away from the others.
-                if is_useless {
+                // In a service of cells, the catalog is that of the model which the service has chosen.
+                if is_useless || self.downloader.source.is_set() {
                     return Ok(catalog);
                 }
                 continue;

@@ -3,12 +3,14 @@
 
 pub mod enrolment;
 pub mod operating;
+pub mod peers;
 mod routing;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use self::peers::PeerPorts;
 pub use self::routing::{Claim, ClaimRequest, RouteRequest, Routing};
 use crate::cluster::LedgerId;
 use crate::{Address, CellId, ClusterId};
@@ -44,6 +46,8 @@ pub struct Cell {
 pub struct CellDescription {
     /// Which cluster it is.
     pub cluster: ClusterId,
+    /// Which peers it takes, and where.
+    pub peers: PeerPorts,
     /// Where its anchors take links.
     pub anchors: Vec<Address>,
     /// The name of its model.

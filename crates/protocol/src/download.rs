@@ -1,19 +1,21 @@
 //! How a peer gets the cluster's draft models: a WebSocket at [`PATH`], on an anchor's port for peers.
 //!
 //! ```text
-//! peer:   its join token, a string; and its version of the protocol, a u32
-//! anchor: an Answer; and unless that is a refusal, a Catalog
+//! peer:   its join token, a string; its version of the protocol, a u32; and a Holding
+//! anchor: an Answer; and unless that is a refusal, a Catalog; and in a service of cells, a Source
 //! peer:   the offset to start from, a u64; and the digest of the file. Or it hangs up
 //! anchor: the file from there on, as raw binary messages, with a ping after each
 //! ```
 //!
-//! Version 2 lacks the second part of each of the first three messages, and fetches the file that
-//! the [`Answer`] names.
+//! Version 2 has only the first part of each of the first three messages, and fetches the file that
+//! the [`Answer`] names. A peer that sends no [`Holding`] gets no [`Source`].
 //!
 //! The anchor may hang up at any point. The peer then asks again, from a later offset.
 
 use model::Fingerprint;
 use serde::{Deserialize, Serialize};
+
+use crate::Address;
 
 /// The path of the WebSocket.
 pub const PATH: &str = "/draft-model";
@@ -59,4 +61,26 @@ impl Catalog {
         self.files.sort_by_key(|file| (file.bytes, file.digest));
         self.files.dedup();
     }
+}
+
+/// Whose drafters a terminal has already.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// It has none, so any model will do.
+    Nothing,
+    /// It has some, from before it met a service of cells.
+    Unknown,
+    /// It has those of the model with this name, or is fetching them.
+    Model(String),
+}
+
+/// Which of a service's models a terminal is to draft for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// The model's name.
+    pub model: String,
+    /// Whether the catalog that came with this is that model's. If not, the peer ignores it.
+    pub is_here: bool,
+    /// The anchor to ask next, if any with that model is up. This spreads the downloads over all of them.
+    pub next: Option<Address>,
 }

@@ -19,6 +19,7 @@ pub mod page;
 mod privacy;
 pub mod report;
 pub mod serving;
+mod site;
 
 pub use cache_scope::{BlockDigest, CacheScope};
 pub use ids::{
@@ -28,6 +29,7 @@ pub use ids::{
 pub use load::{LoadReport, MeanPass, PeerShare, PeerSupply, SpeedUp};
 pub use ownership::{Append, OwnedStream, StandbyStream};
 pub use privacy::{ChatTurn, Privacy};
+pub use site::{BadSiteName, Site, vital_sites};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

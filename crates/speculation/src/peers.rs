@@ -322,6 +322,15 @@ impl Peers {
         given
     }
 
+    pub(crate) fn promising_power(&self) -> f32 {
+        balancing::promising_power(&self.pool)
+    }
+
+    pub(crate) fn spare_peer(&self) -> Option<(PeerId, f32)> {
+        let id = self.least_missed()?;
+        Some((id, balancing::power_to_give(self.pool.peer(id))?))
+    }
+
     /// The good peer that this anchor would miss least: the best idle one, or else the latest to join
     /// the largest team.
     fn least_missed(&self) -> Option<PeerId> {

@@ -24,12 +24,16 @@ pub(super) struct Redirects {
     /// This anchor has too many peers, so new ones are sent on to the anchors in `welcome`.
     crowded: bool,
     useful: Instant,
+    /// How many streams this anchor runs.
+    pub(super) streams: u32,
+    /// It has let its peers go for want of a quorum, and has not served since.
+    pub(super) is_stranded: bool,
 }
 
 impl Redirects {
     pub(super) fn new(anchor: AnchorId, now: Instant) -> Self {
         let (addresses, welcome, crowded) = Default::default();
-        Self { anchor, addresses, welcome, crowded, useful: now }
+        Self { anchor, addresses, welcome, crowded, useful: now, streams: 0, is_stranded: false }
     }
 
     /// Takes in the latest members. Says whether this anchor should let all its peers go.
@@ -52,6 +56,7 @@ impl Redirects {
             false => emptier.into_iter().filter_map(|anchor| self.address(anchor)).collect(),
         };
         let stranded = now - self.useful > STRANDED_AFTER;
+        (self.streams, self.is_stranded) = (streams, !serving && (stranded || self.is_stranded));
         if serving || stranded || (draining && streams > 0) {
             self.useful = now;
         }

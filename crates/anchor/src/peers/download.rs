@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
-use protocol::download::Answer;
+use protocol::download::{Answer, Holding};
 use secrets::Kind;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
@@ -60,6 +60,9 @@ impl Download {
         let mut answer = protocol::encode(&Answer::Ok(offer));
         if version.is_some() {
             answer.extend(protocol::encode(&all.catalog(rules.vocabulary)));
+            if let Ok((.., holding)) = protocol::decode::<(String, u32, Holding)>(first) {
+                answer.extend(rules.other_cells.source(&holding).iter().flat_map(protocol::encode));
+            }
         } else if !given.is_complete {
             return Err(CloseReason::Dismissed);
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::{SinkExt, StreamExt};
 use link::Io;
+use model::Fingerprint;
 use protocol::drafting::{
     FromPeer, Hello, MAX_MESSAGE_BYTES, OLDEST_VERSION, Ready, Ticket, ToPeer, VERSION,
 };
@@ -71,19 +72,49 @@ pub(super) async fn admit(
     if is_download {
         return Ok(Accepted::Download(Download { socket, unparsed }, first));
     }
-    let refusal = match (judge(&first, rules)?, slots.clone().try_acquire_owned()) {
-        (Ok((Hello { name, ticket, ready, .. }, grant)), Ok(slot)) => {
-            let admitted = Admitted { socket, unparsed, name, ticket, ready, grant, slot };
-            return Ok(Accepted::Peer(admitted));
+    let answer = match judge(&first, rules)? {
+        Ok((Hello { name, ticket, ready, vocabulary, .. }, grant)) => {
+            match find_slot(vocabulary, ticket.is_some(), rules, slots) {
+                Ok(slot) => {
+                    let admitted = Admitted { socket, unparsed, name, ticket, ready, grant, slot };
+                    return Ok(Accepted::Peer(admitted));
+                }
+                Err(answer) => answer,
+            }
         }
-        (Ok(_), Err(_)) => {
-            let reason = format!("this anchor is full: it takes {} peers", rules.max_peers);
-            ToPeer::Refused { reason, lasting: false }
-        }
-        (Err(refusal), _) => refusal,
+        Err(refusal) => refusal,
     };
-    refuse(&mut socket, &refusal).await?;
-    Err(CloseReason::Refused)
+    refuse(&mut socket, &answer).await?;
+    let is_referral = matches!(answer, ToPeer::Welcome { .. });
+    Err(if is_referral { CloseReason::Referred } else { CloseReason::Refused })
+}
+
+/// Fails with the last message for a peer that cannot stay: the anchors that it should try, or a refusal.
+fn find_slot(
+    vocabulary: Fingerprint,
+    was_sent: bool,
+    rules: &JoinRules,
+    slots: &Arc<Semaphore>,
+) -> Result<OwnedSemaphorePermit, ToPeer> {
+    let (slot, fits) = (slots.clone().try_acquire_owned(), vocabulary == rules.vocabulary);
+    if !(was_sent && fits && slot.is_ok()) {
+        let anchors = rules.other_cells.referral(vocabulary, rules.in_use(slots), slot.is_err());
+        if !anchors.is_empty() {
+            return Err(ToPeer::Welcome { anchors });
+        }
+    }
+    let reason = match (fits, slot) {
+        (true, Ok(slot)) => return Ok(slot),
+        (true, Err(_)) => format!("this anchor is full: it takes {} peers", rules.max_peers),
+        (false, _) => format!(
+            "the peer's vocabulary is not the anchor's, which is {:032x}; \
+             check the anchors' --model, that their --draft-model is of its family, and that \
+             both sides have the same --corpus",
+            u128::from_be_bytes(rules.vocabulary.0)
+        ),
+    };
+    // It may be this anchor that has the wrong model, so the peer should keep asking.
+    Err(ToPeer::Refused { reason, lasting: false })
 }
 
 pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite::Result<()> {
@@ -120,16 +151,6 @@ fn judge(
     let ticket = hello.ticket.filter(|ticket| ticket.body.len() <= MAX_TICKET_BYTES);
     Ok(match rules.keyring.find(Kind::JoinToken, &hello.join_token) {
         None => Err(ToPeer::Refused { reason: WRONG_TOKEN.into(), lasting: true }),
-        Some(_) if hello.vocabulary != rules.vocabulary => {
-            let ours = u128::from_be_bytes(rules.vocabulary.0);
-            let reason = format!(
-                "the peer's vocabulary is not the anchor's, which is {ours:032x}; \
-                 check the anchors' --model, that their --draft-model is of its family, and that \
-                 both sides have the same --corpus"
-            );
-            // It may be this anchor that has the wrong model, so the peer should keep asking.
-            Err(ToPeer::Refused { reason, lasting: false })
-        }
         Some(grant) => Ok((Hello { name, ticket, ..hello }, grant)),
     })
 }

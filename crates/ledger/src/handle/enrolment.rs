@@ -4,12 +4,14 @@ use std::sync::{Arc, MutexGuard};
 
 use protocol::StreamId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
+use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::Refusal;
 use tokio::sync::watch;
 
 use super::Ledger;
+use crate::Member;
 use crate::command::Command;
 use crate::state::State;
 
@@ -50,7 +52,11 @@ impl Ledger {
     pub async fn cell_status(&self) -> Result<CellStatus, Refusal> {
         self.catch_up().await?;
         let listings = self.listings().borrow().clone().into_values();
+        let port =
+            |it: Member| (it.id, PeerPort { address: it.peer_address, site: Default::default() });
+        let ports = self.members().into_iter().map(port).collect();
         let description = CellDescription {
+            peers: PeerPorts { vocabulary: Some(self.local.model.vocabulary), ports },
             cluster: self.id().ok_or(Refusal::Unavailable)?.cluster,
             anchors: listings.filter(|it| !it.witness).map(|it| it.address).collect(),
             model: self.local.model.name.clone(),

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
-use crate::{AccountId, CellId, ChatId, ClusterId, Privacy, StreamId};
+use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
 
 /// A message from the directory to any anchor of a cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub enum CellRequest {
         /// The completions to look for, once that is committed.
         streams: Vec<StreamId>,
     },
+    /// Tells this one anchor how the service's peers are spread. Answered by [`CellReply::Peers`].
+    Peers(Census),
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -67,6 +70,8 @@ pub enum CellReply {
     Settings(Option<Layout>, Box<Export>),
     /// Those of the completions in a sweep of which it has no record.
     Unknown(Vec<StreamId>),
+    /// The anchor's own figures, unless it takes no peers. It need not have caught up for this.
+    Peers(Option<(AnchorId, PeerFigures)>),
     /// Why there is no answer. A change may still be made.
     Failed(String),
 }

@@ -111,6 +111,16 @@ impl Engine {
         self.peers.give_away(own, shares)
     }
 
+    /// The drafting power of the peers that have passed their probes, but not yet their trials.
+    pub fn promising_power(&self) -> f32 {
+        self.peers.promising_power()
+    }
+
+    /// The good peer that this anchor would miss least, and its drafting power.
+    pub fn spare_peer(&self) -> Option<(PeerId, f32)> {
+        self.peers.spare_peer()
+    }
+
     /// How many peers are doing what.
     pub fn peer_counts(&self) -> PeerCounts {
         self.peers.counts()

@@ -32,6 +32,14 @@ pub(super) fn drafting_power(pool: &Pool) -> f32 {
     if proven < MIN_YIELD && pool.peers().any(is_promising) { MIN_YIELD } else { proven }
 }
 
+/// The tokens that the peers between their probes and their proof could add, going by their probes.
+pub(super) fn promising_power(pool: &Pool) -> f32 {
+    let unproven = pool.peers().filter(|(_, peer)| {
+        matches!(peer.stage, Stage::InReserve(_) | Stage::AwaitingTrial(_) | Stage::OnTrial)
+    });
+    unproven.map(|(id, _)| pool.rank(id) as f32 / RANKS_A_TOKEN).sum()
+}
+
 /// A peer's drafting power, if it is proven, under no suspicion, and good enough to be of use.
 pub(super) fn power_to_give(peer: &Peer) -> Option<f32> {
     let (Stage::Idle(rank) | Stage::Drafting(rank)) = peer.stage else { return None };

@@ -1,0 +1,68 @@
+//! Moves proven peers between cells of one vocabulary, until drafting power is in proportion to load.
+//!
+//! A peer that moves is probed and tried afresh, which costs it some seconds. So this tolerates much
+//! larger differences than the balancing between a cell's anchors does, and acts more slowly.
+
+use std::time::Duration;
+
+use protocol::Address;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::map::{Measure, OpenAnchor, POWERS, ServiceMap, ServingCell, level};
+
+/// A cell is given peers only if, for its load, it has less than this share of the giver's power.
+const SHORT_BELOW: f32 = 0.9;
+/// The same, if it has no anchor on the giver's site. A peer is worth less further away.
+const SHORT_AND_FAR_BELOW: f32 = 0.7;
+/// The time constant with which a debt is paid. A peer is counted again about five seconds after it has
+/// moved, and a loop overshoots unless its time constant is at least e times its delay.
+const PAID_WITHIN: Duration = Duration::from_secs(20);
+
+/// The cells that this one owes peers, each with the share of its proven power that it owes them. Every
+/// cell above the mean divides its excess among those below, in proportion to what they lack.
+pub(super) fn debts(map: &ServiceMap) -> Vec<(&ServingCell, f32)> {
+    let family = map.family(map.vocabulary);
+    let Some(&own) = family.iter().find(|cell| cell.id == map.own.cell) else { return Vec::new() };
+    let owed = |taker: &ServingCell, measure: Measure| {
+        let mean = level(&family, measure);
+        let lack = |cell: &ServingCell| mean * cell.demand - cell.total(measure);
+        let is_near = with_room(taker).any(|anchor| is_near(map, anchor));
+        let short_below = if is_near { SHORT_BELOW } else { SHORT_AND_FAR_BELOW };
+        let is_short = level(&[taker], measure) < short_below * level(&[own], measure);
+        let all_lack: f32 = family.iter().map(|cell| lack(cell).max(0.0)).sum();
+        if is_short && lack(taker) > 0.0 { -lack(own) * lack(taker) / all_lack } else { 0.0 }
+    };
+    let takers = family.iter().filter(|cell| with_room(cell).next().is_some());
+    let debts = takers.filter_map(|&taker| {
+        let power = owed(taker, POWERS[0]).min(owed(taker, POWERS[1]));
+        (power > 0.0).then(|| (taker, power / own.total(|it| it.proven)))
+    });
+    debts.collect()
+}
+
+pub(super) fn creditor(map: &ServiceMap, random: &mut SmallRng) -> Option<Address> {
+    let &(cell, _) = debts(map).choose_weighted(random, |&(_, share)| share).ok()?;
+    let near = with_room(cell).filter(|anchor| is_near(map, anchor)).choose(random);
+    near.or_else(|| with_room(cell).choose(random)).map(|anchor| anchor.port.address.clone())
+}
+
+fn with_room(cell: &ServingCell) -> impl Iterator<Item = &OpenAnchor> {
+    cell.anchors.iter().filter(|anchor| !anchor.figures.is_full)
+}
+
+fn is_near(map: &ServiceMap, anchor: &OpenAnchor) -> bool {
+    !anchor.port.site.is_apart_from(&map.site)
+}
+
+/// The drafting power that an anchor may give away now.
+#[derive(Default)]
+pub(crate) struct Allowance(pub(crate) f32);
+
+impl Allowance {
+    /// It never exceeds the power that is `owed`. So a peer that would tip the balance the other way
+    /// stays, and none is sent back and forth.
+    pub(crate) fn accrue(&mut self, owed: f32, elapsed: Duration) {
+        self.0 = owed.min(self.0 + owed * elapsed.div_duration_f32(PAID_WITHIN));
+    }
+}
