@@ -158,6 +158,11 @@ impl Connection {
         self.write(&FromPeer::Ready(ready)).await
     }
 
+    /// The address that was dialled.
+    pub fn anchor(&self) -> &Address {
+        &self.anchor
+    }
+
     /// The bytes beneath the WebSocket.
     pub fn io(&mut self) -> &mut dyn Io {
         self.socket.get_mut().as_mut()

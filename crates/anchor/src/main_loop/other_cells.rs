@@ -61,7 +61,7 @@ impl MainLoop {
         };
         let serves = layout.stage(cell) == Some(Stage::Serving);
         let is_closed = !serves || self.redirects.is_stranded;
-        let own = Standing { cell, anchor, is_closed, is_crowded: self.redirects.is_crowded() };
+        let own = Standing { cell, anchor, is_closed, others_mean: self.redirects.others_mean };
         let takes_peers = *self.ledger.serving().borrow();
         self.sharing.cells.review(layout, own, takes_peers.then_some(figures));
 

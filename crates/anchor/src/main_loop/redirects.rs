@@ -24,6 +24,8 @@ pub(super) struct Redirects {
     /// This anchor has too many peers, so new ones are sent on to the anchors in `welcome`.
     crowded: bool,
     useful: Instant,
+    /// The mean number of peers on the other anchors, if there are any.
+    pub(super) others_mean: Option<f32>,
     /// How many streams this anchor runs.
     pub(super) streams: u32,
     /// It has let its peers go for want of a quorum, and has not served since.
@@ -33,7 +35,16 @@ pub(super) struct Redirects {
 impl Redirects {
     pub(super) fn new(anchor: AnchorId, now: Instant) -> Self {
         let (addresses, welcome, crowded) = Default::default();
-        Self { anchor, addresses, welcome, crowded, useful: now, streams: 0, is_stranded: false }
+        Self {
+            anchor,
+            addresses,
+            welcome,
+            crowded,
+            useful: now,
+            others_mean: None,
+            streams: 0,
+            is_stranded: false,
+        }
     }
 
     /// Takes in the latest members. Says whether this anchor should let all its peers go.
@@ -64,11 +75,12 @@ impl Redirects {
     }
 
     /// If this anchor is crowded, those that a newcomer should join instead.
-    fn emptier(&self, shares: &[PeerShare]) -> Vec<AnchorId> {
+    fn emptier(&mut self, shares: &[PeerShare]) -> Vec<AnchorId> {
         let peers = |share: &PeerShare| share.supply.connected as f32;
         let own = shares.iter().find(|share| share.anchor == self.anchor).map_or(0.0, peers);
         let others = || shares.iter().filter(|share| share.anchor != self.anchor);
         let mean = others().map(peers).sum::<f32>() / others().count().max(1) as f32;
+        self.others_mean = others().next().map(|_| mean);
         let is_crowded = own > mean + CROWDED_BY;
         others().filter(|it| is_crowded && peers(it) <= mean).map(|it| it.anchor).collect()
     }

@@ -1,5 +1,6 @@
 //! What a gateway and an operator see of two cells and their directory.
 
+mod peers;
 mod service;
 
 use std::time::Duration;

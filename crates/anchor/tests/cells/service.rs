@@ -30,7 +30,27 @@ pub(crate) const DIRECTORY: u16 = 2;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Setup {
+    /// The second cell has another model, with another vocabulary.
+    pub has_two_models: bool,
+}
+
+impl Setup {
+    fn is_other(self, cell: u16) -> bool {
+        self.has_two_models && cell == 1
+    }
+
+    pub(crate) fn weights(self, cell: u16) -> Arc<Weights> {
+        match self.is_other(cell) {
+            true => Weights::from_corpus(&Weights::built_in().prose(1, 60_000)).unwrap(),
+            false => Weights::built_in(),
+        }
+    }
+}
+
 pub(crate) struct Service {
+    pub setup: Setup,
     pub sim: turmoil::Sim<'static>,
     pub disks: [MemoryDisk; 9],
     clients: usize,
@@ -39,6 +59,10 @@ pub(crate) struct Service {
 impl Service {
     /// Starts every node. The directory has no cells yet.
     pub(crate) fn apart() -> Self {
+        Self::with(Setup::default())
+    }
+
+    pub(crate) fn with(setup: Setup) -> Self {
         let mut sim = turmoil::Builder::new()
             .rng_seed(1)
             .simulation_duration(Duration::from_secs(150))
@@ -48,16 +72,21 @@ impl Service {
         let disks: [MemoryDisk; 9] = Default::default();
         for (id, disk) in (0..).zip(disks.clone()) {
             let starts = RefCell::new(0..);
-            sim.host(host(id), move || node(id, starts.borrow_mut().next().unwrap(), disk.clone()));
+            sim.host(host(id), move || {
+                node(id, starts.borrow_mut().next().unwrap(), disk.clone(), setup)
+            });
         }
-        Self { sim, disks, clients: 0 }
+        Self { sim, setup, disks, clients: 0 }
     }
 
     /// Returns once both cells serve.
     pub(crate) fn joined() -> Self {
-        let mut service = Self::apart();
-        (0..2).for_each(|cell| service.run(add(cell)));
-        service
+        Self::apart().adding_both()
+    }
+
+    pub(crate) fn adding_both(mut self) -> Self {
+        (0..2).for_each(|cell| self.run(add(cell)));
+        self
     }
 
     pub(crate) fn run<T: 'static>(&mut self, script: impl Future<Output = T> + 'static) -> T {
@@ -85,7 +114,7 @@ impl Service {
 }
 
 /// Runs one node, and starts it again whenever its ledger asks for that.
-async fn node(id: u32, start: u64, disk: MemoryDisk) -> turmoil::Result {
+async fn node(id: u32, start: u64, disk: MemoryDisk, setup: Setup) -> turmoil::Result {
     let (group, cost) = ((id / 3) as u16, Cost::reference());
     for restart in 0.. {
         let anchors = nodes(group).map(AnchorId).zip(addresses(group)).collect();
@@ -94,10 +123,11 @@ async fn node(id: u32, start: u64, disk: MemoryDisk) -> turmoil::Result {
             retention: RETENTION,
             seed: 10_000 * start + 100 * restart + u64::from(id),
             found: start + restart == 0,
-            export: Export::of((group == 0).then(key)),
+            export: Export::of(grants().into_iter().filter(|_| group == 0)),
+            peer_address: peer_address(id),
             ..ledger::Settings::new(AnchorId(id), anchors, cost.cache_tokens as u64)
         };
-        match run(ledger, cost, Arc::new(disk.clone())).await {
+        match run(ledger, cost, Arc::new(disk.clone()), setup).await {
             Err(Error::Ledger(error)) if error.needs_restart() => sleep(POLL).await,
             ended => ended?,
         }
@@ -105,7 +135,12 @@ async fn node(id: u32, start: u64, disk: MemoryDisk) -> turmoil::Result {
     Ok(())
 }
 
-async fn run(ledger: ledger::Settings, cost: Cost, disk: Arc<MemoryDisk>) -> Result<(), Error> {
+async fn run(
+    ledger: ledger::Settings,
+    cost: Cost,
+    disk: Arc<MemoryDisk>,
+    setup: Setup,
+) -> Result<(), Error> {
     let (listen, identity) = (ledger.anchors[&ledger.id].clone(), Identity::unchecked());
     let (network, registry, never) =
         (Arc::new(Simulated), &mut Registry::default(), std::future::pending::<()>());
@@ -113,16 +148,16 @@ async fn run(ledger: ledger::Settings, cost: Cost, disk: Arc<MemoryDisk>) -> Res
         let settings = VoterSettings { ledger, listen, identity, secrets: None };
         return Voter::start(settings, network, disk, registry).await?.run(never).await;
     }
-    let clock = SimulatedClock::default();
-    let models = Models::new(Box::new(Target::new(Weights::built_in())), ledger.seed)
+    let (clock, cell) = (SimulatedClock::default(), (ledger.id.0 / 3) as u16);
+    let models = Models::new(Box::new(Target::new(setup.weights(cell))), ledger.seed)
         .wrapped(|model| Charged::new(model, cost, Pacing::Simulated(clock.clone())));
     let settings = Settings {
-        peer_listen: format!("{}:7001", ledger.id),
-        model_name: "stand-in".into(),
+        peer_listen: ledger.peer_address.clone(),
+        model_name: if setup.is_other(cell) { "other" } else { "stand-in" }.into(),
         kv_cache: KvCacheSettings::new(cost.cache_tokens, 0.0),
         model_thread: ModelThread::Simulated(clock),
         policy: Default::default(),
-        max_peers: 1,
+        max_peers: 400,
         ledger,
         listen,
         identity,
@@ -147,6 +182,10 @@ pub(crate) fn addresses(group: u16) -> Vec<Address> {
     nodes(group).map(|id| format!("{}:7000", host(id))).collect()
 }
 
+pub(crate) fn peer_address(id: u32) -> Address {
+    format!("{}:7001", host(id))
+}
+
 pub(crate) fn links() -> Links {
     Links::new(Arc::new(Simulated), Identity::unchecked())
 }
@@ -154,6 +193,21 @@ pub(crate) fn links() -> Links {
 /// The API key named "key", which only the first cell is founded with.
 pub(crate) fn key() -> Grant {
     Grant::new("key", Kind::ApiKey, KeyLimits::default(), "key")
+}
+
+/// An API key that may have this many streams running.
+pub(crate) fn limited_key(at_once: u32) -> Grant {
+    let limits = KeyLimits { at_once: at_once.try_into().ok(), ..KeyLimits::default() };
+    Grant::new(&format!("key-{at_once}"), Kind::ApiKey, limits, &at_once.to_string())
+}
+
+/// What the first cell is founded with.
+fn grants() -> [Grant; 5] {
+    let token = |name, terminals: u32| {
+        let limits = KeyLimits { terminals: terminals.try_into().ok(), ..KeyLimits::default() };
+        Grant::new(name, Kind::JoinToken, limits, name)
+    };
+    [key(), limited_key(1), limited_key(6), token("token", 0), token("ten", 10)]
 }
 
 /// A turn of the one chat that these tests hold.

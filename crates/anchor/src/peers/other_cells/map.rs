@@ -16,8 +16,8 @@ pub(crate) struct Standing {
     pub(crate) anchor: AnchorId,
     /// It wants no new peers, since its cell is not serving or it has long had no quorum.
     pub(crate) is_closed: bool,
-    /// It has far more peers than the other anchors of its cell.
-    pub(crate) is_crowded: bool,
+    /// The mean number of peers on the other anchors of its cell, if there are any.
+    pub(crate) others_mean: Option<f32>,
 }
 
 pub(super) struct ServiceMap {

@@ -34,7 +34,7 @@ pub(super) fn referral(
     let is_crowded = match family.iter().find(|cell| map.has_census && cell.id == map.own.cell) {
         Some(own) => connected as f32 > most(own),
         // Newcomers go to every anchor alike, so the others of this cell are a sample of the service.
-        None => map.own.is_crowded,
+        None => map.own.others_mean.is_some_and(|mean| connected as f32 > mean + SLACK),
     };
     if map.vocabulary == Some(vocabulary) && !(map.own.is_closed || is_full || is_crowded) {
         return Vec::new();

@@ -1,0 +1,126 @@
+//! Where peers end up, when all are given the address of one anchor.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use link::Simulated;
+use model::Fingerprint;
+use peer::{Dialer, Downloader};
+use protocol::CellId;
+use protocol::cells::operating::{CellChange, CellsRequest};
+use protocol::drafting::{Hello, VERSION};
+use tokio::time::sleep;
+
+use crate::service::*;
+
+/// Peers that only wait. Each is listed, with its cell, from its probe until its connection ends.
+#[derive(Clone, Default)]
+pub(crate) struct Fleet(Arc<Mutex<BTreeMap<u64, u16>>>);
+
+impl Fleet {
+    /// Starts peers that dial the first cell, with the vocabulary of cell `like`.
+    pub(crate) fn start(service: &mut Service, count: u64, token: &'static str, like: u16) -> Self {
+        let (fleet, vocabulary) =
+            (Self::default(), service.setup.weights(like).tokenizer().fingerprint());
+        let own = fleet.clone();
+        service.sim.host(format!("fleet-{like}"), move || {
+            let peers = Vec::from_iter(
+                (0..count).map(|seed| own.clone().wait(seed, dialer(token, vocabulary, seed))),
+            );
+            async move {
+                peers.into_iter().for_each(|peer| drop(tokio::spawn(peer)));
+                std::future::pending().await
+            }
+        });
+        fleet
+    }
+
+    async fn wait(self, seed: u64, mut dialer: Dialer) {
+        loop {
+            let mut connection = dialer.join().await.unwrap();
+            let cell = u16::from(nodes(1).any(|id| peer_address(id) == *connection.anchor()));
+            let cause = loop {
+                match connection.next_job().await {
+                    Ok(_) => self.0.lock().unwrap().insert(seed, cell),
+                    Err(cause) => break cause,
+                };
+            };
+            self.0.lock().unwrap().remove(&seed);
+            dialer.close(connection, &cause);
+        }
+    }
+
+    pub(crate) fn counts(&self) -> [usize; 2] {
+        let cells = self.0.lock().unwrap();
+        [0, 1].map(|cell| cells.values().filter(|&&it| it == cell).count())
+    }
+
+    pub(crate) async fn until(self, condition: impl Fn([usize; 2]) -> bool) {
+        eventually(async || condition(self.counts()).then_some(())).await;
+    }
+}
+
+fn dialer(token: &str, vocabulary: Fingerprint, seed: u64) -> Dialer {
+    let (join_token, name, ready) = (token.into(), "desk".into(), Default::default());
+    let hello = Hello { version: VERSION, join_token, vocabulary, name, ticket: None, ready };
+    Dialer::new(Arc::new(Simulated), vec![peer_address(0)], hello, seed)
+}
+
+fn joined(setup: Setup) -> Service {
+    let mut service = Service::with(setup).adding_both();
+    // An anchor that has yet to hear of the second cell would keep every peer in the first.
+    service.run(async { sleep(Duration::from_secs(3)).await });
+    service
+}
+
+fn is_spread([first, second]: [usize; 2]) -> bool {
+    first + second == 400 && second > 120
+}
+
+#[test]
+fn peers_spread_over_both_cells_and_leave_one_that_is_drained() {
+    let mut service = joined(Setup::default());
+    let fleet = Fleet::start(&mut service, 400, "token", 0);
+    service.run(fleet.clone().until(is_spread));
+    service.run(operate(CellsRequest::Change(CellId(0), CellChange::Drain))).unwrap();
+    service.run(fleet.until(|counts| counts == [0, 400]));
+}
+
+#[test]
+fn with_no_directory_peers_still_spread_and_survive_the_loss_of_the_only_cell_that_they_were_given()
+{
+    let mut service = joined(Setup::default());
+    service.cut_power(nodes(DIRECTORY));
+    service.run(async { sleep(Duration::from_secs(7)).await });
+    let fleet = Fleet::start(&mut service, 400, "token", 0);
+    service.run(fleet.clone().until(is_spread));
+    service.cut_power(nodes(0));
+    service.run(fleet.until(|counts| counts == [0, 400]));
+}
+
+#[test]
+fn each_peer_ends_up_in_the_cell_that_has_its_vocabulary() {
+    let mut service = joined(Setup { has_two_models: true });
+    let fleets = [0, 1].map(|like| Fleet::start(&mut service, 100, "token", like));
+    for (fleet, expected) in fleets.into_iter().zip([[100, 0], [0, 100]]) {
+        service.run(fleet.until(move |counts| counts == expected));
+    }
+}
+
+#[test]
+fn new_terminals_fetch_either_models_drafters_and_keep_to_them_after_a_restart() {
+    joined(Setup { has_two_models: true }).run(async {
+        let mut vocabularies = Vec::new();
+        for seed in 0..20 {
+            let cache = tempfile::tempdir().unwrap();
+            let start = async || {
+                let dialer = dialer("token", Fingerprint([0; 16]), seed);
+                Downloader::new(dialer, cache.path().into()).catalog().await.unwrap().vocabulary
+            };
+            vocabularies.push(start().await);
+            assert_eq!(Some(&start().await), vocabularies.last());
+        }
+        assert!(vocabularies.iter().any(|it| *it != vocabularies[0]));
+    });
+}
