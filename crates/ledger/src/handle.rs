@@ -18,7 +18,7 @@ use prometheus_client::registry::Registry;
 use protocol::cluster::{Awaited, LedgerId, MembershipId};
 use protocol::drafting::TicketKey;
 use protocol::report::{LedgerReport, Listed, Witness};
-use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply, digest};
+use protocol::{AnchorId, LoadReport, PeerShare, PeerSupply, Site, digest};
 use replication::{Disk, Listing, Status};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -168,6 +168,11 @@ impl Ledger {
         self.settings.role
     }
 
+    /// The site that this anchor is on.
+    pub fn site(&self) -> &Site {
+        &self.settings.site
+    }
+
     /// See [`Replica::is_lone`].
     pub fn is_lone(&self) -> bool {
         self.replica.is_lone()
@@ -196,9 +201,10 @@ impl Ledger {
     /// The cluster's witnesses, by id.
     pub fn witnesses(&self) -> Vec<Witness> {
         let listings = self.listings().borrow().clone();
-        let describe = |(id, Listing { address, voter, .. })| Witness {
+        let describe = |(id, Listing { address, site, voter, .. })| Witness {
             id,
             address,
+            site,
             voter,
             answering: self.replica.hears(id),
         };
@@ -213,9 +219,10 @@ impl Ledger {
         let state = self.local.state();
         let Usage { reserved_tokens, capacity_tokens, .. } = planner.usage(&state);
         let slowness = planner.slowness(&state);
-        let listed = |(id, Listing { address, voter, .. })| Listed {
+        let listed = |(id, Listing { address, site, voter, .. })| Listed {
             id,
             address,
+            site,
             voter,
             draining: state.anchors().is_draining(id),
             slowness: slowness.get(&id).copied(),

@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, MutexGuard};
 
-use protocol::StreamId;
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
 use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::Refusal;
+use protocol::{Site, StreamId};
 use tokio::sync::watch;
 
 use super::Ledger;
@@ -51,14 +51,15 @@ impl Ledger {
     /// The cell, with all that was committed before the call.
     pub async fn cell_status(&self) -> Result<CellStatus, Refusal> {
         self.catch_up().await?;
-        let listings = self.listings().borrow().clone().into_values();
-        let port =
-            |it: Member| (it.id, PeerPort { address: it.peer_address, site: Default::default() });
+        let port = |it: Member| (it.id, PeerPort { address: it.peer_address, site: it.site });
         let ports = self.members().into_iter().map(port).collect();
+        let listings = self.listings().borrow().clone().into_values().filter(|it| !it.witness);
+        let (anchors, sites): (_, Vec<_>) = listings.map(|it| (it.address, it.site)).unzip();
         let description = CellDescription {
             peers: PeerPorts { vocabulary: Some(self.local.model.vocabulary), ports },
             cluster: self.id().ok_or(Refusal::Unavailable)?.cluster,
-            anchors: listings.filter(|it| !it.witness).map(|it| it.address).collect(),
+            anchors,
+            sites: sites.into_iter().filter(Site::is_named).collect(),
             model: self.local.model.name.clone(),
         };
         let state = self.local.state();
