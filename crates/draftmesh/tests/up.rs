@@ -104,6 +104,30 @@ fn the_printed_curl_line_works_and_so_does_its_key_after_a_restart() {
     assert!(again.curl_line_works());
 }
 
+#[test]
+fn a_cluster_becomes_the_first_of_several_cells_which_survive_a_restart() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("other.txt"), Weights::built_in().prose(1, 50_000)).unwrap();
+    let cells = ["--cells=3", "--cell-model=2=other.txt", "--sites=3", "--round-trip=10ms"];
+    let runs = [&[][..], &cells, &cells].map(|flags| {
+        let mut up = Up::start(folder.path(), &[flags, &["--cost=free"]].concat());
+        assert!(up.curl_line_works());
+        up.curl_line = up.curl_line.replace("stand-in", "other");
+        assert_eq!(up.curl_line_works(), !flags.is_empty());
+        signal(up.process.0.id(), Signal::SIGTERM);
+        assert!(up.process.0.wait().unwrap().success());
+        up.manifest
+    });
+    assert_eq!(runs[2].api_keys, runs[0].api_keys);
+    let places = runs[2].nodes.iter().map(|node| (node.name.as_str(), node.cell, node.site));
+    assert_eq!(
+        Vec::from_iter(places.step_by(5).take(3)),
+        [("anchor-0", Some(0), Some(0)), ("anchor-5", Some(1), Some(2)), ("directory-1", None, Some(1))]
+    );
+    let fewer = up_command(folder.path(), &["--cells=2"]).output().unwrap();
+    assert!(String::from_utf8(fewer.stderr).unwrap().contains("--cells 3 or more"));
+}
+
 /// Bug 187.
 #[test]
 fn following_the_advice_in_a_refusal_of_another_model_works() {
