@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use directory::Borrower;
 use futures::FutureExt;
 use ledger::{Committed, Follower, Ledger, Lookup, StreamRequest, Updates};
 use link::{Link, Sender};
@@ -51,6 +52,8 @@ pub struct GatewayService {
     pub instructions: Option<String>,
     /// Its replica of the ledger.
     pub ledger: Ledger,
+    /// Opens streams there, with places from other cells if need be.
+    pub borrower: Borrower,
     /// Turns chats into tokens.
     pub tokenizer: Arc<RequestTokenizer>,
     /// Asks the pass loop what it is doing.
@@ -140,7 +143,7 @@ impl Connection {
                 }
                 Some((request_id, lookup, request)) = next_result(&mut self.preparing) => {
                     self.working.remove(&request_id);
-                    self.answers.spawn(open(self.service.ledger.clone(), request_id, lookup, request));
+                    self.answers.spawn(open(self.service.clone(), request_id, lookup, request));
                 }
                 () = sleep_until(self.say_working), if !self.working.is_empty() => {
                     self.say_working = Instant::now() + SAY_WORKING_EVERY;
@@ -293,16 +296,16 @@ impl Connection {
 }
 
 async fn open(
-    ledger: Ledger,
+    service: Arc<GatewayService>,
     request_id: u64,
     lookup: Lookup,
     request: Result<StreamRequest, Refusal>,
 ) -> ToGateway {
     let outcome = match request {
-        Ok(request) => ledger.open(request).await,
+        Ok(request) => service.borrower.open(request).await,
         Err(Refusal::Unavailable) => Err(Refusal::Unavailable),
         // This replica may have been behind, and the request a repeat after all.
-        Err(refusal) => ledger.find(lookup).await.and_then(|found| found.ok_or(refusal)),
+        Err(refusal) => service.ledger.find(lookup).await.and_then(|found| found.ok_or(refusal)),
     };
     ToGateway::Opened { request_id, outcome }
 }

@@ -25,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use directory::Borrower;
 use futures::FutureExt;
 use ledger::{Ledger, ModelRefusal, TokenTable};
 use link::{Identity, Incoming, Links, Network, Purpose};
@@ -198,7 +199,9 @@ impl Anchor {
             preparations: Arc::default(),
             draft_models: draft_models.clone(),
         });
+        let (borrower, borrowing) = Borrower::new(ledger.clone(), links, registry);
         let service = GatewayService {
+            borrower: borrower.clone(),
             anchor: id,
             model_name,
             context_tokens: model.context_tokens() as u32,
@@ -208,7 +211,7 @@ impl Anchor {
             tokenizer,
             status_client,
         };
-        let terminal_limits = Arc::<TerminalLimits>::default();
+        let terminal_limits = Arc::new(TerminalLimits::new(borrower));
         let other_cells = Arc::<OtherCells>::default();
         let join_rules = JoinRules {
             tls,
@@ -231,6 +234,7 @@ impl Anchor {
 
         let mut parts = JoinSet::new();
         parts.spawn(take_links(incoming, receiving, Arc::new(service), maintenance, other_cells));
+        parts.spawn(async { match borrowing.await {} });
         parts.spawn(keys::follow(keyring, ledger.clone()).map(|()| Error::Broken));
         if let Some(folder) = settings.secrets {
             let keeping = member::keep_folder(folder, configured, ledger.clone(), network);

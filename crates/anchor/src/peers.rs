@@ -34,6 +34,7 @@ use tokio_tungstenite::{WebSocketStream, tungstenite};
 use self::handshake::{Accepted, Admitted};
 pub use self::other_cells::OtherCells;
 pub(crate) use self::other_cells::{Allowance, Standing};
+use self::terminal_limits::NoPlace;
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};
 use crate::draft_models::DraftModels;
@@ -292,12 +293,14 @@ impl PeerServer {
 
     async fn host(&self, peer: PeerId, admitted: Admitted) {
         let Admitted { mut socket, unparsed, name, ticket, ready, grant, slot } = admitted;
-        let mut place = self.rules.terminal_limits.claim(&grant);
-        if let Err(reason) = place.until_granted().await {
-            let refusal = ToPeer::Refused { reason, lasting: false };
-            timeout(HANDSHAKE_TIMEOUT, handshake::refuse(&mut socket, &refusal)).await.ok();
-            return self.count(peer, CloseReason::OverLimit);
-        }
+        let mut place = match self.rules.terminal_limits.place_for(&grant).await {
+            Ok(place) => place,
+            Err(no_place) => {
+                let refusal = self.refusal(no_place);
+                timeout(HANDSHAKE_TIMEOUT, handshake::refuse(&mut socket, &refusal)).await.ok();
+                return self.count(peer, CloseReason::OverLimit);
+            }
+        };
         let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
         let clearance = if grant.limits.trusted { Privacy::Trusted } else { Privacy::Open };
         let token = grant.token_id();
@@ -317,6 +320,14 @@ impl PeerServer {
         if let Ok(room) = self.events.reserve().await {
             drop(slot);
             room.send(PeerEvent::Left { peer });
+        }
+    }
+
+    fn refusal(&self, no_place: NoPlace) -> ToPeer {
+        let anchors = self.rules.other_cells.referral(self.rules.vocabulary, 0, true);
+        match no_place {
+            NoPlace::Elsewhere if !anchors.is_empty() => ToPeer::Welcome { anchors },
+            _ => ToPeer::Refused { reason: no_place.to_string(), lasting: false },
         }
     }
 

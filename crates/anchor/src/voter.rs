@@ -126,6 +126,7 @@ async fn serve_as_directory(
             directory_gateways::serve(maintenance.id, ledger, directory, link).await
         }
         Purpose::Directory => directory.serve_operator(link).await,
+        Purpose::Leases => directory.serve_borrower(link).await,
         Purpose::Keys => keys::serve(folder, ledger, Some(directory), link).await,
         _ => member::serve(maintenance, purpose, link).await,
     }

@@ -59,6 +59,9 @@ async fn answer(
             CellReply::Status(ledger.cell_status().await?)
         }
         CellRequest::Peers(census) => CellReply::Peers(exchange(census)),
+        CellRequest::Leases(request) => {
+            CellReply::Leases(ledger.report_leases(generation, request).await?)
+        }
         CellRequest::Inventory => {
             let inventory = ledger.inventory(generation).await?;
             for records in inventory.records() {

@@ -8,9 +8,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledger::Ledger;
 use link::{Link, Links, Purpose, Sender};
-use protocol::cells::CellDescription;
 use protocol::cells::enrolment::{CellReply, CellRequest, CellStatus, CellUpdate, ToCell};
+use protocol::cells::leases::{LeaseReport, LeaseRequest};
 use protocol::cells::operating::CellsError;
+use protocol::cells::{CellDescription, Layout};
 use protocol::{Address, ClusterId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -57,6 +58,15 @@ impl CellLinks {
         update: CellUpdate,
     ) -> Result<CellStatus, Failure> {
         status_in(self.ask(cell, CellRequest::Commit(update.into())).await?)
+    }
+
+    pub(crate) async fn leases(
+        &self,
+        cell: &CellDescription,
+        request: LeaseRequest,
+    ) -> Result<LeaseReport, Failure> {
+        let reply = self.ask(cell, CellRequest::Leases(request)).await?;
+        if let CellReply::Leases(report) = reply { Ok(report) } else { Err(Failure::WrongReply) }
     }
 
     /// Asks the anchor that last answered, and if that fails, another.
@@ -112,6 +122,10 @@ impl CellLinks {
     /// Closes the link to a cluster that is no longer a cell.
     pub(crate) fn close(&self, cluster: ClusterId) {
         self.idle().remove(&cluster);
+    }
+
+    pub(crate) fn close_all_but(&self, layout: &Layout) {
+        self.idle().retain(|&cluster, _| layout.cell_of(cluster).is_some());
     }
 
     fn idle(&self) -> MutexGuard<'_, BTreeMap<ClusterId, CellLink>> {

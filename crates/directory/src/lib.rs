@@ -11,6 +11,7 @@
 //! | `copies` | has every cell commit a change of the keys before it is confirmed | every node |
 //! | `upkeep` | enrols cells, and keeps their copies and the layout up to date | the leader |
 //! | `sweep` | releases the claims whose cells have no record of their streams | the leader |
+//! | `leases` | divides each key's and join token's limit among the cells | the leader, and [`Borrower`] on every anchor |
 //! | `census` | tells every anchor how the service's peers are spread | the leader |
 //! | `cell_links` | carries the requests of those to the cells | |
 //! | [`cell`] | answers them | every anchor |
@@ -19,6 +20,7 @@ pub mod cell;
 mod cell_links;
 mod census;
 mod copies;
+mod leases;
 mod metrics;
 mod node;
 mod operators;
@@ -26,4 +28,5 @@ mod routes;
 mod sweep;
 mod upkeep;
 
+pub use leases::Borrower;
 pub use node::Directory;

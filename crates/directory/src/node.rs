@@ -10,17 +10,20 @@ use protocol::CellId;
 use protocol::cells::{RouteRequest, Routing};
 use protocol::keys::{KeyAction, KeyRefusal};
 use protocol::serving::Refusal;
+use tokio::sync::mpsc;
 
 use crate::cell_links::CellLinks;
+use crate::leases::{Lender, Question};
 use crate::metrics::Metrics;
 use crate::routes::Routes;
-use crate::{census, copies, operators, sweep, upkeep};
+use crate::{census, copies, leases, operators, sweep, upkeep};
 
 /// One node's share of the directory's work.
 #[derive(Clone)]
 pub struct Directory {
     cells: Arc<CellLinks>,
     routes: Routes,
+    lender: Lender,
 }
 
 impl Directory {
@@ -32,13 +35,16 @@ impl Directory {
     ) -> (Self, impl Future<Output = Infallible> + use<>) {
         let metrics = Metrics::new(registry);
         let (routes, answering) = Routes::new(ledger.clone(), metrics.clone());
+        let (lender, shortages) = Lender::new();
+        // Requests wait for leases, so those have links of their own.
+        let lease_links = CellLinks::new(ledger.clone(), links.clone());
         let cells = Arc::new(CellLinks::new(ledger.clone(), links));
-        let directory = Self { cells: cells.clone(), routes };
+        let directory = Self { cells: cells.clone(), routes, lender };
         let work = async move {
             tokio::select! {
                 biased;
                 never = answering => never,
-                never = lead(&cells) => never,
+                never = lead(&cells, &lease_links, shortages) => never,
                 never = metrics.follow(&ledger) => never,
             }
         };
@@ -53,6 +59,11 @@ impl Directory {
     /// Serves an operator's link until it ends.
     pub async fn serve_operator(&self, link: Link) {
         operators::serve(&self.cells, link).await;
+    }
+
+    /// Serves an anchor that asks for places, until its link ends or this node does not lead.
+    pub async fn serve_borrower(&self, link: Link) {
+        self.lender.serve(&self.cells.ledger, link).await;
     }
 
     /// Sends every cell the keys and the page, and returns those that have not committed them in time.
@@ -81,7 +92,11 @@ impl Directory {
 }
 
 /// Does the leader's work whenever this node leads. It does no harm if two nodes believe that they do.
-async fn lead(cells: &CellLinks) -> Infallible {
+async fn lead(
+    cells: &CellLinks,
+    lease_links: &CellLinks,
+    mut shortages: mpsc::Receiver<Question>,
+) -> Infallible {
     cells.ledger.joined().await;
     loop {
         cells.ledger.until_leading(true).await;
@@ -90,6 +105,7 @@ async fn lead(cells: &CellLinks) -> Infallible {
             () = cells.ledger.until_leading(false) => {}
             never = upkeep::run(cells) => return never,
             never = sweep::run(cells) => return never,
+            never = leases::run(lease_links, &mut shortages) => return never,
             never = census::run(cells) => return never,
         }
     }

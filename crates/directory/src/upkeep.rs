@@ -117,9 +117,10 @@ async fn enrol(cells: &CellLinks, id: CellId, view: &DirectoryView) -> Result<Ce
 
 /// Takes in the streams, private chats and keys that a cell had when it was enrolled.
 async fn import(cells: &CellLinks, id: CellId, cell: &CellDescription) -> Result<(), Failure> {
+    let mut commands =
+        vec![DirectoryCommand::ImportLeases(cells.leases(cell, Default::default()).await?)];
     let (mut link, _) = cells.dial(&cell.anchors, Some(cell.cluster)).await?;
     link.send(CellRequest::Inventory).await?;
-    let mut commands = Vec::new();
     let (former_layout, export) = loop {
         match link.recv().await? {
             CellReply::Records(it) => commands.push(DirectoryCommand::ImportRecords(id, it)),

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use model::Fingerprint;
 use protocol::cells::enrolment::{CellUpdate, Records};
+use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{CellDescription, Layout, RouteRequest, Routing};
 use protocol::cluster::LedgerId;
@@ -91,6 +92,10 @@ pub enum DirectoryCommand {
     Describe(CellDescription),
     /// Takes in part of a cell's inventory.
     ImportRecords(CellId, Records),
+    /// Takes in the leases that a cell had when it was enrolled.
+    ImportLeases(LeaseReport),
+    /// Changes the leases of some accounts in some cells.
+    ChangeLeases(Vec<(CellId, AccountId, LeaseChange)>),
     /// Takes in the end of a cell's inventory.
     FinishImport {
         /// The cell.
@@ -110,6 +115,20 @@ pub enum DirectoryCommand {
         floor: u64,
         /// The streams.
         streams: Vec<StreamId>,
+    },
+}
+
+/// A change to one lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseChange {
+    /// Allows this many places, or as many as the other cells leave.
+    Allow(u32),
+    /// Frees the places that the cell has given up.
+    Settle {
+        /// The revision that the cell had.
+        revision: u64,
+        /// How many places it was then using.
+        in_use: u32,
     },
 }
 
@@ -183,6 +202,8 @@ pub(crate) struct Session(pub u64);
 pub(crate) struct Join {
     pub anchor: AnchorId,
     pub site: Site,
+    /// The generation of the ledger that it joins.
+    pub generation: u64,
     pub peer_address: Address,
     pub cache_tokens: u64,
     /// The process did not restart: it was evicted for being silent, and is joining again.

@@ -4,6 +4,7 @@ mod admin;
 mod directory;
 mod enrolment;
 mod keys;
+mod leases;
 mod roster;
 mod streams;
 

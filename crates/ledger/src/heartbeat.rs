@@ -176,6 +176,7 @@ impl Heartbeater {
         Join {
             anchor,
             site: self.settings.site.clone(),
+            generation: self.replica.ledger().unwrap_or_default().generation,
             peer_address: peer_address.clone(),
             cache_tokens,
             after_eviction,

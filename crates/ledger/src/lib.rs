@@ -34,7 +34,7 @@ mod token_table;
 mod unreplicated;
 
 pub use command::{
-    DirectoryCommand, ModelRefusal, TerminalClaim, TerminalCounts, founding_command,
+    DirectoryCommand, LeaseChange, ModelRefusal, TerminalClaim, TerminalCounts, founding_command,
 };
 pub use committed_tokens::{Committed, Follower, Updates};
 pub use decision::Placement;
@@ -46,7 +46,7 @@ pub use placement::Policy;
 pub use placement::expiry::TOMBSTONE_LIFE;
 pub use request::{Lookup, StreamRequest, fallback_seed};
 pub use settings::{Role, Settings};
-pub use state::{Member, inherited};
+pub use state::{Lease, LeaseTable, Member, NO_LEASE, inherited};
 pub use token_table::TokenTable;
 pub use unreplicated::Unreplicated;
 

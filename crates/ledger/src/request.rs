@@ -6,9 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use model::{Chat, Fingerprint, Request};
 use protocol::cells::Routing;
+use protocol::cells::leases::Shortage;
 use protocol::drafting::TicketKey;
 use protocol::serving::{OpenStream, Origin, SealKey};
-use protocol::{AccountId, CacheScope, ChatId, ChatTurn, Privacy, StreamId, digest};
+use protocol::{AccountId, CacheScope, CellId, ChatId, ChatTurn, Privacy, StreamId, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::text::reply_bytes;
@@ -86,6 +87,12 @@ pub struct StreamRequest {
 }
 
 impl StreamRequest {
+    /// What this request lacks if `cell` has no place for it, and its key's limit, if there is one.
+    pub fn shortage_in(&self, cell: CellId) -> Option<(Shortage, NonZeroU32)> {
+        let (places, stream) = (self.choices.into(), Some(self.stream));
+        Some((Shortage { cell, account: self.account, places, stream }, self.at_once?))
+    }
+
     /// Builds the ledger's form of a request. `generation` is its chat, tokenized with the stream's
     /// [`fallback_seed`]. `common_tokens` is as in [`CacheScope`].
     pub fn new(opening: &OpenStream, generation: Request, common_tokens: u32) -> Self {

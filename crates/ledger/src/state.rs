@@ -22,6 +22,7 @@ mod directory;
 mod enrolment;
 mod expiring;
 pub mod inherited;
+mod leases;
 mod model_change;
 mod settings;
 mod streams;
@@ -41,8 +42,10 @@ use self::checksums::{Checksummed, Guarded};
 use self::clocks::Clocks;
 pub(crate) use self::directory::BYTES_PER_CLAIM;
 use self::directory::Directory;
+pub use self::directory::{Lease, LeaseTable};
 use self::enrolment::Enrolment;
 pub(crate) use self::expiring::ENTRY_BYTES;
+pub use self::leases::NO_LEASE;
 use self::settings::Settings;
 pub(crate) use self::streams::{
     Alarm, BYTES_PER_TOMBSTONE, Cause, Loss, Owned, Running, Stream, Streams, Sum,

@@ -61,6 +61,7 @@ impl Link {
             | Purpose::Keys
             | Purpose::KvTransfer
             | Purpose::Cell
+            | Purpose::Leases
             | Purpose::Directory => Duration::from_secs(1),
         };
         let (reader, writer) = tokio::io::split(io);

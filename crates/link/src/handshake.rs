@@ -53,7 +53,8 @@ pub(crate) async fn as_listener(
         5 if is_anchor => Purpose::Keys,
         6 if is_anchor => Purpose::Cell,
         7 if is_anchor => Purpose::Directory,
-        1..=7 => return Err(Error::Untrusted),
+        8 if is_anchor => Purpose::Leases,
+        1..=8 => return Err(Error::Untrusted),
         _ => return Err(Error::Stranger),
     };
     let other = read_range(&mut *io, newest).await?;

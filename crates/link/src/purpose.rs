@@ -19,4 +19,6 @@ pub enum Purpose {
     Cell = 6,
     /// The messages of [`protocol::cells::operating`], from an operator to a directory.
     Directory = 7,
+    /// The messages of [`protocol::cells::leases`], from an anchor to a directory.
+    Leases = 8,
 }

@@ -2,6 +2,7 @@
 //! which cell has each request.
 
 pub mod enrolment;
+pub mod leases;
 pub mod operating;
 pub mod peers;
 mod routing;

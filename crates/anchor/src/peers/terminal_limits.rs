@@ -2,17 +2,20 @@
 //!
 //! An anchor claims in the ledger as many places as it has peers with a limited token, and welcomes
 //! them once that is committed. One claim covers all of them, so peers cannot flood the ledger.
+//! A cell counts only up to its lease, and asks the directory for more.
 
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use directory::Borrower;
 use ledger::{Ledger, TerminalClaim};
 use protocol::JoinTokenId;
+use protocol::cells::leases::LeaseAnswer;
 use secrets::Grant;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 const CLAIM_EVERY: Duration = Duration::from_millis(100);
 /// How long a peer's claim may wait for the ledger. It is less than a peer waits for its welcome.
@@ -23,6 +26,7 @@ const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct TerminalLimits {
     tokens: Mutex<BTreeMap<JoinTokenId, Holders>>,
     arrival: Notify,
+    borrower: Option<Borrower>,
 }
 
 struct Holders {
@@ -35,8 +39,43 @@ struct Holders {
 /// One peer's place, or its wait for one. Dropping this gives it up.
 pub(super) struct Place(Option<(u32, watch::Receiver<bool>)>);
 
+/// Why a peer gets no place.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum NoPlace {
+    #[error("this join token is in use by all of its {0} terminals")]
+    AtLimit(u32),
+    #[error("this anchor cannot count a join token's terminals without a quorum")]
+    NoQuorum,
+    #[error("this join token's places are leased to other cells, and cannot be moved just now")]
+    Elsewhere,
+}
+
 impl TerminalLimits {
-    pub(super) fn claim(&self, grant: &Grant) -> Place {
+    pub(crate) fn new(borrower: Borrower) -> Self {
+        Self { borrower: Some(borrower), ..Self::default() }
+    }
+
+    pub(super) async fn place_for(&self, grant: &Grant) -> Result<Place, NoPlace> {
+        let deadline = Instant::now() + DECISION_TIMEOUT;
+        loop {
+            let mut place = self.claim(grant);
+            let outcome = place.until_granted(deadline).await.map(|()| place);
+            let (Err(NoPlace::AtLimit(_)), Some(borrower)) = (&outcome, &self.borrower) else {
+                return outcome;
+            };
+            match borrower.for_terminal(grant.caller().into(), deadline).await {
+                LeaseAnswer::TryAgain => {}
+                LeaseAnswer::AtLimit => return outcome,
+                LeaseAnswer::Unavailable => {
+                    // The peer is about to be sent on. If no cell has a place, this keeps it from spinning.
+                    sleep_until(deadline).await;
+                    return Err(NoPlace::Elsewhere);
+                }
+            }
+        }
+    }
+
+    fn claim(&self, grant: &Grant) -> Place {
         Place(grant.limits.terminals.map(|limit| {
             let (limit, (decision, decided)) = (limit.get(), watch::channel(false));
             let mut tokens = self.tokens();
@@ -89,15 +128,12 @@ impl TerminalLimits {
 }
 
 impl Place {
-    /// Fails with the reason to give the peer.
-    pub(super) async fn until_granted(&mut self) -> Result<(), String> {
+    async fn until_granted(&mut self, deadline: Instant) -> Result<(), NoPlace> {
         let Some((limit, decided)) = &mut self.0 else { return Ok(()) };
-        match timeout(DECISION_TIMEOUT, decided.wait_for(|&has_place| has_place)).await {
+        match timeout_at(deadline, decided.wait_for(|&has_place| has_place)).await {
             Ok(Ok(_)) => Ok(()),
-            Ok(Err(_)) => Err(format!("this join token is in use by all of its {limit} terminals")),
-            Err(_) => {
-                Err("this anchor cannot count a join token's terminals without a quorum".into())
-            }
+            Ok(Err(_)) => Err(NoPlace::AtLimit(*limit)),
+            Err(_) => Err(NoPlace::NoQuorum),
         }
     }
 

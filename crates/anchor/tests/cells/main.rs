@@ -1,16 +1,14 @@
 //! What a gateway and an operator see of two cells and their directory.
 
+mod leases;
 mod peers;
 mod service;
-
-use std::time::Duration;
 
 use protocol::cells::Routing;
 use protocol::cells::operating::{CellChange, CellsRequest};
 use protocol::keys::KeyRefusal;
 use protocol::serving::{OpenStream, Refusal};
 use protocol::{CellId, Privacy};
-use replication::operator::{plan_recovery, recover};
 use tokio::time::Instant;
 
 use self::service::*;
@@ -88,25 +86,17 @@ fn a_cell_that_is_removed_stays_until_its_replies_expire_and_can_be_added_again(
 #[test]
 fn a_directory_that_is_recovered_from_an_old_disk_learns_the_cell_claims_and_chats_that_it_missed()
 {
-    let (mut service, directory) = (Service::apart(), nodes(DIRECTORY));
-    let (survivor, lost) =
-        (directory.start..directory.start + 1, directory.start + 1..directory.end);
+    let mut service = Service::apart();
     service.run(add(0));
-    let old = service.disks[survivor.start as usize].copy();
+    let old = service.disks[nodes(DIRECTORY).start as usize].copy();
     let late = service.run(async {
         add(1).await;
         let routing = Some(route(1, 1, None).await);
         open(1, OpenStream { privacy: Privacy::Trusted, ..opening(1, routing) }).await.unwrap();
         route(2, 1, None).await
     });
-    service.cut_power(lost);
-    service.cut_power(survivor.clone());
-    service.disks[survivor.start as usize].roll_back(&old);
-    service.restart(survivor);
+    service.recover(DIRECTORY, &old);
     service.run(async move {
-        let (links, nodes) = (links(), addresses(DIRECTORY));
-        let plan = eventually(async || plan_recovery(&links, &nodes).await.ok()).await;
-        recover(&links, &nodes, &plan, Duration::from_secs(30)).await.unwrap();
         let routing = route(1, 0, None).await;
         assert_eq!((cell_of(routing), routing.chat_privacy), (1, Some(Privacy::Trusted)));
         assert_eq!(open(1, opening(2, Some(late))).await, Err(Refusal::Unavailable));

@@ -20,7 +20,8 @@ use protocol::export::Export;
 use protocol::keys::{Grant, KeyAction, KeyLimits, KeyRefusal, Kind};
 use protocol::serving::{FromGateway, OpenStream, Opened, Refusal, ToGateway};
 use protocol::{Address, AnchorId, CellId, StreamId};
-use replication::MemoryDisk;
+use replication::{DiskCopy, MemoryDisk};
+use replication::operator::{plan_recovery, recover};
 use secrets::remote::Reading;
 use stand_in::{Target, Weights};
 use tokio::time::sleep;
@@ -106,6 +107,19 @@ impl Service {
             self.disks[id as usize].lose_power();
             self.sim.crash(host(id));
         }
+    }
+
+    /// Loses a group's nodes but the first, and forces a recovery from an `old` copy of that one's disk.
+    pub(crate) fn recover(&mut self, group: u16, old: &DiskCopy) {
+        let survivor = nodes(group).start;
+        self.cut_power(nodes(group));
+        self.disks[survivor as usize].roll_back(old);
+        self.restart(survivor..survivor + 1);
+        self.run(async move {
+            let (links, nodes) = (links(), addresses(group));
+            let plan = eventually(async || plan_recovery(&links, &nodes).await.ok()).await;
+            recover(&links, &nodes, &plan, Duration::from_secs(30)).await.unwrap();
+        });
     }
 
     pub(crate) fn restart(&mut self, ids: Range<u32>) {
@@ -218,7 +232,11 @@ pub(crate) fn opening(stream: u128, routing: Option<Routing>) -> OpenStream {
 }
 
 /// Sends a gateway's request to the first node of a group once that serves, and returns the answer.
-async fn ask<T>(group: u16, request: FromGateway, answer: impl Fn(ToGateway) -> Option<T>) -> T {
+pub(crate) async fn ask<T>(
+    group: u16,
+    request: FromGateway,
+    answer: impl Fn(ToGateway) -> Option<T>,
+) -> T {
     let attempt = async || {
         let link = links().dial(&addresses(group)[0], Purpose::Gateway).await?;
         let (mut sender, mut receiver) = link.split();

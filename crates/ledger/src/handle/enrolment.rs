@@ -107,7 +107,7 @@ impl Ledger {
         Ok(streams)
     }
 
-    fn state_under(&self, generation: u64) -> Result<MutexGuard<'_, State>, Refusal> {
+    pub(super) fn state_under(&self, generation: u64) -> Result<MutexGuard<'_, State>, Refusal> {
         let state = self.local.state();
         state.streams().check_whole()?;
         let is_own = state.enrolment().is_some_and(|it| it.status().generation == generation);

@@ -81,7 +81,7 @@ impl Ledger {
             let state = self.local.state();
             let terminals = state.anchors().terminals();
             let held = terminals.held_by(anchor);
-            if terminals.available(anchor, claims) == held {
+            if terminals.available(anchor, &state.within_leases(claims)) == held {
                 return Some(held);
             }
         }

@@ -15,7 +15,7 @@ use crate::command::{Command, Outcome};
 use crate::local::Applier;
 use crate::placement::Tombstones;
 use crate::state::{Running, Stream};
-use crate::{Follower, Lookup, StreamRequest};
+use crate::{Follower, Lookup, NO_LEASE, StreamRequest};
 
 /// What this replica knows of a request that it would not refuse.
 enum Standing {
@@ -28,7 +28,16 @@ impl Ledger {
     /// Starts every choice of a completion, or finds them if they have been started.
     pub async fn open(&self, request: StreamRequest) -> Result<Vec<Opened>, Refusal> {
         let answer = self.while_serving(self.submit(request)).await;
-        answer.inspect_err(|refusal| self.local.metrics.refused(refusal))
+        // The anchor asks the directory for places before it passes that refusal on.
+        answer.map_err(
+            |refusal| if refusal == NO_LEASE { refusal } else { self.count_refusal(refusal) },
+        )
+    }
+
+    /// Counts a refusal in the metrics, and returns it.
+    pub fn count_refusal(&self, refusal: Refusal) -> Refusal {
+        self.local.metrics.refused(&refusal);
+        refusal
     }
 
     /// Finds the choices that a request repeats. Returns `None` if it asks for a new completion. This

@@ -169,7 +169,8 @@ impl Plan<'_> {
         let wanted = u64::from(request.choices);
         let running = self.loads.accounts.get(&request.account).map_or(0, |it| it.streams);
         let reached = request.at_once.filter(|most| running + wanted > most.get().into());
-        reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))
+        reached.map_or(Ok(()), |at_once| Err(Refusal::OverQuota { at_once }))?;
+        self.state.check_lease(request)
     }
 
     /// Refuses a request that is too large for every anchor's KV cache. It is refused as invalid

@@ -78,6 +78,8 @@ pub(crate) struct Anchors {
     last_outage: (Duration, Duration),
     roster: Roster,
     terminals: TerminalTable,
+    /// The generation of the ledger that an anchor last joined.
+    pub(super) generation: u64,
 }
 
 impl Anchors {
@@ -244,9 +246,9 @@ impl Anchors {
 
 impl Checksummed for Anchors {
     fn checksum(&self) -> u64 {
-        let Self { listed, leader, last_crash, last_outage, roster, terminals } = self;
+        let Self { listed, leader, last_crash, last_outage, roster, terminals, generation } = self;
         let listed = listed.values().fold(0, |sum, anchor| checksum(&(sum, anchor.checksum())));
-        checksum(&(listed, leader, last_crash, last_outage, roster, terminals))
+        checksum(&(listed, leader, last_crash, last_outage, roster, terminals, generation))
     }
 }
 

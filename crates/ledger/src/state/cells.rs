@@ -35,7 +35,8 @@ impl Parts {
         let is_own = |enrolment: &&mut Enrolment| enrolment.status().generation == generation;
         match update {
             CellUpdate::Enrol { cell, ancestors, floor, layout } => {
-                let renewed = Enrolment::renewed(self.enrolment(), cell, &ancestors, layout)?;
+                let mut renewed = Enrolment::renewed(self.enrolment(), cell, &ancestors, layout)?;
+                renewed.leases = self.leases_under(&renewed);
                 self.enrolment.insert(renewed).raise_floor(floor);
                 // The directory is about to read what the cell has, and would not hear of these.
                 self.streams.drop_pending(|_| true);
@@ -43,6 +44,10 @@ impl Parts {
             CellUpdate::Copy(layout, export) => {
                 self.enrolment.as_mut().filter(is_own)?.copy(layout, export.revision());
                 self.settings.import(export);
+            }
+            CellUpdate::Leases(update) => {
+                self.enrolment.as_mut().filter(is_own)?;
+                self.update_leases(update)?;
             }
             CellUpdate::RaiseFloor(floor) => {
                 self.enrolment.as_mut().filter(is_own)?.raise_floor(floor);
@@ -107,6 +112,10 @@ impl Parts {
             DirectoryCommand::SetNodes(addresses) => directory.set_nodes(addresses),
             DirectoryCommand::Describe(description) => _ = directory.describe(description),
             DirectoryCommand::Promote(cell) => directory.promote(cell),
+            DirectoryCommand::ImportLeases(report) => directory.import_leases(report),
+            DirectoryCommand::ChangeLeases(changes) => {
+                directory.change_leases(changes, self.settings.grants());
+            }
             DirectoryCommand::Release { cell, floor, streams } => {
                 directory.release(cell, floor, streams);
             }

@@ -56,7 +56,7 @@ impl Parts {
                 Outcome::ModelOrdered(self.order_change(change, &tried_by))
             }
             Command::ClaimTerminals(anchor, claims) => {
-                let granted = self.anchors.claim_terminals(anchor, &claims);
+                let granted = self.anchors.claim_terminals(anchor, &self.within_leases(&claims));
                 granted.map_or(Outcome::SessionEnded, Outcome::Terminals)
             }
             Command::ChangeAnchor(anchor, change) => {
@@ -92,6 +92,7 @@ impl Parts {
             None if self.streams.vocabularies().table(vocabulary).is_some() => {}
             None => return Outcome::TableWanted,
         }
+        self.note_generation(join.generation);
         // If the anchor still has a session, it crashed and restarted before it was evicted.
         self.crash(join.anchor);
         let cause = if join.after_eviction { Cause::Silence } else { Cause::Crash };

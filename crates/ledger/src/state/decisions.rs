@@ -76,6 +76,8 @@ impl Parts {
     fn admit(&mut self, submission: u64, to: Vec<Destination>) -> Option<()> {
         let checked = to.into_iter().map(|to| self.check_destination(to));
         let destinations: Vec<_> = checked.collect::<Option<_>>()?;
+        // The lease may have shrunk since the leader decided.
+        self.check_lease(self.streams.pending().find(|it| it.submission == submission)?).ok()?;
         let mut request = self.streams.take_pending(submission)?;
         self.settings.check_key(request.account).ok()?;
         self.settings.apply_privacy(&mut request, self.clocks.expiry());

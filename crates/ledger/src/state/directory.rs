@@ -1,20 +1,25 @@
-//! What only a directory's ledger keeps: the layout of the service, and the claims.
+//! What only a directory's ledger keeps: the layout of the service, the claims and the leases.
 
 mod claims;
+mod leases;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use protocol::cells::leases::LeaseReport;
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{Cell, CellDescription, Claim, Layout, Stage};
 use protocol::cluster::LedgerId;
 use protocol::integrity::{Checked, checksum};
+use protocol::keys::{Grant, Grants};
 use protocol::{AccountId, Address, CellId, StreamId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::claims::BYTES_PER_CLAIM;
 use self::claims::Claims;
+pub use self::leases::{Lease, LeaseTable};
 use super::checksums::Checksummed;
+use crate::command::LeaseChange;
 
 /// How many earlier generations are remembered. A cell that has missed more cannot be enrolled again.
 const MOST_ANCESTORS: usize = 128;
@@ -28,6 +33,7 @@ pub(crate) struct Directory {
     /// The cells whose records this generation has taken in.
     imported: BTreeSet<CellId>,
     claims: Claims,
+    leases: LeaseTable,
 }
 
 impl Directory {
@@ -41,6 +47,10 @@ impl Directory {
 
     pub(crate) fn claims(&self) -> &Claims {
         &self.claims
+    }
+
+    pub(crate) fn leases(&self) -> &LeaseTable {
+        &self.leases
     }
 
     pub(crate) fn imported(&self) -> &BTreeSet<CellId> {
@@ -67,13 +77,34 @@ impl Directory {
         streams.into_iter().for_each(|stream| self.claims.release(stream, cell, floor));
     }
 
+    pub(super) fn import_leases(&mut self, report: LeaseReport) {
+        if self.layout.cells.contains_key(&report.version.cell) {
+            self.leases.import(report);
+        }
+    }
+
+    /// Does nothing until the leases of every cell are known.
+    pub(super) fn change_leases(
+        &mut self,
+        changes: Vec<(CellId, AccountId, LeaseChange)>,
+        grants: &Grants,
+    ) {
+        if self.is_whole() {
+            for (cell, account, change) in changes {
+                let limit =
+                    grants.of(account).and_then(Grant::places).map_or(0, |(_, limit)| limit);
+                self.leases.change(cell, account, change, limit);
+            }
+        }
+    }
+
     /// Notes which ledger this is. A new generation may have lost the latest claims, so it trusts none,
     /// and asks the cells what they have.
     pub(super) fn begin(&mut self, ledger: LedgerId, replaced: Vec<u64>) {
         let former = std::mem::replace(&mut self.generation, ledger.generation);
         if self.layout.verified().directory != ledger {
             replaced.into_iter().chain([former]).for_each(|it| self.add_ancestor(it));
-            (self.imported, self.claims) = Default::default();
+            (self.imported, self.claims, self.leases) = Default::default();
             self.edit(|layout| layout.directory = ledger);
         }
     }
@@ -90,6 +121,7 @@ impl Directory {
         let result = change(&mut layout);
         if layout != **self.layout {
             layout.revision += 1;
+            self.leases.keep_cells_of(&layout);
             self.layout = Arc::new(Checked::new(layout));
         }
         result
@@ -204,7 +236,7 @@ impl Directory {
 
 impl Checksummed for Directory {
     fn checksum(&self) -> u64 {
-        let Self { generation, ancestors, imported, claims, layout: _ } = self;
-        checksum(&(generation, ancestors, imported, claims.next_number()))
+        let Self { generation, ancestors, imported, claims, leases, layout: _ } = self;
+        checksum(&(generation, ancestors, imported, claims.next_number(), leases.checksum()))
     }
 }

@@ -1,4 +1,6 @@
-//! What a cell's ledger keeps about its directory: a copy of the layout, and which claims are fenced.
+//! What a cell's ledger keeps about its directory: a copy of the layout, its leases, and which claims are fenced.
+
+mod leases;
 
 use std::sync::Arc;
 
@@ -9,6 +11,7 @@ use protocol::integrity::{Checked, checksum};
 use protocol::serving::Refusal;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::leases::HeldLeases;
 use super::checksums::{CheckedMap, Checksummed};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +27,7 @@ pub(crate) struct Enrolment {
     floor: u64,
     /// The numbers of the other claims that are fenced.
     fences: CheckedMap<u64, ()>,
+    pub(super) leases: HeldLeases,
 }
 
 impl Enrolment {
@@ -116,7 +120,8 @@ impl Checksummed for Enrolment {
             layout: _,
             former_layout: _,
             fences: _,
+            leases,
         } = self;
-        checksum(&(cell, generation, export_revision, floor))
+        checksum(&(cell, generation, export_revision, floor, leases.revision))
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
 use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
@@ -37,6 +38,8 @@ pub enum CellRequest {
     },
     /// Tells this one anchor how the service's peers are spread. Answered by [`CellReply::Peers`].
     Peers(Census),
+    /// Answered by [`CellReply::Leases`].
+    Leases(LeaseRequest),
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -57,6 +60,8 @@ pub enum CellUpdate {
     Copy(Layout, Export),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
+    /// Changes how many places some keys and join tokens have in the cell.
+    Leases(LeaseUpdate),
 }
 
 /// An anchor's answer, which it gives only once it has caught up with its ledger.
@@ -72,6 +77,8 @@ pub enum CellReply {
     Unknown(Vec<StreamId>),
     /// The anchor's own figures, unless it takes no peers. It need not have caught up for this.
     Peers(Option<(AnchorId, PeerFigures)>),
+    /// The places that it is using.
+    Leases(LeaseReport),
     /// Why there is no answer. A change may still be made.
     Failed(String),
 }

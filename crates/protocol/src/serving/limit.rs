@@ -50,4 +50,9 @@ pub enum Limit {
     /// A gateway's memory for requests and replies.
     #[error("this gateway has no memory free for this caller's requests")]
     GatewayMemory,
+    /// The places of a key's `--at-once` that one cell has leased.
+    #[error(
+        "the rest of this key's --at-once is leased to other cells, and cannot be moved just now"
+    )]
+    Lease,
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::AnchorId;
+use protocol::{AnchorId, JoinTokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{TerminalClaim, TerminalCounts};
@@ -14,6 +14,15 @@ pub(crate) struct TerminalTable(BTreeMap<AnchorId, TerminalCounts>);
 impl TerminalTable {
     pub(crate) fn held_by(&self, anchor: AnchorId) -> TerminalCounts {
         self.0.get(&anchor).cloned().unwrap_or_default()
+    }
+
+    /// Every anchor's count for every token.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (JoinTokenId, u32)> {
+        self.0.values().flatten().map(|(&token, &count)| (token, count))
+    }
+
+    pub(crate) fn total(&self, token: JoinTokenId) -> u32 {
+        self.0.values().filter_map(|held| held.get(&token)).sum()
     }
 
     /// How many places `anchor` would be granted for each token: what it wants, or what the other
