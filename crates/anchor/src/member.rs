@@ -41,7 +41,7 @@ pub(crate) async fn serve(maintenance: Arc<Maintenance>, purpose: Purpose, link:
         Purpose::Operator => operators::serve(ledger, link).await,
         Purpose::Maintenance => maintenance.serve(link).await,
         Purpose::Keys => keys::serve(maintenance.secrets.clone(), ledger, None, link).await,
-        Purpose::Cell | Purpose::Directory => {}
+        Purpose::Cell | Purpose::Directory | Purpose::Leases => {}
         Purpose::KvTransfer | Purpose::Gateway => {
             let (_answers, mut requests) = link.split::<ToGateway, FromGateway>();
             while requests.recv().await.is_ok() {}
