@@ -177,6 +177,7 @@ impl Connection {
             | FromGateway::ChangeKeys { request_id, .. }
             | FromGateway::ChangePage { request_id, .. }
             | FromGateway::CatchUp { request_id }
+            | FromGateway::Search { request_id, .. }
             | FromGateway::Tokenize { request_id, .. }
                 if self.preparing.len() + self.answers.len() >= MAX_UNANSWERED =>
             {
@@ -244,6 +245,13 @@ impl Connection {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
                     ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
+                });
+            }
+            FromGateway::Search { request_id, stream, turn, is_exact } => {
+                let ledger = self.service.ledger.clone();
+                self.answers.spawn(async move {
+                    let outcome = ledger.search(stream, turn, is_exact).await;
+                    ToGateway::Searched { request_id, outcome }
                 });
             }
             // This anchor has taken over the address of a directory's node.

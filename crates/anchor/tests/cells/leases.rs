@@ -146,7 +146,7 @@ fn a_cell_that_is_recovered_from_an_old_disk_does_not_use_the_places_that_it_had
 
 #[test]
 fn a_join_token_has_all_its_terminals_and_never_more_wherever_they_join() {
-    let mut service = Service::with(Setup { has_two_models: true }).adding_both();
+    let mut service = Service::with(Setup::TWO_MODELS).adding_both();
     let first = Fleet::start(&mut service, 8, "ten", 1);
     service.run(first.clone().until(|counts| counts == [0, 8]));
     let second = Fleet::start(&mut service, 8, "ten", 0);

@@ -1,7 +1,9 @@
 //! What a gateway and an operator see of two cells and their directory.
 
+mod client;
 mod leases;
 mod peers;
+mod routing;
 mod service;
 
 use protocol::cells::Routing;

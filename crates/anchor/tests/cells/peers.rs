@@ -101,7 +101,7 @@ fn with_no_directory_peers_still_spread_and_survive_the_loss_of_the_only_cell_th
 
 #[test]
 fn each_peer_ends_up_in_the_cell_that_has_its_vocabulary() {
-    let mut service = joined(Setup { has_two_models: true });
+    let mut service = joined(Setup::TWO_MODELS);
     let fleets = [0, 1].map(|like| Fleet::start(&mut service, 100, "token", like));
     for (fleet, expected) in fleets.into_iter().zip([[100, 0], [0, 100]]) {
         service.run(fleet.until(move |counts| counts == expected));
@@ -110,7 +110,7 @@ fn each_peer_ends_up_in_the_cell_that_has_its_vocabulary() {
 
 #[test]
 fn new_terminals_fetch_either_models_drafters_and_keep_to_them_after_a_restart() {
-    joined(Setup { has_two_models: true }).run(async {
+    joined(Setup::TWO_MODELS).run(async {
         let mut vocabularies = Vec::new();
         for seed in 0..20 {
             let cache = tempfile::tempdir().unwrap();

@@ -31,13 +31,19 @@ pub(crate) const DIRECTORY: u16 = 2;
 pub(crate) const RETENTION: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
+/// Changes the settings of an anchor of the cell that has this number.
+type Adjust = fn(u16, &mut Settings);
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Setup {
     /// The second cell has another model, with another vocabulary.
     pub has_two_models: bool,
+    pub adjust: Option<Adjust>,
 }
 
 impl Setup {
+    pub(crate) const TWO_MODELS: Self = Self { has_two_models: true, adjust: None };
+
     fn is_other(self, cell: u16) -> bool {
         self.has_two_models && cell == 1
     }
@@ -61,6 +67,11 @@ impl Service {
     /// Starts every node. The directory has no cells yet.
     pub(crate) fn apart() -> Self {
         Self::with(Setup::default())
+    }
+
+    /// The same, once `adjust` has seen each anchor's settings.
+    pub(crate) fn apart_with(adjust: Adjust) -> Self {
+        Self::with(Setup { adjust: Some(adjust), ..Setup::default() })
     }
 
     pub(crate) fn with(setup: Setup) -> Self {
@@ -165,7 +176,7 @@ async fn run(
     let (clock, cell) = (SimulatedClock::default(), (ledger.id.0 / 3) as u16);
     let models = Models::new(Box::new(Target::new(setup.weights(cell))), ledger.seed)
         .wrapped(|model| Charged::new(model, cost, Pacing::Simulated(clock.clone())));
-    let settings = Settings {
+    let mut settings = Settings {
         peer_listen: ledger.peer_address.clone(),
         model_name: if setup.is_other(cell) { "other" } else { "stand-in" }.into(),
         kv_cache: KvCacheSettings::new(cost.cache_tokens, 0.0),
@@ -181,6 +192,7 @@ async fn run(
         draft_models: None,
         instructions: None,
     };
+    setup.adjust.inspect(|adjust| adjust(cell, &mut settings));
     Anchor::start(settings, models, network, disk, registry).await?.run(never).await
 }
 
