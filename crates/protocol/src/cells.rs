@@ -2,13 +2,16 @@
 //! which cell has each request.
 
 pub mod enrolment;
+pub mod leases;
 pub mod operating;
+pub mod peers;
 mod routing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use self::peers::PeerPorts;
 pub use self::routing::{Claim, ClaimRequest, RouteRequest, Routing};
 use crate::cluster::LedgerId;
 use crate::{Address, CellId, ClusterId, Site};
@@ -44,6 +47,8 @@ pub struct Cell {
 pub struct CellDescription {
     /// Which cluster it is.
     pub cluster: ClusterId,
+    /// Which peers it takes, and where.
+    pub peers: PeerPorts,
     /// Where its anchors take links.
     pub anchors: Vec<Address>,
     /// The named sites that they are on.

@@ -3,6 +3,7 @@
 use std::sync::{Arc, MutexGuard};
 
 use protocol::cells::enrolment::{CellStatus, CellUpdate, Records};
+use protocol::cells::peers::{PeerPort, PeerPorts};
 use protocol::cells::{CellDescription, Layout};
 use protocol::integrity::Checked;
 use protocol::serving::{CellLoad, Refusal, Traces};
@@ -10,6 +11,7 @@ use protocol::{ChatTurn, Privacy, Site, StreamId};
 use tokio::sync::watch;
 
 use super::Ledger;
+use crate::Member;
 use crate::command::Command;
 use crate::state::State;
 
@@ -55,9 +57,12 @@ impl Ledger {
     /// The cell, with all that was committed before the call.
     pub async fn cell_status(&self) -> Result<CellStatus, Refusal> {
         self.catch_up().await?;
+        let port = |it: Member| (it.id, PeerPort { address: it.peer_address, site: it.site });
+        let ports = self.members().into_iter().map(port).collect();
         let listings = self.listings().borrow().clone().into_values().filter(|it| !it.witness);
         let (anchors, sites): (_, Vec<_>) = listings.map(|it| (it.address, it.site)).unzip();
         let description = CellDescription {
+            peers: PeerPorts { vocabulary: Some(self.local.model.vocabulary), ports },
             cluster: self.id().ok_or(Refusal::Unavailable)?.cluster,
             anchors,
             sites: sites.into_iter().filter(Site::is_named).collect(),
@@ -133,7 +138,7 @@ impl Ledger {
         Ok(streams)
     }
 
-    fn state_under(&self, generation: u64) -> Result<MutexGuard<'_, State>, Refusal> {
+    pub(super) fn state_under(&self, generation: u64) -> Result<MutexGuard<'_, State>, Refusal> {
         let state = self.local.state();
         state.streams().check_whole()?;
         let is_own = state.enrolment().is_some_and(|it| it.status().generation == generation);

@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::leases::{LeaseReport, LeaseRequest, LeaseUpdate};
+use super::peers::{Census, PeerFigures};
 use super::{CellDescription, Layout};
 use crate::export::Export;
-use crate::{AccountId, CellId, ChatId, ClusterId, Privacy, StreamId};
+use crate::{AccountId, AnchorId, CellId, ChatId, ClusterId, Privacy, StreamId};
 
 /// A message from the directory to any anchor of a cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +36,10 @@ pub enum CellRequest {
         /// The completions to look for, once that is committed.
         streams: Vec<StreamId>,
     },
+    /// Tells this one anchor how the service's peers are spread. Answered by [`CellReply::Peers`].
+    Peers(Census),
+    /// Answered by [`CellReply::Leases`].
+    Leases(LeaseRequest),
 }
 
 /// A change that the directory makes in a cell's ledger.
@@ -54,6 +60,8 @@ pub enum CellUpdate {
     Copy(Layout, Export),
     /// Fences every claim whose number is below this.
     RaiseFloor(u64),
+    /// Changes how many places some keys and join tokens have in the cell.
+    Leases(LeaseUpdate),
 }
 
 /// An anchor's answer, which it gives only once it has caught up with its ledger.
@@ -67,6 +75,10 @@ pub enum CellReply {
     Settings(Option<Layout>, Box<Export>),
     /// Those of the completions in a sweep of which it has no record.
     Unknown(Vec<StreamId>),
+    /// The anchor's own figures, unless it takes no peers. It need not have caught up for this.
+    Peers(Option<(AnchorId, PeerFigures)>),
+    /// The places that it is using.
+    Leases(LeaseReport),
     /// Why there is no answer. A change may still be made.
     Failed(String),
 }
