@@ -1,15 +1,18 @@
 //! The task that runs the planner in rounds while this anchor leads, and logs its decisions.
 //!
-//! Only one round is in flight at a time, so each is planned from a state that includes the last.
+//! Only one round is in flight at a time, so each is planned from a state that includes the last. A
+//! round also decides the requests that are logged ahead of it, so that they are committed together.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use replication::Status;
+use futures::future::OptionFuture;
+use replication::{Lookahead, Status};
 use tokio::time::{Instant, sleep_until};
 
+use crate::StreamRequest;
 use crate::command::Command;
-use crate::local::{Local, Replica, announce};
+use crate::local::{Applier, Local, Replica, announce};
 use crate::placement::Round;
 
 /// The time between rounds when no one is waiting for a decision.
@@ -18,9 +21,11 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
     let (mut status, mut crashed) = (replica.status(), replica.crashed());
     let (mut last_round, mut next_reading) = (Instant::now(), Instant::now());
+    let mut submissions = None;
     loop {
         let Status { leader, term, serving, .. } = *status.borrow_and_update();
         let leads = serving && leader == Some(local.anchor);
+        submissions = leads.then(|| submissions.unwrap_or_else(|| Submissions::new(&replica)));
         let elapsed = std::mem::replace(&mut last_round, Instant::now()).elapsed();
         let dead = crashed.borrow_and_update().clone();
         let stored_entries = &replica.stored_entries();
@@ -36,8 +41,18 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
                 local.metrics.observe(&state, usage);
                 announce(&local.full, serving && local.session().is_some() && !usage.has_room);
             }
-            let round =
-                Round { term, elapsed, allowance, crashed: &dead, stored_entries, can_all_restart };
+            // These are read while the state is locked, so that none is decided from the state now
+            // and then offered again in the next round.
+            let logged = &submissions.as_mut().map(Submissions::take).unwrap_or_default();
+            let round = Round {
+                term,
+                elapsed,
+                allowance,
+                crashed: &dead,
+                stored_entries,
+                can_all_restart,
+                logged,
+            };
             if !leads {
                 planner.observe(&state, elapsed);
             }
@@ -52,9 +67,42 @@ pub(crate) async fn run(local: Arc<Local>, replica: Replica) {
             Ok(()) = status.changed() => {}
             Ok(()) = crashed.changed(), if leads => {}
             () = local.decision_needed.notified(), if leads => {}
+            Some(()) = OptionFuture::from(submissions.as_mut().map(Submissions::arrival)) => {}
             () = departures(&local), if leads => {}
             () = sleep_until(last_round + IDLE_INTERVAL) => {}
         }
+    }
+}
+
+/// The requests that the leader has logged since its last round.
+struct Submissions {
+    log: Lookahead<Applier>,
+    requests: Vec<StreamRequest>,
+}
+
+impl Submissions {
+    fn new(replica: &Replica) -> Self {
+        Self { log: replica.lookahead(), requests: Vec::new() }
+    }
+
+    /// Resolves when there is one. Cancelling the wait loses none.
+    async fn arrival(&mut self) {
+        while self.requests.is_empty() {
+            self.log.readable().await;
+            self.read();
+        }
+    }
+
+    fn take(&mut self) -> Vec<StreamRequest> {
+        self.read();
+        std::mem::take(&mut self.requests)
+    }
+
+    fn read(&mut self) {
+        self.requests.extend(self.log.read().into_iter().filter_map(|command| match command {
+            Command::Submit(request) => Some(request),
+            _ => None,
+        }));
     }
 }
 

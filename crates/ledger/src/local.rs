@@ -43,7 +43,7 @@ pub(crate) struct Local {
     pub revision: watch::Sender<(Option<Session>, u64)>,
     /// Whether this process has been given a session. A witness needs none, and has only to catch up.
     pub has_joined: watch::Sender<bool>,
-    /// Notified when a client is waiting for the leader to decide something.
+    /// Notified when streams may be waiting for the leader to give them owners.
     pub decision_needed: Notify,
     /// To avoid deadlock, lock this before `state`.
     planner: Mutex<Planner>,
@@ -191,7 +191,7 @@ impl replication::Machine for Applier {
         let outcome = self.0.change(|state| state.apply(command, &mut events));
         let orphans =
             |event: &Event| matches!(event, Event::Joined(_) | Event::Left(_) | Event::Evicted(_));
-        if outcome == Outcome::Pending || events.iter().any(orphans) {
+        if events.iter().any(orphans) {
             self.0.decision_needed.notify_one();
         }
         if self.0.session().is_some() {

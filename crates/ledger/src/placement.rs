@@ -109,6 +109,8 @@ pub(crate) struct Round<'a> {
     pub stored_entries: &'a BTreeMap<AnchorId, u64>,
     /// See [`replication::Replica::can_all_restart`].
     pub can_all_restart: bool,
+    /// The requests that have been logged since the last round, whether or not the state has them yet.
+    pub logged: &'a [StreamRequest],
 }
 
 /// How full the cluster is.
@@ -185,7 +187,8 @@ impl Planner {
         // A round that evicts an anchor decides nothing else. A late heartbeat can still cancel the
         // eviction, so the anchor's streams are moved only once it has been applied.
         if decisions.is_empty() {
-            let planned = self.run_policy(state, |planner| planner.place(state, upkeep));
+            let planned =
+                self.run_policy(state, |planner| planner.place(state, round.logged, upkeep));
             decisions = planned.unwrap_or_else(|| policy_panics::decisions(state));
         }
         if upkeep {
@@ -246,12 +249,14 @@ impl Planner {
         result
     }
 
-    fn place(&mut self, state: &State, upkeep: bool) -> Vec<Decision> {
-        let overdue = self.drains.overdue(state);
+    fn place(&mut self, state: &State, logged: &[StreamRequest], upkeep: bool) -> Vec<Decision> {
+        let (overdue, foreseen) = (self.drains.overdue(state), state.foresee(logged));
+        self.prefixes.foreseen =
+            foreseen.iter().map(|request| request.stream.completion()).collect();
         let mut plan = self.begin(state);
         plan.place_orphans();
         let after_failure = !plan.decisions.is_empty();
-        plan.admit_pending();
+        plan.admit_pending(&foreseen);
         if upkeep || after_failure {
             plan.drain(&overdue);
             plan.balance();
@@ -298,10 +303,10 @@ impl Planner {
 }
 
 impl Plan<'_> {
-    fn admit_pending(&mut self) {
+    fn admit_pending(&mut self, foreseen: &[StreamRequest]) {
         self.waits.forget_decided(self.state);
         let state = self.state;
-        for request in state.streams().pending() {
+        for request in state.streams().pending().chain(foreseen) {
             let (stream, offer) = (request.stream, self.consider(request, 0));
             if offer.is_err()
                 && self.is_worth_queueing(request)

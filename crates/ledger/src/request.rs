@@ -72,8 +72,8 @@ pub struct StreamRequest {
     pub(crate) generation: Arc<Request>,
     /// When it was submitted, in seconds since 1970.
     pub(crate) created: u64,
-    /// The number that the ledger gave it as it became pending. A stream's id may be used again by
-    /// another request, but this number never is.
+    /// The number that it [was given](Self::numbered_after) as it became pending. A stream's id may be
+    /// used again by another request, but this number never is.
     pub(crate) submission: u64,
     pub(crate) ticket_key: TicketKey,
     /// The model that it was tokenized for, once it has been submitted.
@@ -114,6 +114,15 @@ impl StreamRequest {
             model: None,
             model_name: opening.model.clone(),
             most_bytes,
+        }
+    }
+
+    /// Numbers the request by a digest of itself and of the `last` number. The leader can then decide it
+    /// before it is pending: if the leader foresaw the wrong number, its decision names no request at all.
+    pub(crate) fn numbered_after(self, last: u64) -> Self {
+        Self {
+            submission: u64::from_le_bytes(digest("draftmesh submission", &(last, &self))),
+            ..self
         }
     }
 

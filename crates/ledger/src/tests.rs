@@ -162,6 +162,11 @@ impl Cluster {
 
     /// The leader's next round, not yet applied.
     fn plan(&mut self, elapsed: Duration) -> Command {
+        self.plan_ahead(elapsed, &[])
+    }
+
+    /// The same, if these requests have been logged and not yet applied.
+    fn plan_ahead(&mut self, elapsed: Duration, logged: &[StreamRequest]) -> Command {
         self.storing.values_mut().for_each(|entries| *entries += 1);
         let (crashed, stored_entries) = (&self.crashed, &self.storing);
         let round = Round {
@@ -171,6 +176,7 @@ impl Cluster {
             crashed,
             stored_entries,
             can_all_restart: !self.is_voter_away,
+            logged,
         };
         Command::Decide(self.planner.plan(&self.state, round))
     }

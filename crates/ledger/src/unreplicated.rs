@@ -77,6 +77,7 @@ impl Unreplicated {
             crashed,
             stored_entries,
             can_all_restart: true,
+            logged: &[],
         };
         let decisions = self.planner.plan(&self.state, round);
         self.apply(Command::Decide(decisions));

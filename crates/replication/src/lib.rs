@@ -29,6 +29,7 @@ mod extensions;
 mod founding;
 mod health;
 mod lifecycle;
+mod lookahead;
 mod machine;
 mod membership;
 mod metrics;
@@ -47,6 +48,7 @@ mod versions;
 
 pub use error::{Error, Unavailable};
 pub use extensions::Extensions;
+pub use lookahead::Lookahead;
 pub use machine::{Machine, Portable};
 pub use membership::policy::{Listing, Member};
 pub use preview::Preview;

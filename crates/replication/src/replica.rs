@@ -22,7 +22,9 @@ use crate::raft::{Command, is_following};
 use crate::rpc::dispatch::{ask_member, through_leader};
 use crate::rpc::messages::{Removal, Reply, Request};
 use crate::rpc::server;
-use crate::{Disk, Error, Listing, Machine, Preview, Settings, Status, Unavailable, lifecycle};
+use crate::{
+    Disk, Error, Listing, Lookahead, Machine, Preview, Settings, Status, Unavailable, lifecycle,
+};
 
 /// The longest command. A longer one might be logged and then not fit in any message, which would
 /// stop all replication.
@@ -79,6 +81,11 @@ impl<M: Machine> Replica<M> {
     /// Returns once the local machine holds everything committed before the call.
     pub async fn catch_up(&self) -> Result<(), Unavailable> {
         through_leader(&self.node, Request::ReadIndex).await.map(drop)
+    }
+
+    /// A reader of the commands that this replica logs, from the first that it has yet to apply.
+    pub fn lookahead(&self) -> Lookahead<M> {
+        Lookahead::new(&self.node)
     }
 
     /// Gives what the disk held at the start to `read`, on a thread that may block. Does nothing once the

@@ -29,6 +29,8 @@ pub(super) struct PrefixIndex {
     chunk_tokens: usize,
     caches: BTreeMap<AnchorId, Cache>,
     pub arrivals: Arrivals,
+    /// The completions that the latest round decided before they were pending.
+    pub foreseen: BTreeSet<StreamId>,
 }
 
 /// What one anchor is believed to have cached, during one of its sessions.
@@ -61,7 +63,8 @@ impl PrefixIndex {
     /// Makes an empty index for anchors whose KV blocks hold `block_tokens` tokens each.
     pub(super) fn new(block_tokens: u64) -> Self {
         let chunk_tokens = CHUNK_TOKENS.next_multiple_of(block_tokens.max(1)) as usize;
-        Self { chunk_tokens, caches: BTreeMap::new(), arrivals: Arrivals::default() }
+        let (caches, arrivals, foreseen) = Default::default();
+        Self { chunk_tokens, caches, arrivals, foreseen }
     }
 
     pub(super) fn digests(&self, request: &StreamRequest) -> Vec<Digest> {
@@ -140,11 +143,11 @@ impl PrefixIndex {
                 continue;
             }
             let known: BTreeSet<StreamId> = cache.streams.keys().copied().collect();
-            // Keep a stream that is still pending: the round that placed it has not been applied
-            // yet.
-            for &stream in
-                known.difference(&anchor.streams).filter(|&&it| !state.streams().is_pending(it))
-            {
+            // Keep a stream whose admission has been decided and not yet applied.
+            let is_on_its_way = |stream: StreamId| {
+                state.streams().is_pending(stream) || self.foreseen.contains(&stream.completion())
+            };
+            for &stream in known.difference(&anchor.streams).filter(|&&it| !is_on_its_way(it)) {
                 let text = cache.streams.remove(&stream).expect("it is known");
                 let reply = state.streams().reply(stream).unwrap_or_default();
                 cache.release(&text, reply, self.chunk_tokens, now);

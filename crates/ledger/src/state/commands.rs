@@ -104,16 +104,34 @@ impl Parts {
     }
 
     fn submit(&mut self, request: StreamRequest) -> Outcome {
-        match self.find(request.lookup()).transpose() {
-            Some(found) => Outcome::Found(found),
-            None if request.model != self.settings.target().model => {
-                Outcome::Found(Err(Refusal::Unavailable))
-            }
-            None => {
-                self.streams.submit(request);
-                Outcome::Pending
+        if let Some(answer) = self.answer_at_once(&request) {
+            return Outcome::Found(answer);
+        }
+        self.streams.submit(request);
+        Outcome::Pending
+    }
+
+    /// The answer to a submission that needs no decision.
+    fn answer_at_once(&self, request: &StreamRequest) -> Option<Result<Vec<Opened>, Refusal>> {
+        let is_for_another_model = request.model != self.settings.target().model;
+        let found = self.find(request.lookup()).transpose();
+        found.or(is_for_another_model.then_some(Err(Refusal::Unavailable)))
+    }
+
+    /// Those of the `logged` requests that would become pending if they were submitted now, in turn, with
+    /// the numbers that they would get.
+    pub(crate) fn foresee(&self, logged: &[StreamRequest]) -> Vec<StreamRequest> {
+        let mut foreseen: Vec<StreamRequest> = Vec::new();
+        for request in logged.iter().filter(|request| self.answer_at_once(request).is_none()) {
+            let is_same =
+                |it: &StreamRequest| it.stream.completion() == request.stream.completion();
+            if !self.streams.pending().chain(&foreseen).any(is_same) {
+                let last =
+                    foreseen.last().map_or(self.streams.last_submission(), |it| it.submission);
+                foreseen.push(request.clone().numbered_after(last));
             }
         }
+        foreseen
     }
 
     fn act(

@@ -46,8 +46,8 @@ pub(crate) const BYTES_PER_TOMBSTONE: u64 = 320;
 pub(crate) struct Streams {
     /// Oldest first. Each request stands for all its choices.
     pending: Vec<Checked<StreamRequest>>,
-    /// How many requests have ever been pending.
-    submissions: u64,
+    /// The number of the latest request to become pending.
+    last_submission: u64,
     /// These are kept until the anchors that submitted the requests have had time to read them.
     refusals: Expiring<StreamId, Refusal>,
     running: RunningStreams,
@@ -141,6 +141,10 @@ impl Streams {
         self.pending().any(|request| request.stream.completion() == id.completion())
     }
 
+    pub(super) fn last_submission(&self) -> u64 {
+        self.last_submission
+    }
+
     pub(crate) fn refusals(&self) -> &Expiring<StreamId, Refusal> {
         &self.refusals
     }
@@ -213,8 +217,8 @@ impl Streams {
     pub(super) fn submit(&mut self, request: StreamRequest) {
         if !self.is_pending(request.stream) {
             self.refusals.remove(request.stream);
-            self.submissions += 1;
-            let request = StreamRequest { submission: self.submissions, ..request };
+            let request = request.numbered_after(self.last_submission);
+            self.last_submission = request.submission;
             self.pending.push(Checked::new(request));
         }
     }
@@ -308,7 +312,7 @@ impl Streams {
 impl Checksummed for Streams {
     fn checksum(&self) -> u64 {
         let Self {
-            submissions,
+            last_submission,
             last_end,
             vocabularies,
             pending: _,
@@ -320,6 +324,6 @@ impl Checksummed for Streams {
             tombstones_to_come: _,
             has_shed: _,
         } = self;
-        checksum(&(submissions, last_end, vocabularies.checksum()))
+        checksum(&(last_submission, last_end, vocabularies.checksum()))
     }
 }

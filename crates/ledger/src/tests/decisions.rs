@@ -96,3 +96,26 @@ fn a_stream_whose_chosen_standby_has_left_starts_without_one() {
     cluster.apply(round);
     assert_eq!((cluster.owner(1), cluster.running(1).placement.standby), (0, None));
 }
+
+#[test]
+fn requests_that_are_only_logged_are_admitted_by_the_round_that_follows_them() {
+    let mut cluster = Cluster::new();
+    cluster.open(&opening(1)).unwrap();
+    cluster.apply(submit(request(&opening(2))));
+    let logged = [1, 2, 3, 3, 4].map(|stream| request(&opening(stream)));
+    let round = cluster.plan_ahead(Duration::ZERO, &logged);
+    logged.into_iter().for_each(|request| drop(cluster.apply(submit(request))));
+    cluster.apply(round);
+    assert_eq!(cluster.state.streams().running().len(), 4);
+}
+
+#[test]
+fn a_decision_for_a_request_that_was_never_committed_admits_no_other() {
+    let mut cluster = Cluster::new();
+    let round = cluster.plan_ahead(Duration::ZERO, &[request(&opening(1))]);
+    cluster.apply(submit(request_with(&opening(1), vec![Token(1); 2 * PROMPT_TOKENS])));
+    cluster.apply(round);
+    assert!(cluster.state.streams().is_pending(StreamId(1)));
+    cluster.decide(Duration::ZERO);
+    assert_eq!(cluster.running(1).request.prompt_tokens(), 2 * PROMPT_TOKENS as u64);
+}

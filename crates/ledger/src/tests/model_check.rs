@@ -41,6 +41,8 @@ enum Step {
     Restart,
     OrderChange,
     Plan,
+    /// A round that decides the next request before it has been applied.
+    PlanAhead,
     Append(u8),
     CompleteChange,
     Join,
@@ -128,12 +130,7 @@ impl Completion {
         let heartbeat = session.map(|session| Heartbeat { session, ..Heartbeat::default() });
         let ask = |created| {
             let model_name = Some(speaking(model).name);
-            submit(StreamRequest {
-                model: Some(model),
-                model_name,
-                created,
-                ..self.request.clone()
-            })
+            StreamRequest { model: Some(model), model_name, created, ..self.request.clone() }
         };
         let join = || {
             let table = Some(table_of(model));
@@ -142,8 +139,8 @@ impl Completion {
         let has_asked = world.past.contains(&Step::Ask);
         match step {
             _ if world.past.contains(&step) => None,
-            Step::Ask => session.map(|_| ask(1)),
-            Step::AskAgain => session.filter(|_| has_asked).map(|_| ask(2)),
+            Step::Ask => session.map(|_| submit(ask(1))),
+            Step::AskAgain => session.filter(|_| has_asked).map(|_| submit(ask(2))),
             Step::Cancel => (heartbeat.filter(|_| has_asked))
                 .map(|it| Command::Heartbeat(Heartbeat { cancelled: vec![STREAM], ..it })),
             Step::Erase => {
@@ -155,7 +152,8 @@ impl Completion {
                 let change = ModelChange { from: OLD, to: NEW, draft: None };
                 Some(Command::ChangeModel(change, [ANCHOR].into()))
             }
-            Step::Plan => {
+            Step::Plan | Step::PlanAhead => {
+                let next = (step == Step::PlanAhead).then(|| ask(1 + u64::from(has_asked)));
                 let (crashed, stored_entries) = &Default::default();
                 let (term, elapsed) = (1, Duration::ZERO);
                 let inputs = Round {
@@ -165,6 +163,7 @@ impl Completion {
                     crashed,
                     stored_entries,
                     can_all_restart: true,
+                    logged: next.as_slice(),
                 };
                 let settings = Settings::new(ANCHOR, Default::default(), CACHE_TOKENS);
                 let planned = Planner::new(&settings).plan(state, inputs);
@@ -272,6 +271,9 @@ impl Model for Completion {
             if world.faults < MOST_FAULTS {
                 actions.extend([Action::Delay(step), Action::Duplicate(step)]);
             }
+        }
+        if world.faults < MOST_FAULTS {
+            actions.push(Action::Delay(PlanAhead));
         }
         actions.extend((0..world.held_back.len()).map(Action::Arrive));
     }

@@ -37,6 +37,8 @@ pub(crate) struct Log(Arc<Shared>);
 struct Shared {
     memory: Mutex<Memory>,
     changed: Notify,
+    /// Signals each of Raft's appends.
+    appended: watch::Sender<()>,
     /// Closed once the writer has stopped.
     durable_ballot: watch::Receiver<Option<Ballot>>,
 }
@@ -133,7 +135,8 @@ impl Log {
             installs: 0,
             truncate_from: None,
         });
-        (Self(Arc::new(Shared { memory, changed: Notify::new(), durable_ballot })), written)
+        let (changed, appended) = Default::default();
+        (Self(Arc::new(Shared { memory, changed, appended, durable_ballot })), written)
     }
 
     fn change(&self, change: impl FnOnce(&mut Memory)) {
@@ -164,6 +167,14 @@ impl Log {
 
     pub(crate) fn last(&self) -> Option<LogId> {
         lock(&self.0.memory).last()
+    }
+
+    pub(crate) fn entries_from(&self, index: u64) -> Vec<Entry> {
+        lock(&self.0.memory).between(index, u64::MAX).cloned().collect()
+    }
+
+    pub(crate) fn appends(&self) -> watch::Receiver<()> {
+        self.0.appended.subscribe()
     }
 
     pub(crate) fn snapshot_end(&self) -> Option<LogId> {
@@ -381,6 +392,7 @@ impl RaftLogStorage<Types> for Log {
             entries.into_iter().for_each(|entry| memory.push(entry));
             memory.unwritten.flushed = Some(flushed);
         });
+        self.0.appended.send_replace(());
         Ok(())
     }
 
