@@ -2,8 +2,17 @@
 
 use std::fmt;
 
+use protocol::CellId;
+use protocol::cells::operating::CellChange;
+
 use super::Packets;
 use crate::history::{Harm, Millis};
+
+/// The nodes of a directory count as anchors from this number on, so that any fault of a ledger can be
+/// inflicted on theirs.
+pub(crate) const FIRST_DIRECTORY_NODE: u32 = 3_000;
+/// How many nodes a directory has.
+pub(crate) const DIRECTORY_NODES: u32 = 3;
 
 /// One machine. All the peers' machines together count as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,11 +25,22 @@ pub(crate) enum Host {
 impl fmt::Display for Host {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Anchor(id @ FIRST_DIRECTORY_NODE..) => {
+                write!(out, "directory-{}", id - FIRST_DIRECTORY_NODE)
+            }
             Self::Anchor(id) => write!(out, "anchor-{id}"),
             Self::Gateway(id) => write!(out, "gateway-{id}"),
             Self::Peers => write!(out, "peers"),
         }
     }
+}
+
+/// One ledger of a service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    /// A cell, by its first number. The directory gives it another whenever it is added again.
+    Cell(usize),
+    Directory,
 }
 
 /// One action. A `u32` is an anchor's id.
@@ -75,6 +95,10 @@ pub(crate) enum Step {
     Recover(Millis),
     /// It loses power and never returns, though it is still a member.
     Destroy(u32),
+    /// Drains or removes a cell, until the fault is undone.
+    ChangeCell(CellId, CellChange),
+    /// Orders the cell that the fault is aimed at to change its model.
+    ChangeModel,
 }
 
 /// What is left of a stopped anchor's disk.
