@@ -102,6 +102,7 @@ impl Link {
             delays,
             round_trips,
             heard: Instant::now(),
+            is_behind: false,
             unwanted,
             _wanted: wanted,
             message: PhantomData,
@@ -141,6 +142,8 @@ pub struct Receiver<In> {
     delays: Delays,
     round_trips: Arc<RoundTrips>,
     heard: Instant,
+    /// What is being read may have lain unread, so its lateness says nothing of the network.
+    is_behind: bool,
     unwanted: CancellationToken,
     _wanted: Arc<DropGuard>,
     message: PhantomData<fn() -> In>,
@@ -179,7 +182,9 @@ impl<In: DeserializeOwned> Receiver<In> {
             return Ok(Some(frame));
         }
         // Heartbeats and commits follow one another, so the latest can be two round trips old.
-        if let Some(round_trip) = self.round_trips.read(&frame) {
+        if !self.is_behind
+            && let Some(round_trip) = self.round_trips.read(&frame)
+        {
             self.delays.observe(2 * round_trip);
         }
         Ok(Some(BytesMut::new()))
@@ -189,16 +194,22 @@ impl<In: DeserializeOwned> Receiver<In> {
     /// long message on a slow network is not taken for a failure.
     async fn read_more(&mut self) -> Result<(), Error> {
         self.buffer.reserve(READ_BYTES);
+        let mut has_waited = false;
+        let expiry = async {
+            has_waited = true;
+            self.delays.expiry(self.silence_timeout, self.heard).await;
+        };
         let length = tokio::select! {
             biased;
             length = self.reader.read_buf(&mut self.buffer) => length?,
-            () = self.delays.expiry(self.silence_timeout, self.heard) => return Err(Error::Silent),
+            () = expiry => return Err(Error::Silent),
         };
         if length == 0 {
             return Err(Error::Closed);
         }
         let silence = std::mem::replace(&mut self.heard, Instant::now()).elapsed();
-        if let Some(lateness) = silence.checked_sub(KEEP_ALIVE) {
+        self.is_behind = !has_waited && (self.is_behind || silence > KEEP_ALIVE);
+        if let Some(lateness) = silence.checked_sub(KEEP_ALIVE).filter(|_| has_waited) {
             self.delays.observe(lateness);
         }
         Ok(())
@@ -279,6 +290,20 @@ mod tests {
         let sending = async { while sender.send(&u64::MAX).await.is_ok() {} };
         let (received, ()) = tokio::join!(receiver.recv(), sending);
         assert!(matches!(received, Err(Error::Silent)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_was_left_unread_lengthens_no_timeout_at_either_end() {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let ((_near, mut lazy), (_far, mut prompt)) = (ends::<u64>(near), ends::<u64>(far));
+        let second = Duration::from_secs(1);
+        let reading_late = async {
+            sleep(2 * second).await;
+            timeout(second, lazy.recv()).await
+        };
+        let waits = tokio::join!(reading_late, timeout(3 * second, prompt.recv()));
+        assert!(waits.0.is_err() && waits.1.is_err());
+        assert!(lazy.delays.allowance().max(prompt.delays.allowance()) < KEEP_ALIVE / 10);
     }
 
     #[tokio::test]
