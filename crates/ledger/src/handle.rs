@@ -30,7 +30,7 @@ use crate::heartbeat::{Departure, Heartbeater};
 use crate::local::{Applier, Local, Replica};
 use crate::metrics::Metrics;
 use crate::placement::{self, Usage};
-use crate::{Member, ModelRefusal, OwnershipChanges, Role, Settings, controller};
+use crate::{Member, ModelRefusal, OwnershipChanges, Role, Settings, controller, first_tokens};
 
 /// How long a gateway's or an operator's request waits for the ledger. This matters only if the
 /// quorum has stalled: a lost quorum is noticed far sooner.
@@ -76,6 +76,7 @@ impl Ledger {
         let heartbeat =
             Heartbeater::new(settings.clone(), local.clone(), replica.clone(), departure.clone());
         tasks.spawn(heartbeat.run());
+        tasks.spawn(first_tokens::run(local.clone(), replica.clone()));
         if settings.role != Role::Witness {
             tasks.spawn(controller::run(local.clone(), replica.clone()));
         }

@@ -26,11 +26,16 @@ const MOST_CANCELLATIONS: usize = 65_536;
 pub(crate) struct Outbox {
     contents: Mutex<Contents>,
     urgent: Notify,
+    first_tokens: Notify,
 }
 
 #[derive(Default)]
 struct Contents {
     appends: BTreeMap<StreamId, Append>,
+    /// A heartbeat has been taken, and its proposer has not come back for more.
+    is_heartbeat_in_flight: bool,
+    /// The streams whose first tokens are in flight beside it. Their later tokens wait for those.
+    overtaking: BTreeSet<StreamId>,
     cancelled: BTreeSet<StreamId>,
     peers: PeerSupply,
     load: Load,
@@ -42,7 +47,11 @@ struct Contents {
 impl Outbox {
     pub(crate) fn append(&self, appends: Vec<Append>) {
         if !appends.is_empty() {
-            self.contents().add(appends);
+            let mut contents = self.contents();
+            if contents.is_heartbeat_in_flight && appends.iter().any(is_first) {
+                self.first_tokens.notify_one();
+            }
+            contents.add(appends);
             self.urgent.notify_one();
         }
     }
@@ -75,6 +84,7 @@ impl Outbox {
 
     /// Resolves when there are tokens to commit.
     pub(crate) async fn urgent(&self) {
+        self.contents().is_heartbeat_in_flight = false;
         self.urgent.notified().await;
     }
 
@@ -82,8 +92,9 @@ impl Outbox {
     /// intent.
     pub(crate) fn take(&self) -> Heartbeat {
         let mut contents = self.contents();
-        let appends = contents.take_appends();
-        if !contents.appends.is_empty() {
+        contents.is_heartbeat_in_flight = true;
+        let appends = contents.take_appends(|_| true);
+        if contents.appends.keys().any(|stream| !contents.overtaking.contains(stream)) {
             self.urgent.notify_one();
         }
         Heartbeat {
@@ -93,6 +104,28 @@ impl Outbox {
             appends,
             cancelled: take(&mut contents.cancelled).into_iter().collect(),
             ..Heartbeat::default()
+        }
+    }
+
+    /// Waits for first tokens that have come while a heartbeat is in flight, and moves them into another.
+    pub(crate) async fn first_tokens(&self) -> Heartbeat {
+        loop {
+            self.first_tokens.notified().await;
+            let mut contents = self.contents();
+            let appends = contents.take_appends(is_first);
+            if !appends.is_empty() {
+                contents.overtaking = appends.iter().map(|append| append.stream).collect();
+                let Contents { peers, load, .. } = *contents;
+                return Heartbeat { peers, load, appends, ..Heartbeat::default() };
+            }
+        }
+    }
+
+    /// Notes that those tokens have been committed or put back.
+    pub(crate) fn note_first_tokens_sent(&self) {
+        let mut contents = self.contents();
+        if take(&mut contents.overtaking).iter().any(|it| contents.appends.contains_key(it)) {
+            self.urgent.notify_one();
         }
     }
 
@@ -120,18 +153,22 @@ impl Contents {
         }
     }
 
-    fn take_appends(&mut self) -> Vec<Append> {
-        let (mut taken, mut room) = (Vec::new(), MOST_BYTES_PER_HEARTBEAT);
-        while let Some(mut waiting) = self.appends.first_entry() {
-            let token_bytes = bytes_per_token(waiting.get());
-            let fitting = (room / token_bytes) as usize;
-            if fitting < waiting.get().tokens.len() {
-                taken.extend((fitting > 0).then(|| split_front(waiting.get_mut(), fitting)));
-                break;
+    fn take_appends(&mut self, is_wanted: fn(&Append) -> bool) -> Vec<Append> {
+        let (mut room, mut part) = (MOST_BYTES_PER_HEARTBEAT, None);
+        let fits = |stream: &StreamId, waiting: &mut Append| {
+            if !is_wanted(waiting) || self.overtaking.contains(stream) {
+                return false;
             }
-            room -= waiting.get().tokens.len() as u64 * token_bytes;
-            taken.push(waiting.remove());
-        }
+            let token_bytes = bytes_per_token(waiting);
+            let (fitting, tokens) = ((room / token_bytes) as usize, waiting.tokens.len());
+            room = room.saturating_sub(tokens as u64 * token_bytes);
+            if (1..tokens).contains(&fitting) {
+                part = Some(split_front(waiting, fitting));
+            }
+            fitting >= tokens
+        };
+        let mut taken = Vec::from_iter(self.appends.extract_if(.., fits).map(|(_, append)| append));
+        taken.extend(part);
         taken
     }
 
@@ -153,6 +190,10 @@ impl Contents {
     }
 }
 
+fn is_first(append: &Append) -> bool {
+    append.from.index() == 0
+}
+
 fn bytes_per_token(append: &Append) -> u64 {
     // Tokens may differ in how many alternatives they have, so each counts as having the most.
     reply_bytes(1, append.logprobs.first().map(|_| MAX_TOP_LOGPROBS.into()))
@@ -171,6 +212,7 @@ fn split_front(append: &mut Append, count: usize) -> Append {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use model::Token;
     use protocol::{Epoch, Position};
 
@@ -198,6 +240,20 @@ mod tests {
         outbox.append(append(0, 3..5));
         outbox.put_back(failed);
         assert_eq!(outbox.take().appends, append(0, 0..5));
+    }
+
+    #[test]
+    fn a_first_token_overtakes_a_heartbeat_but_is_not_overtaken_by_the_second() {
+        let outbox = Outbox::default();
+        outbox.take();
+        outbox.append(append(0, 0..1));
+        let first = outbox.first_tokens().now_or_never().unwrap();
+        assert_eq!(first.appends, append(0, 0..1));
+        outbox.append(append(0, 1..2));
+        assert_eq!(outbox.take().appends, []);
+        outbox.put_back(first);
+        outbox.note_first_tokens_sent();
+        assert_eq!(outbox.take().appends, append(0, 0..2));
     }
 
     #[test]
