@@ -48,6 +48,8 @@ pub struct Report {
     pub evidence: Evidence,
     /// Each fault, with the longest gap that a client saw meanwhile.
     pub faults: Vec<(Fault, Millis)>,
+    /// The longest gap of a client whose gateway was well, and whose cell had a quorum.
+    pub longest_gap: Millis,
 }
 
 /// Applies every rule to a history that is all in memory.
@@ -115,6 +117,11 @@ impl fmt::Display for Report {
             let (fault, gap) = &harms[0];
             writeln!(out, "{gap:>8} ms  {}", fault.what)?;
         }
+        writeln!(
+            out,
+            "{:>8} ms  at any time, leaving out those that an outage excuses",
+            self.longest_gap
+        )?;
         writeln!(out, "\n   evidence")?;
         for (evidence, times) in &self.evidence {
             writeln!(out, "{times:>11}  {evidence}")?;

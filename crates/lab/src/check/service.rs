@@ -69,6 +69,9 @@ fn gaps(history: &History, chat: &Chat, report: &mut Report) {
         }
         let limit =
             gap_limit(history, chat, &gap).max(real_model::gap_limit(history, &gap).unwrap_or(0));
+        if length > report.longest_gap && !has_other_excuse(history, chat, &gap, limit) {
+            report.longest_gap = length;
+        }
         if length > limit && !is_excused(history, chat, &gap, limit) {
             let seen = format!("chat {}: a gap of {length} ms", chat.number);
             report.broken(Rule::ShortGaps, *gap.end(), seen);

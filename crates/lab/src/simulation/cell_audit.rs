@@ -15,7 +15,7 @@ use crate::faults::Part;
 
 /// What the replicas have shown so far. Each holds only what was committed, however far behind it is.
 pub(super) struct CellAudit {
-    /// The cell in which each stream or tombstone was first seen.
+    /// The cell in which each reply was seen.
     homes: BTreeMap<StreamId, Part>,
     /// The streams that have run at a level below private.
     shown_to_peers: BTreeSet<StreamId>,
@@ -37,7 +37,7 @@ impl CellAudit {
         for (part, state) in replicas {
             self.monitor.seen().parts.extend(state.cell().map(|cell| (cell, *part)));
             for (stream, account, privacy) in state.running() {
-                if self.note_home(stream, *part, state) && account == self.limited {
+                if self.note_home(stream, *part) && account == self.limited {
                     has_grown |= self.counted.insert(stream);
                 }
                 self.shown_to_peers.extend((privacy < Privacy::Private).then_some(stream));
@@ -55,7 +55,17 @@ impl CellAudit {
     /// This takes longer. It can be done seldom, since no tombstone expires during a run.
     pub(super) fn check_ended(&mut self, replicas: &[(Part, Inspection)]) {
         for (part, state) in replicas {
-            state.ended().for_each(|stream| _ = self.note_home(stream, *part, state));
+            for stream in state.ended() {
+                if !state.is_erased(stream) {
+                    self.note_home(stream, *part);
+                } else if let Some(home) = self.homes.get(&stream).filter(|home| *home != part)
+                    // A request with no key leaves a tombstone in a cell that it is moved away from.
+                    && self.monitor.seen().keyed.contains(&stream)
+                {
+                    let seen = format!("{stream:?} was erased in {part:?}, and ran in {home:?}");
+                    self.monitor.fail(Rule::Erased, seen);
+                }
+            }
         }
         let later_turns = std::mem::take(&mut self.monitor.seen().later_turns);
         if let Some(stream) = later_turns.intersection(&self.shown_to_peers).next() {
@@ -65,11 +75,11 @@ impl CellAudit {
     }
 
     /// Returns whether the stream is new.
-    fn note_home(&mut self, stream: StreamId, part: Part, state: &Inspection) -> bool {
+    fn note_home(&mut self, stream: StreamId, part: Part) -> bool {
         let home = self.homes.insert(stream, part);
         if let Some(home) = home.filter(|&home| home != part) {
-            let rule = if state.is_erased(stream) { Rule::Erased } else { Rule::OneStream };
-            self.monitor.fail(rule, format!("{stream:?} is on record in {home:?} and in {part:?}"));
+            self.monitor
+                .fail(Rule::OneStream, format!("{stream:?} ran in {home:?} and in {part:?}"));
         }
         home.is_none()
     }

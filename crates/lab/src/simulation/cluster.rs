@@ -280,10 +280,12 @@ impl Cluster {
         Metrics::parse(&page)
     }
 
-    /// Whether an anchor serves, or a witness is up to date.
+    /// Whether an anchor serves, or a node with no model is up to date.
     pub(super) fn is_ready(&self, node: Host) -> bool {
         let metrics = self.metrics(node);
-        metrics.sum("draftmesh_serving") + metrics.sum("draftmesh_witness_ready") > 0.0
+        ["serving", "witness_ready", "directory_ready"]
+            .iter()
+            .any(|it| metrics.sum(&format!("draftmesh_{it}")) > 0.0)
     }
 
     pub(super) fn leader(&self) -> Option<u32> {

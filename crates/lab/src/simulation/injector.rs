@@ -42,7 +42,7 @@ impl Cluster {
             Step::Cut(from, to, packets) => self.firewall.drop_packets(from, to, packets),
             Step::HoldTraffic(host) => self.links(host, |a, b| self.network.hold(a, b)),
             Step::Delay(host, most) => self.links(host, |a, b| {
-                self.network.set_link_max_message_latency(a, b, millis(most));
+                self.set_latency(a, b, millis(most));
             }),
             Step::Heal => self.heal(),
             Step::SlowDisk(id, delay) => self.disks.all[&id].set_delay(millis(delay)),
@@ -152,9 +152,15 @@ impl Cluster {
         for host in self.hosts() {
             self.links(host, |a, b| {
                 self.network.release(a, b);
-                self.network.set_link_max_message_latency(a, b, USUAL_LATENCY);
+                self.set_latency(a, b, USUAL_LATENCY);
             });
         }
+    }
+
+    /// This also ends any distance between sites, which could otherwise exceed `most`.
+    fn set_latency(&self, one: &str, other: &str, most: Duration) {
+        self.network.set_link_latency(one, other, Duration::ZERO);
+        self.network.set_link_max_message_latency(one, other, most);
     }
 
     /// Visits each of a host's links, except those to clients. turmoil never resends a lost

@@ -46,6 +46,8 @@ pub(super) struct Seen {
     pub(super) parts: BTreeMap<CellId, Part>,
     /// The streams that continue private chats, and have yet to be audited.
     pub(super) later_turns: BTreeSet<StreamId>,
+    /// The streams that were asked for with an Idempotency-Key.
+    pub(super) keyed: BTreeSet<StreamId>,
     delivered: BTreeMap<StreamId, Delivered>,
 }
 
@@ -68,6 +70,7 @@ impl Monitor {
         let kept_until = if chat.behaviour == Behaviour::Erasing { sent } else { sent + retention };
         let cell = attempt.cell();
         let mut seen = self.seen();
+        seen.keyed.extend(chat.key.is_some().then_some(stream));
         seen.later_turns.extend(chat.private_in.and(Some(stream)));
         let known = seen.delivered.entry(stream).or_insert(Delivered {
             stream,

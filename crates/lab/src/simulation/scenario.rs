@@ -41,7 +41,8 @@ const CALM: Millis = 1_100;
 const RETENTION_TO_WAIT_OUT: Millis = 7_000;
 /// The simulation's messages are short, so smaller packets may count as large too.
 const LARGE_BYTES: [usize; 3] = [150, 400, 1_400];
-/// How many of the last requests are sent together. Any of the clusters has room for this many.
+/// How many of the last requests are sent together. Any of the clusters has room for this many. A cluster with
+/// more anchors is sent one for each, since placement may choose freely between anchors that are idle.
 const AT_ONCE: usize = 5;
 
 struct Scenario {
@@ -274,10 +275,11 @@ impl Scenario {
         })?;
         self.record_faults(now());
         self.cluster.run(CALM)?;
-        let users = self.cluster.users.clone();
+        let (users, at_once) =
+            (self.cluster.users.clone(), AT_ONCE.max(self.cluster.members.len()));
         self.cluster.spawn(async move {
             for _ in 0..SAMPLE.div_ceil(AT_ONCE) {
-                join_all([(); AT_ONCE].map(|()| users.ask_briefly())).await;
+                join_all((0..at_once).map(|_| users.ask_briefly())).await;
             }
         });
         self.await_idleness()

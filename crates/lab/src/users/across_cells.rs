@@ -37,7 +37,7 @@ impl Users {
         if let Some((cell, key)) = cell.zip(user.chat.key.as_mut()) {
             *key = format!("{CELL_KEY_PREFIX}{cell}-{key}");
         }
-        user.chat.named_cell = cell;
+        (user.chat.named_cell, user.chat.body["model"]) = (cell, "default".into());
         let chat = user.run().await;
         let outcome =
             chat.cell().ok_or(chat.attempts.iter().find_map(|it| it.head?.suggested_cell));
