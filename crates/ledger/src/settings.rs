@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use model::Fingerprint;
 use protocol::cluster::MembershipId;
 use protocol::export::Export;
-use protocol::{Address, AnchorId, ClusterId};
+use protocol::{Address, AnchorId, ClusterId, Site};
 use replication::OldFormats;
 
 use crate::command::founding_command;
@@ -32,6 +32,8 @@ pub enum Role {
 pub struct Settings {
     /// This anchor.
     pub id: AnchorId,
+    /// The site that it is on.
+    pub site: Site,
     /// Every anchor of a new cluster, and where the others reach it. It must include this one.
     pub anchors: BTreeMap<AnchorId, Address>,
     /// Anchors of a running cluster. If there are any, this one joins them.
@@ -104,6 +106,7 @@ impl Settings {
     pub fn new(id: AnchorId, anchors: BTreeMap<AnchorId, Address>, cache_tokens: u64) -> Self {
         Self {
             id,
+            site: Site::default(),
             anchors,
             join: Vec::new(),
             cluster: None,
@@ -141,6 +144,7 @@ impl Settings {
             // Erased text is gone from the disk after two compactions at most. A third of the time
             // is left over for writing them.
             compact_every: self.retention.min(LONGEST_STAY_ON_DISK) / 3,
+            site: self.site.clone(),
             join: self.join.clone(),
             cluster: self.cluster,
             last_membership: self.last_membership.clone(),
