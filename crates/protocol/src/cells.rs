@@ -64,7 +64,37 @@ pub enum Stage {
     Leaving,
 }
 
+/// One of the clusters that make up a service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// The directory.
+    Directory,
+    /// A cell.
+    Cell(CellId),
+}
+
+impl std::fmt::Display for Part {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Directory => formatter.write_str("the directory"),
+            Self::Cell(cell) => cell.fmt(formatter),
+        }
+    }
+}
+
 impl Layout {
+    /// The directory and then each cell, with the addresses at which each takes links.
+    pub fn parts(&self) -> impl Iterator<Item = (Part, &[Address])> {
+        let cells = self.cells.iter().map(|(&id, it)| (Part::Cell(id), &*it.description.anchors));
+        [(Part::Directory, &*self.directory_nodes)].into_iter().chain(cells)
+    }
+
+    /// Which part of the service a cluster is, if it is any.
+    pub fn part_of(&self, cluster: ClusterId) -> Option<Part> {
+        let directory = (cluster == self.directory.cluster).then_some(Part::Directory);
+        directory.or(self.cell_of(cluster).map(Part::Cell))
+    }
+
     /// The stage of a cell. `None` if it has been forgotten, or has yet to be added.
     pub fn stage(&self, cell: CellId) -> Option<Stage> {
         self.cells.get(&cell).map(|cell| cell.stage)

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use model::Fingerprint;
 use serde::{Deserialize, Serialize};
 
+use crate::cells::{Layout, Part};
 use crate::download::Catalog;
-use crate::{Address, AnchorId, ClusterId};
+use crate::{Address, AnchorId, ClusterId, Site};
 
 /// A request to one anchor. Each is answered by a [`Reply`].
 #[derive(Serialize, Deserialize)]
@@ -102,7 +103,15 @@ pub struct Inspection {
     pub anchors: BTreeMap<AnchorId, Address>,
     /// Those of them that are witnesses.
     pub witnesses: BTreeSet<AnchorId>,
-    /// Whether it is a witness itself. Its fingerprints are then zeros.
+    /// Those of them that vote.
+    pub voters: BTreeSet<AnchorId>,
+    /// The site of each of them.
+    pub sites: BTreeMap<AnchorId, Site>,
+    /// Its cluster, once it has a ledger.
+    pub cluster: Option<ClusterId>,
+    /// The layout in that ledger, unless the cluster is on its own.
+    pub layout: Option<Layout>,
+    /// Whether it is a witness itself, or a node of a directory. It then has no model.
     pub is_witness: bool,
     /// `None` if no anchor has been removed since the last revocation of certificates.
     pub survivors: Option<Survivors>,
@@ -131,4 +140,11 @@ pub struct Inspection {
     pub changed_servers: Vec<Address>,
     /// What it offers to peers.
     pub draft_models: Catalog,
+}
+
+impl Inspection {
+    /// Which part of a service its cluster is, if any.
+    pub fn part(&self) -> Option<Part> {
+        self.layout.as_ref()?.part_of(self.cluster?)
+    }
 }

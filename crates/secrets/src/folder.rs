@@ -116,6 +116,7 @@ impl Folder {
     pub fn fill(&self, files: &[(String, String)]) -> Result<(), Error> {
         self.make()?;
         let _turn = self.lock()?;
+        self.forget_layouts();
         files.iter().try_for_each(|(name, text)| match name.as_str() {
             EXPORT => self.adopt_export(text),
             _ => self.write(name, text),

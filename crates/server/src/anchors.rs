@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use link::{Links, Purpose};
+use protocol::cells::Part;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, CellId};
 use tokio::time::{Instant, sleep};
 
 use crate::maintenance::{self, LONGEST_SILENCE};
+use crate::service;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -24,6 +26,14 @@ pub(crate) struct Flags {
     /// The --listen address of any anchor, or of several [default: those that --secrets lists]
     #[arg(long, global = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
+    // This flag and the next are hidden, since a cluster on its own has no use for them. `cells --help`
+    // names them.
+    /// Act on this cell of the service [default: this server's own cluster]
+    #[arg(long, global = true, hide = true, value_name = "N", conflicts_with = "anchors")]
+    cell: Option<u16>,
+    /// Act on the service's directory
+    #[arg(long, global = true, hide = true, conflicts_with_all = ["anchors", "cell"])]
+    directory: bool,
     /// The secrets folder, as an anchor has it
     #[arg(long, global = true, default_value = "secrets", value_name = "DIR")]
     secrets: PathBuf,
@@ -68,7 +78,9 @@ enum Verb {
 
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
-    let anchors = &maintenance::known_anchors(&flags.anchors, &flags.secrets)?;
+    let cell = flags.cell.map(|cell| Part::Cell(CellId(cell)));
+    let part = cell.or(flags.directory.then_some(Part::Directory));
+    let anchors = &service::addresses_of(part, &flags.anchors, &flags.secrets).await?;
     let secrets = crate::secrets::keys::open(&flags.secrets)?;
     let (links, wait) = (maintenance::links(&flags.secrets)?, flags.wait);
     let request = match flags.verb {

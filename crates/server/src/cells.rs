@@ -1,7 +1,4 @@
-//! `draftmesh cells`: lists, adds, drains and removes the cells of a service.
-
-pub(crate) mod changes;
-pub(crate) mod list;
+//! `draftmesh cells`: sets up, lists, drains and removes the cells of a service.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -10,11 +7,17 @@ use anyhow::Result;
 use protocol::cells::operating::{CellChange, CellsRequest};
 use protocol::{Address, CellId};
 
-use self::changes::Changes;
-use crate::service::Directory;
+use crate::service::targets::{self, Job};
+use crate::service::{Changes, Directory, list};
+use crate::setup::cells::{NewCell, NewDirectory};
+use crate::setup::{self, ANCHOR_METRICS_PORT, GATEWAY_METRICS_PORT, LINK_PORT};
 
 /// The flags of `draftmesh cells`.
 #[derive(clap::Args)]
+#[command(
+    after_help = "In a service of several cells, `status`, `anchors`, `model` and `draft-model` take --cell N, and \
+`anchors` takes --directory."
+)]
 pub(crate) struct Flags {
     #[command(subcommand)]
     verb: Verb,
@@ -32,12 +35,16 @@ pub(crate) struct Flags {
 
 #[derive(clap::Subcommand)]
 enum Verb {
+    /// Set up a directory on new machines, and make this server's cluster its first cell
+    Init(NewDirectory),
+    /// Set up new servers as one more cell
+    Invite(NewCell),
     /// Show every cell
     List,
     /// Make a running cluster a cell, or tell the directory where a cell now is
     Add {
-        /// The --listen address of any of its anchors
-        #[arg(required = true, value_delimiter = ',', value_name = "HOST:PORT,..")]
+        /// Any of its servers, with the port of its anchor's --listen if that is not 7400
+        #[arg(required = true, value_delimiter = ',', value_name = "HOST[:PORT],..")]
         anchors: Vec<Address>,
     },
     /// Send a cell no more requests, and wait for its replies to finish
@@ -59,22 +66,35 @@ enum Verb {
         #[arg(required = true)]
         cells: Vec<u16>,
     },
+    /// Print a file of targets for Prometheus, each with its cell and its site
+    Targets { job: Job },
 }
 
 /// Waits until the change has taken full effect, and prints the list of cells.
 pub(crate) async fn run(Flags { verb, directory, secrets, wait }: Flags) -> Result<()> {
-    let changes = Changes { directory: Directory::find(&directory, &secrets)?, wait };
+    let changes =
+        || Directory::find(&directory, &secrets).map(|directory| Changes { directory, wait });
     let status = match verb {
-        Verb::List => changes.directory.send(&CellsRequest::List).await,
-        Verb::Add { anchors } => changes.add(anchors).await,
-        Verb::Drain { cell } => changes.drain(CellId(cell)).await,
-        Verb::Resume { cell } => changes.order(CellId(cell), CellChange::Resume).await,
-        Verb::Remove { cell } => changes.remove(CellId(cell)).await,
-        Verb::Forget { cell, yes } => changes.forget(CellId(cell), yes).await,
+        Verb::Init(flags) => return setup::cells::init(flags, wait).await,
+        Verb::Invite(flags) => return setup::cells::invite(flags, wait).await,
+        Verb::Targets { job } => {
+            let port = if job == Job::Anchors { ANCHOR_METRICS_PORT } else { GATEWAY_METRICS_PORT };
+            return targets::print(&secrets, job, port).await;
+        }
+        Verb::List => changes()?.directory.send(&CellsRequest::List).await,
+        Verb::Add { anchors } => changes()?.add(anchors.into_iter().map(with_port).collect()).await,
+        Verb::Drain { cell } => changes()?.drain(CellId(cell)).await,
+        Verb::Resume { cell } => changes()?.order(CellId(cell), CellChange::Resume).await,
+        Verb::Remove { cell } => changes()?.remove(CellId(cell)).await,
+        Verb::Forget { cell, yes } => changes()?.forget(CellId(cell), yes).await,
         Verb::Default { cells } => {
-            changes.choose_defaults(&Vec::from_iter(cells.into_iter().map(CellId))).await
+            changes()?.choose_defaults(&Vec::from_iter(cells.into_iter().map(CellId))).await
         }
     };
     list::print(&status?);
     Ok(())
+}
+
+fn with_port(host: String) -> Address {
+    if host.contains(':') { host } else { format!("{host}:{LINK_PORT}") }
 }

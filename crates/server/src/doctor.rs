@@ -2,11 +2,13 @@
 //!
 //! It takes the anchor's own flags, so it checks the settings that the anchor would run with.
 
+mod cells;
 mod disk;
+mod findings;
 mod links;
 mod requests;
+mod sites;
 
-use std::fmt::Display;
 use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
@@ -19,6 +21,7 @@ use model::Fingerprint;
 use protocol::maintenance::Inspection;
 use protocol::{Address, AnchorId};
 
+use self::findings::Findings;
 use crate::anchor;
 use crate::maintenance::{self, Session};
 
@@ -36,34 +39,9 @@ pub(crate) struct Flags {
     anchor: anchor::Flags,
 }
 
-/// Prints each finding as it is made, and counts the faults.
-#[derive(Default)]
-struct Findings {
-    faults: usize,
-}
-
-impl Findings {
-    fn ok(&self, topic: &str, finding: impl Display) {
-        println!("ok    {topic:6} {finding}");
-    }
-
-    /// The cluster works, but not as well as it should.
-    fn warn_if(&self, is_poor: bool, topic: &str, finding: impl Display, fix: impl Display) {
-        match is_poor {
-            true => println!("warn  {topic:6} {finding}\n             fix: {fix}"),
-            false => self.ok(topic, finding),
-        }
-    }
-
-    fn fail(&mut self, topic: &str, finding: impl Display, fix: impl Display) {
-        println!("FAIL  {topic:6} {finding}\n             fix: {fix}");
-        self.faults += 1;
-    }
-}
-
 pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) -> Result<()> {
     let mut findings = Findings::default();
-    if !flags.witness {
+    if flags.has_model() {
         find_models(&mut flags, &mut findings);
     }
     let mut sessions = reach_anchors(&flags, &mut findings).await?;
@@ -83,20 +61,24 @@ pub(crate) async fn run(Flags { gateway_port, host, anchor: mut flags }: Flags) 
     }
     for session in &mut sessions {
         let is_own = is_own(&session.found.id, &session.address);
-        links::check(session, is_own, gateway_port, flags.link_gbit, &mut findings).await;
+        links::check(session, is_own, gateway_port, &flags, &mut findings).await;
     }
     disk::check(&flags.data, &mut findings);
     let running = own.map(|own| (own.model, own.vocabulary));
+    let best = sessions.iter().map(|it| it.found.clone()).max_by_key(|found| found.serving);
     sessions.retain(|session| !session.found.is_witness);
-    if !flags.witness {
+    if flags.has_model() {
         check_models(&flags, running, &sessions, &mut findings);
     }
     for file in flags.choice.model.iter().filter(|file| file.exists()).chain(flags.offer.files()) {
         check_service_can_read(file, &flags.secrets, &mut findings);
     }
-    if let Some(session) = sessions.iter().max_by_key(|session| session.found.serving) {
-        check_members(&session.found, flags.trust_disk, &findings);
+    if let Some(found) = &best {
+        check_members(found, &flags, &findings);
+        let subject = found.part().map_or("the cluster".into(), |part| part.to_string());
+        sites::check(&subject, found, &findings);
     }
+    cells::check(&flags.secrets, best.as_ref(), &mut findings).await?;
     let servers: Vec<_> = sessions.iter().map(Session::host).collect();
     requests::check(&servers, &host, gateway_port, &flags.secrets, &mut findings).await?;
     ensure!(findings.faults == 0, "checks that failed: {}", findings.faults);
@@ -117,7 +99,7 @@ fn find_models(flags: &mut anchor::Flags, findings: &mut Findings) {
 }
 
 /// Advises on the machines that the cluster has, as one anchor has `found` them.
-fn check_members(found: &Inspection, trusts_disk: bool, findings: &Findings) {
+fn check_members(found: &Inspection, flags: &anchor::Flags, findings: &Findings) {
     const ADD_WITNESS: &str =
         "on any small machine, add a witness with `draftmesh invite --witness NAME`";
     match (found.anchors.len(), found.witnesses.len()) {
@@ -128,7 +110,7 @@ fn check_members(found: &Inspection, trusts_disk: bool, findings: &Findings) {
         (4.., 1..) => {
             findings.ok("voters", "with a witness, one machine may stay down after a power cut")
         }
-        (3.., witnesses) if !trusts_disk => {
+        (3.., witnesses) if !flags.trust_disk && !flags.directory => {
             let finding =
                 "after a power cut, nothing is served until every voter is back or you act";
             let fix =
@@ -175,7 +157,7 @@ async fn reach_anchors(flags: &anchor::Flags, findings: &mut Findings) -> Result
 fn check_ports_are_free(flags: &anchor::Flags, findings: &mut Findings) {
     for (setting, address) in [
         ("listen", Some(flags.listen)),
-        ("peer-listen", flags.peer_listen.filter(|_| !flags.witness)),
+        ("peer-listen", flags.peer_listen.filter(|_| flags.has_model())),
         ("metrics-listen", Some(flags.metrics_listen)),
     ] {
         let Some(address) = address else { continue };

@@ -87,6 +87,12 @@ impl Session {
         opening.await.with_context(|| format!("no answer from the anchor at {address}"))
     }
 
+    /// Opens one to each of `addresses` that answers.
+    pub(crate) async fn open_some(links: &Links, addresses: &[Address]) -> Vec<Self> {
+        let answers = join_all(addresses.iter().map(|address| Self::open(links, address))).await;
+        answers.into_iter().flatten().collect()
+    }
+
     /// Opens one to every anchor and witness, as the first of `known` that serves lists them.
     pub(crate) async fn open_all(links: &Links, known: &[Address]) -> Result<Vec<Self>> {
         Self::open_each(links, Self::find_serving(links, known).await?.anchors.values()).await
@@ -102,10 +108,11 @@ impl Session {
         Self::open_each(links, anchors.values()).await
     }
 
-    async fn find_serving(links: &Links, known: &[Address]) -> Result<Inspection> {
+    /// What the first of `known` that serves says.
+    pub(crate) async fn find_serving(links: &Links, known: &[Address]) -> Result<Inspection> {
         let find_serving = async || {
-            let answers = join_all(known.iter().map(|address| Self::open(links, address))).await;
-            answers.into_iter().flatten().find(|session| session.found.serving).context(NoneServes)
+            let sessions = Self::open_some(links, known).await;
+            sessions.into_iter().find(|session| session.found.serving).context(NoneServes)
         };
         Ok(retrying(find_serving).await?.found)
     }

@@ -1,5 +1,7 @@
 //! `draftmesh model` and `draftmesh draft-model`: give every anchor a new target or new draft models.
 
+mod cell_by_cell;
+
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -11,11 +13,13 @@ use cli::drafters::{MAX_DRAFT_MODELS, parts};
 use futures::future::{join_all, try_join_all};
 use link::Links;
 use model::Fingerprint;
-use protocol::Address;
 use protocol::maintenance::{Inspection, ModelChange, Request};
+use protocol::{Address, CellId};
 use tokio::time::{Instant, sleep};
 
-use crate::maintenance::{Session, known_anchors, links, retrying};
+use self::cell_by_cell::Turn;
+use crate::maintenance::{Session, links, retrying};
+use crate::service::{Changes, Directory};
 
 /// How long an anchor may take to start. A large model takes minutes to load and to test itself.
 pub(crate) const START_TIMEOUT: Duration = Duration::from_secs(1800);
@@ -58,15 +62,30 @@ struct Cluster {
     /// The --listen address of any anchor [default: those that --secrets lists]
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
+    // It is hidden, since a cluster on its own has no use for it. `cells --help` names it.
+    /// The cells of a service to change, one after the other [default: its default cells]
+    #[arg(
+        long,
+        hide = true,
+        value_delimiter = ',',
+        value_name = "N,..",
+        conflicts_with = "anchors"
+    )]
+    cell: Vec<u16>,
     /// The secrets folder, as an anchor has it
     #[arg(long, default_value = "secrets", value_name = "DIR")]
     secrets: PathBuf,
 }
 
 impl Cluster {
-    async fn open(&self) -> Result<Vec<Session>> {
-        let known = known_anchors(&self.anchors, &self.secrets)?;
-        Session::open_all_with_models(&links(&self.secrets)?, &known).await
+    async fn turns(&self) -> Result<Vec<Turn>> {
+        let chosen = Vec::from_iter(self.cell.iter().copied().map(CellId));
+        cell_by_cell::turns(&chosen, &self.anchors, &self.secrets).await
+    }
+
+    async fn open(&self, turn: &Turn) -> Result<Vec<Session>> {
+        turn.cell.iter().for_each(|cell| println!("In {cell}:"));
+        Session::open_all_with_models(&links(&self.secrets)?, &turn.anchors).await
     }
 }
 
@@ -75,15 +94,18 @@ pub(crate) async fn change_draft(DraftFlags { mut files, cluster }: DraftFlags) 
     cli::drafters::resolve("the draft model", &mut files)?;
     let vocabularies = files.iter().map(|file| draft_vocabulary(file));
     let vocabularies = vocabularies.collect::<Result<Vec<_>>>()?;
-    let mut sessions = cluster.open().await?;
-    for (file, vocabulary) in files.iter().zip(vocabularies) {
-        ensure!(
-            sessions.iter().all(|session| session.found.vocabulary == vocabulary),
-            "{}: its vocabulary is not that of the anchors' model; choose one of the same family",
-            name(file)
-        );
+    for turn in cluster.turns().await? {
+        let mut sessions = cluster.open(&turn).await?;
+        for (file, &vocabulary) in files.iter().zip(&vocabularies) {
+            ensure!(
+                sessions.iter().all(|session| session.found.vocabulary == vocabulary),
+                "{}: its vocabulary is not that of the anchors' model; choose one of the same family",
+                name(file)
+            );
+        }
+        install_drafts(&mut sessions, &files).await?;
     }
-    install_drafts(&mut sessions, &files).await
+    Ok(())
 }
 
 async fn install_drafts(sessions: &mut [Session], files: &[PathBuf]) -> Result<()> {
@@ -109,37 +131,79 @@ pub(crate) fn draft_vocabulary(file: &Path) -> Result<Fingerprint> {
     Ok(vocabulary)
 }
 
-/// Changes the target model. The service is not disturbed until every anchor has loaded the new
-/// model once. After the order has been given, the cluster carries out the change by itself, and
-/// this command only watches.
+/// Checks that `target` loads, and that each of `drafts` can draft for it.
+pub(crate) fn check_family(target: Option<&Path>, drafts: &[PathBuf]) -> Result<()> {
+    let load = |file| anyhow::Ok(cli::models::drafter(file, None)?.1);
+    let vocabulary = target.map(load).transpose()?;
+    for draft in drafts {
+        ensure!(
+            Some(draft_vocabulary(draft)?) == vocabulary,
+            "--draft-model {} has another vocabulary than --model; choose one of the same family",
+            draft.display()
+        );
+    }
+    Ok(())
+}
+
+/// Changes the target model of a cluster, or of some cells of a service in turn.
 pub(crate) async fn change_target(mut flags: TargetFlags) -> Result<()> {
     cli::models::resolve("the model", [&mut flags.file])?;
     cli::drafters::resolve("--draft-model", &mut flags.draft_model)?;
-    let mut sessions = flags.cluster.open().await?;
-    let (change, same_vocabulary) =
-        flags.prepare(&mut sessions).await.context("the model was not changed")?;
-    // An order for the present model changes nothing, but fails if the cluster is leaving that model.
-    order(&mut sessions, change).await?;
-    if change.to == change.from {
-        println!("The cluster serves this model already.");
-        if flags.draft_model.is_empty() {
-            return Ok(());
+    for turn in flags.cluster.turns().await? {
+        let mut sessions = flags.cluster.open(&turn).await?;
+        let (change, same_vocabulary) =
+            flags.prepare(&mut sessions).await.context("the model was not changed")?;
+        let Some(cell) = turn.cell.filter(|_| turn.can_be_spared) else {
+            return flags.carry_out(sessions, change, same_vocabulary, &turn).await;
+        };
+        let directory = Directory::find(&[], &flags.cluster.secrets)?;
+        let changes = Changes { directory, wait: Duration::MAX };
+        if change.to != change.from {
+            cell_by_cell::take_out(&changes, cell).await.context("the model was not changed")?;
         }
-        return install_drafts(&mut sessions, &flags.draft_model).await;
-    }
-    println!(
-        "New requests are refused until the change is complete. It goes on if you interrupt this."
-    );
-    let anchors = sessions.into_iter().map(|session| session.address).collect();
-    await_model(&links(&flags.cluster.secrets)?, anchors, change.to).await?;
-    println!("Every anchor serves {}.", model::name(Some(&flags.file)));
-    if !same_vocabulary && flags.draft_model.is_empty() {
-        println!("{NO_DRAFT_MODEL}");
+        let outcome = flags.carry_out(sessions, change, same_vocabulary, &turn).await;
+        outcome.with_context(|| {
+            format!("{cell} stays drained until this succeeds, or you resume it")
+        })?;
+        cell_by_cell::put_back(&changes, cell).await?;
     }
     Ok(())
 }
 
 impl TargetFlags {
+    /// Orders a `change` that every anchor has tried. The cluster then carries it out by itself, and this
+    /// only watches.
+    async fn carry_out(
+        &self,
+        mut sessions: Vec<Session>,
+        change: ModelChange,
+        same_vocabulary: bool,
+        turn: &Turn,
+    ) -> Result<()> {
+        // An order for the present model changes nothing, but fails if the cluster is leaving that model.
+        order(&mut sessions, change).await?;
+        if change.to == change.from {
+            println!("The cluster serves this model already.");
+            if self.draft_model.is_empty() {
+                return Ok(());
+            }
+            return install_drafts(&mut sessions, &self.draft_model).await;
+        }
+        if !turn.can_be_spared {
+            println!(
+                "New requests are refused until the change is complete. It goes on if you interrupt this."
+            );
+        }
+        let anchors = sessions.into_iter().map(|session| session.address).collect();
+        await_model(&links(&self.cluster.secrets)?, anchors, change.to).await?;
+        println!("Every anchor serves {}.", model::name(Some(&self.file)));
+        if !same_vocabulary && self.draft_model.is_empty() {
+            let cell = turn.cell.map(|cell| format!(" --cell {}", cell.0));
+            println!("{NO_DRAFT_MODEL}{}", cell.unwrap_or_default());
+        }
+        Ok(())
+    }
+
     /// Sends the files to every anchor, and has each try them. Returns the order to give, and whether
     /// the two models have the same vocabulary.
     async fn prepare(&self, sessions: &mut [Session]) -> Result<(ModelChange, bool)> {
@@ -258,7 +322,7 @@ pub(crate) fn files(target: Option<&Path>, drafts: &[PathBuf]) -> Result<Vec<(Pa
     Ok(named.chain(drafts.iter().cloned().zip(DRAFT_MODELS.map(String::from))).collect())
 }
 
-fn name(file: &Path) -> String {
+pub(crate) fn name(file: &Path) -> String {
     file.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 

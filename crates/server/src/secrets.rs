@@ -5,6 +5,7 @@ pub(crate) mod imports;
 pub(crate) mod keys;
 mod recipients;
 pub(crate) mod rotate;
+mod whole_service;
 
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};

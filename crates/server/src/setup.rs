@@ -2,33 +2,38 @@
 
 pub(crate) mod backup;
 mod backup_file;
+pub(crate) mod cells;
 mod environment;
 mod first_server;
+mod gateway_names;
 mod installation;
 mod invitation;
+mod machine;
 mod restore;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use link::{Generation, Links};
 use protocol::keys::KeyAction;
 use protocol::maintenance::{Inspection, Request};
-use protocol::{Address, AnchorId};
+use protocol::{Address, AnchorId, Site};
 use secrets::{Authority, KeyLimits, Kind, check_host, write_private};
 use tokio::time::{Instant, sleep};
 
 pub(crate) use self::first_server::NO_STANDBY;
 use self::first_server::{FirstServer, Inviting, await_anchor, check_resolves};
-pub(crate) use self::installation::GATEWAY_PORT;
-use self::installation::{Installation, JOIN_TOKEN, LINK_PORT, OPERATOR_KEY, PEER_PORT, addresses};
+pub(crate) use self::installation::{
+    ANCHOR_METRICS_PORT, GATEWAY_METRICS_PORT, GATEWAY_PORT, LINK_PORT,
+};
+use self::installation::{Installation, JOIN_TOKEN, OPERATOR_KEY, PEER_PORT, addresses};
 use self::invitation::Invitation;
+use self::machine::Machine;
 pub(crate) use self::restore::{Restore, restore};
 use crate::maintenance::{Session, links, retrying};
 use crate::models;
-use crate::secrets::rotate;
 
 /// How long `invite` waits for the ledger. It covers several elections.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,7 +58,7 @@ pub(crate) struct Init {
 #[derive(clap::Args)]
 pub(crate) struct Invite {
     /// A new server's name, or that of one which is to be set up again
-    server: String,
+    server: Machine,
     // It is off because a witness runs no stream. See the flag of the same name of `draftmesh anchor`.
     /// Make it a witness, which only keeps the ledger and votes. Any small machine will do
     #[arg(long)]
@@ -109,7 +114,8 @@ impl Init {
     /// If an earlier run has made them, only the names in the certificates are corrected.
     fn make_secrets(&self) -> Result<()> {
         let here = &self.cluster.inviting.installation;
-        let (secrets, hosts) = (here.secrets(), [&self.cluster.servers[..], &self.host].concat());
+        let (secrets, hosts) =
+            (here.secrets(), [machine::names(&self.cluster.servers), self.host.clone()].concat());
         let had_secrets = secrets.exists();
         if had_secrets {
             let mut authority = Authority::load(&secrets.authority_path())?;
@@ -143,7 +149,7 @@ impl Init {
         let (key, token) = (read(OPERATOR_KEY)?, read(JOIN_TOKEN)?);
         let url = format!(
             "https://{}:{GATEWAY_PORT}",
-            self.host.first().unwrap_or(&self.cluster.servers[0])
+            self.host.first().unwrap_or(&self.cluster.servers[0].name)
         );
         let properties = format!(
             "ADDRESS={} TOKEN={token}",
@@ -189,20 +195,25 @@ async fn new_id(
 
 /// Hands this server's settings, secrets and models to one more.
 pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Result<()> {
+    let Machine { name: server, site } = server;
     check_host(&server)?;
     check_resolves(&server)?;
     let here = inviting.installation;
     let own = environment::settings_to_pass_on(&here, &here.read_settings()?)?;
     ensure!(
-        !installation::is_witness(&own),
+        !installation::has_role(&own, "witness"),
         "a witness has no model to pass on; run this on a server"
+    );
+    ensure!(
+        !witness || installation::has_model(&own),
+        "no machine of a directory has a model, so leave out --witness"
     );
     let name = installation::own_name(&own).context("the settings do not name this server")?;
     let links = links(&here.secrets_path())?;
     let address = format!("{server}:{LINK_PORT}");
     let inviter = format!("{name}:{LINK_PORT}");
     let sent_model = models::settled_model(&links, &inviter).await?;
-    let Inspection { anchors: listed, witnesses, .. } =
+    let Inspection { anchors: listed, witnesses, sites, .. } =
         retrying(async || Session::open(&links, &inviter).await).await?.found;
     ensure!(!listed.is_empty(), "this anchor has no ledger yet; run this on another server");
     let known = listed.iter().find(|(_, listed)| **listed == address);
@@ -216,27 +227,25 @@ pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Resu
         "a witness cannot stand in for a lone server; first invite a second server"
     );
     let witness = was_witness.unwrap_or(witness);
+    let site = site_of(site, known.and_then(|(id, _)| sites.get(id)), &sites)?;
     let id = match known {
         Some((id, _)) => *id,
         None => new_id(&links, &inviter, &address, installation::founder_ids(&own)).await?,
     };
     let anchors = Vec::from_iter(listed.values().cloned());
-    let mut settings = installation::settings_for(&own, &server, id, &anchors);
+    let machine = Machine { name: server.clone(), site };
+    let mut settings = installation::settings_for(&own, &machine, id, &anchors);
     if witness {
-        settings = installation::as_witness(settings, &name);
+        settings = installation::with_no_model("witness", settings, &name);
     }
-    let mut rotation = rotate::Flags::default();
-    (rotation.dir, rotation.host) = (here.secrets_path(), vec![server.clone()]);
-    let advice = format!("draftmesh secrets rotate {} --host {server}", rotation.dir.display());
-    // Adding the name to the certificates needs the authority's key. Without that the server works,
-    // but browsers refuse its name.
-    let needs_name = known.is_none() && !witness && !installation::has_patrons_names(&own);
-    // Adding an IP address would lock out the browsers that use the others, so that is not done unasked.
-    let is_address = server.parse::<IpAddr>().is_ok();
-    let lacks_name = needs_name && (is_address || rotate::run(rotation).await.is_err());
+    let has_model = installation::has_model(&settings);
+    let advice = match known.is_none() && has_model {
+        true => gateway_names::add(&here, &own, std::slice::from_ref(&server)).await,
+        false => None,
+    };
     let invitation = Invitation::new(&here, server, settings)?;
-    invitation::hand_out(&here, inviting.listen, &name, vec![invitation]).await?;
-    let work = if witness { "copy the ledger" } else { "load the model" };
+    invitation::hand_out(&here, inviting.listen, &name, vec![invitation], None).await?;
+    let work = if has_model { "load the model" } else { "copy the ledger" };
     println!(
         "Waiting for it to {work}. `journalctl -u draftmesh-anchor` there shows how far it is."
     );
@@ -246,10 +255,24 @@ pub(crate) async fn invite(Invite { server, witness, inviting }: Invite) -> Resu
         error = models::outdated(&links, &inviter, sent_model) => return Err(error),
     }
     println!("It is {id} of the cluster.");
-    if lacks_name {
-        println!("So that browsers accept its name, now run: {advice} --authority-key FILE");
-    }
+    advice.iter().for_each(|advice| println!("{advice}"));
     Ok(())
+}
+
+/// The site of an invited server. It can be left out if the server is `known` already, or if the cluster's
+/// members have no two `sites`.
+fn site_of(
+    given: Option<Site>,
+    known: Option<&Site>,
+    sites: &BTreeMap<AnchorId, Site>,
+) -> Result<Option<Site>> {
+    let site = given.or(known.filter(|site| site.is_named()).cloned());
+    let mut named = BTreeSet::from_iter(sites.values().filter(|site| site.is_named()));
+    ensure!(
+        site.is_some() || named.len() < 2,
+        "the cluster spans several sites, so name the server as NAME@SITE"
+    );
+    Ok(site.or(named.pop_first().cloned()))
 }
 
 /// Fetches this server's settings, secrets and models, and starts its services.

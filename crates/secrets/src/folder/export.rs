@@ -20,6 +20,12 @@ struct Stored {
     export: Export,
 }
 
+impl Stored {
+    fn text(&self) -> String {
+        serde_json::to_string(self).expect("it is plain data") + "\n"
+    }
+}
+
 impl Folder {
     /// The export as an anchor or a command last wrote it.
     pub fn export(&self) -> Result<Export, Error> {
@@ -103,7 +109,14 @@ impl Folder {
         for name in [GATEWAY_EXPORT, MEMBERSHIP, PINS, CLUSTER, ANCHORS] {
             fs::remove_file(self.0.join(name)).ok();
         }
+        self.forget_layouts();
         Ok(())
+    }
+
+    /// The text of this export, for a folder from which another cluster is to be founded.
+    pub(super) fn reopened_export(&self) -> Result<String, Error> {
+        let export = Export { ledger: None, ..self.export_with_all_revocations()? };
+        Ok(Stored { is_closed: false, export }.text())
     }
 
     /// Makes this a folder from which a cluster has yet to be founded, with these certificates and
@@ -158,7 +171,7 @@ impl Folder {
     }
 
     fn store(&self, name: &str, stored: &Stored) -> Result<(), Error> {
-        self.write(name, &(serde_json::to_string(stored).expect("it is plain data") + "\n"))
+        self.write(name, &stored.text())
     }
 }
 

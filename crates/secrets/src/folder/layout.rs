@@ -1,9 +1,10 @@
 //! A folder's record of the service that its cluster is part of.
 
+use protocol::Address;
 use protocol::cells::Layout;
 
-use super::{AUTHORITY, Folder, GATEWAY_LAYOUT, LAYOUT, certificate_file};
-use crate::{Error, Role};
+use super::{ANCHORS, CLUSTER, EXPORT, Folder, GATEWAY_LAYOUT, LAYOUT};
+use crate::Error;
 
 impl Folder {
     /// The layout that an anchor which uses this folder last had. `None` for a cluster on its own.
@@ -27,20 +28,34 @@ impl Folder {
         self.write_layout(GATEWAY_LAYOUT, layout)
     }
 
-    /// Makes `new` the folder of another cell, or of a directory, of the same service. It gets the
-    /// certificates, the keys and the layout, and nothing that belongs to this folder's own cluster.
+    /// The [`files`](Self::files) for a server of another cell, or of a directory, whose cluster has yet to be
+    /// founded by `anchors`. They have the same certificates, keys and layout.
+    pub fn files_for_new_cluster(
+        &self,
+        anchors: &[Address],
+    ) -> Result<Vec<(String, String)>, Error> {
+        let mut files = self.files()?;
+        files.retain(|(name, _)| ![ANCHORS, CLUSTER, EXPORT].contains(&name.as_str()));
+        files.insert(0, (EXPORT.into(), self.reopened_export()?));
+        if !anchors.is_empty() {
+            files.insert(0, (ANCHORS.into(), anchors.join("\n") + "\n"));
+        }
+        Ok(files)
+    }
+
+    /// Makes `new` the folder of another cell, or of a directory, of the same service.
     pub fn copy_for_new_cluster(&self, new: &Self) -> Result<(), Error> {
         if new.exists() {
             return Err(Error::Exists(new.0.clone()));
         }
-        let [anchor, gateway] = [Role::Anchor, Role::Gateway].map(certificate_file);
-        let (anchor, gateway) = (self.read_own(anchor)?, self.read_own(gateway)?);
-        let (authority, export) = (self.read_own(AUTHORITY)?, self.export_with_all_revocations()?);
-        if let Some(layout) = self.layout() {
-            new.make()?;
-            new.set_layout(&layout)?;
+        new.fill(&self.files_for_new_cluster(&[])?)
+    }
+
+    /// Forgets the service, so that a cluster which is founded from this folder is on its own.
+    pub(super) fn forget_layouts(&self) {
+        for name in [LAYOUT, GATEWAY_LAYOUT] {
+            std::fs::remove_file(self.0.join(name)).ok();
         }
-        new.restore(&authority, &anchor, &gateway, export)
     }
 
     fn write_layout(&self, name: &str, layout: &Layout) -> Result<(), Error> {

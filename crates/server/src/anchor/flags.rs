@@ -98,7 +98,7 @@ pub(crate) struct Flags {
     #[arg(long, default_value = "15m", value_parser = humantime::parse_duration, value_name = "TIME")]
     pub(super) retention: Duration,
     /// The most memory that the ledger may use for running and finished streams. A directory has 2048 by default, of
-    /// which claims and private chats may each take a quarter
+    /// which claims may take half and private chats a quarter
     #[arg(long, default_value_t = 256, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=2048))]
     #[arg(default_value_if("directory", "true", "2048"))]
     pub(super) storage_mib: u32,

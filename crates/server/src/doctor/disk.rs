@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use super::Findings;
+use super::findings::Findings;
 
 const SYNCS: usize = 25;
 /// A sync that takes longer than this is reported as slow. Every token waits for a sync, and a

@@ -7,7 +7,8 @@ use link::{Network, Tcp};
 use protocol::maintenance::Request;
 use tokio::time::timeout;
 
-use super::Findings;
+use super::findings::Findings;
+use crate::anchor;
 use crate::maintenance::Session;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -17,6 +18,8 @@ const MAX_SKEW_S: f64 = 2.0;
 /// A round trip that is longer than this is reported as slow. A commit takes a round trip or two,
 /// and each token waits for a commit.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// The same for two sites. A first token waits for several round trips.
+const SLOW_ROUND_TRIP_BETWEEN_SITES: Duration = Duration::from_millis(50);
 /// A link that is slower than this is reported. Below it, mirroring cannot keep up, and a failover
 /// prefills most streams again.
 const SLOW_MBIT_PER_S: f64 = 500.0;
@@ -29,12 +32,12 @@ pub(super) async fn check(
     session: &mut Session,
     is_own: bool,
     gateway_port: u16,
-    link_gbit: f64,
+    flags: &anchor::Flags,
     findings: &mut Findings,
 ) {
     let (address, found) = (session.address.clone(), session.found.clone());
     match found.serving {
-        true if found.is_witness => findings.ok("anchor", format!("{address} is a witness, and is up to date")),
+        true if found.is_witness && !flags.directory => findings.ok("anchor", format!("{address} is a witness, and is up to date")),
         true => findings.ok("anchor", format!("{address} is serving")),
         false => findings.fail(
             "anchor",
@@ -62,13 +65,17 @@ pub(super) async fn check(
             "this server's clock is set"
         };
         findings.warn_if(is_unset, "clock", finding, "`timedatectl set-ntp true`");
-    } else if let Err(error) = measure(session, link_gbit, findings).await {
+    } else if let Err(error) = measure(session, flags, findings).await {
         findings.fail("link", format!("{error:#}"), "check the cable, the switch and the MTU");
     }
 }
 
-async fn measure(session: &mut Session, link_gbit: f64, findings: &mut Findings) -> Result<()> {
-    let address = session.address.clone();
+async fn measure(
+    session: &mut Session,
+    flags: &anchor::Flags,
+    findings: &mut Findings,
+) -> Result<()> {
+    let (address, link_gbit) = (session.address.clone(), flags.link_gbit);
     let theirs = session.ask(&Request::Inspect).await?.context("no answer")?.clock_ms;
     let skew_s = theirs as f64 / 1e3 - UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
     findings.warn_if(
@@ -84,12 +91,16 @@ async fn measure(session: &mut Session, link_gbit: f64, findings: &mut Findings)
         session.ask(&Request::Discard(String::new())).await?;
         round_trip = round_trip.min(began.elapsed());
     }
-    findings.warn_if(
-        round_trip > SLOW_ROUND_TRIP,
-        "link",
-        format!("a round trip to {address} takes {round_trip:.1?}"),
-        "put the servers on one local network",
-    );
+    let finding = format!("a round trip to {address} takes {round_trip:.1?}");
+    let sites = flags.site.as_ref().zip(session.found.sites.get(&session.found.id));
+    // No KV cache crosses such a link, so it need not be fast.
+    if flags.directory || sites.is_some_and(|(own, theirs)| own.is_apart_from(theirs)) {
+        let fix = "choose sites that are nearer to each other";
+        findings.warn_if(round_trip > SLOW_ROUND_TRIP_BETWEEN_SITES, "link", finding, fix);
+        return Ok(());
+    }
+    let fix = "put the servers on one local network";
+    findings.warn_if(round_trip > SLOW_ROUND_TRIP, "link", finding, fix);
 
     let (probe, began, mut probes) = (Request::Discard("0".repeat(PROBE_BYTES)), Instant::now(), 0);
     while began.elapsed() < PROBE_TIME {

@@ -11,7 +11,7 @@ use secrets::{KeyLimits, Kind};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use super::Findings;
+use super::findings::Findings;
 use crate::https;
 use crate::secrets::keys::Keys;
 

@@ -1,18 +1,20 @@
 //! How commands read and change the keys: in the secrets folder until a cluster has been founded, and
-//! through its ledger from then on.
+//! through its ledger from then on. In a service of several cells, that is the directory's ledger.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use link::Links;
-use protocol::keys::{KeyAction, check_name};
+use protocol::cells::Layout;
+use protocol::keys::{KeyAction, KeyRefusal, check_name};
 use protocol::{Address, Privacy};
 use secrets::remote::Reading;
 use secrets::{Export, Folder, Grant, KeyLimits, Kind};
 use tokio::time::{Instant, sleep};
 
 use crate::maintenance::{LONGEST_SILENCE, known_anchors, links};
+use crate::service::layout_held_by;
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
 
@@ -66,11 +68,25 @@ impl Keys {
         let deadline = Instant::now() + LONGEST_SILENCE;
         let advice = "nothing was changed, since only the ledger can change keys";
         let mut reading = self.read_ledger(deadline).await.context(advice)?;
-        let request = reading.request_for(action);
+        let mut request = reading.request_for(action);
         let doubt = "the change was not confirmed, and may yet be made; when the cluster serves, \
             `draftmesh secrets list` shows whether it was";
         loop {
             match reading.send(request.clone()).await {
+                // The cluster has just become a cell.
+                Ok(Err(KeyRefusal::AskDirectory)) if Instant::now() < deadline => {
+                    sleep(BETWEEN_ATTEMPTS).await;
+                    reading = self.read_ledger(deadline).await.context(advice)?;
+                    request = reading.request_for(request.action);
+                    continue;
+                }
+                // The directory gives this answer only once every cell has the earlier revocation.
+                Ok(Err(KeyRefusal::NoSuchName))
+                    if self.folder.layout().is_some()
+                        && is_repeat(&request.action, &reading.export) =>
+                {
+                    return Ok(Place::Ledger);
+                }
                 Ok(outcome) => return Ok(outcome.map(|()| Place::Ledger)?),
                 Err(silence) if Instant::now() > deadline => return Err(silence).context(doubt),
                 Err(_) => sleep(BETWEEN_ATTEMPTS).await,
@@ -104,8 +120,27 @@ impl Keys {
     async fn try_to_read(&self, links: &Links) -> Result<Reading> {
         let anchors = known_anchors(&self.anchors, &self.path)?;
         let known = self.folder.membership().filter(|_| self.folder.anchors().len() > 1);
-        Ok(Reading::of_first(links, &anchors, known.as_ref()).await?)
+        let layout = match self.anchors.is_empty() {
+            true => self.folder.layout(),
+            false => layout_held_by(links, &anchors).await,
+        };
+        let Some(Layout { directory, directory_nodes, next_cell, .. }) = layout else {
+            return Ok(Reading::of_first(links, &anchors, known.as_ref()).await?);
+        };
+        // A directory that knows of no cell would confirm a revocation that no cell hears of.
+        let is_new = "the directory has yet to be given a cell; finish `draftmesh cells init` or `cells add`";
+        ensure!(next_cell.0 > 0 && !directory_nodes.is_empty(), is_new);
+        let known = known.filter(|known| known.ledger.cluster == directory.cluster);
+        let reading = Reading::of_first(links, &directory_nodes, known.as_ref()).await;
+        let reading = reading.context("the directory has the keys")?;
+        ensure!(reading.export.ledger.is_some_and(|it| it.cluster == directory.cluster), is_new);
+        Ok(reading)
     }
+}
+
+/// Whether `action` revokes a key that `export` has as revoked already.
+fn is_repeat(action: &KeyAction, export: &Export) -> bool {
+    matches!(action, KeyAction::Revoke(name) if export.keys.iter().any(|grant| grant.name == *name))
 }
 
 /// One line that says what a key is, and what its limits are.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use link::Links;
+use protocol::cells::Part;
 use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId};
 use secrets::Folder;
@@ -23,12 +24,22 @@ use crate::maintenance::{NoneServes, Session, retrying};
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(100);
 
-/// Says which anchors will be shut out, because they are not among these.
+/// Divides the sessions that [`open_each`] returned by cluster.
+pub(super) fn by_cluster(sessions: &[Session]) -> impl Iterator<Item = &[Session]> {
+    sessions.chunk_by(|one, next| one.found.part() == next.found.part())
+}
+
+/// Says which anchors of one cluster will be shut out, because they are not among these.
 pub(super) fn name_the_rest(sessions: &[Session]) {
+    let flag = match sessions.first().and_then(|session| session.found.part()) {
+        None => String::new(),
+        Some(Part::Directory) => " --directory".into(),
+        Some(Part::Cell(cell)) => format!(" --cell {}", cell.0),
+    };
     for (id, address) in listed_by(sessions.iter()) {
         if sessions.iter().all(|session| session.found.id != id) {
             println!(
-                "Shutting out {id} at {address}. Afterwards run: draftmesh anchors remove {}",
+                "Shutting out {id} at {address}. Afterwards run: draftmesh anchors remove {}{flag}",
                 id.0
             );
         }
@@ -147,5 +158,7 @@ fn lists_of(witness: &Inspection) -> impl Iterator<Item = &BTreeMap<AnchorId, Ad
 pub(super) async fn open_each(secrets: &Path, recipients: &[Recipient]) -> Result<Vec<Session>> {
     let sessions =
         try_join_all(recipients.iter().map(|it| retrying(async || it.open(secrets).await))).await;
-    sessions.context(NO_SESSION)
+    let mut sessions = sessions.context(NO_SESSION)?;
+    sessions.sort_by_key(|session| session.found.part());
+    Ok(sessions)
 }

@@ -1,20 +1,24 @@
 //! `draftmesh secrets rotate`: new certificates for running nodes, from the same authority.
 //!
-//! Terminals know only the authority, so they need no change.
+//! Terminals know only the authority, so they need no change. In a service of several cells, every cell and
+//! the directory get the same certificates.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use link::Generation;
-use protocol::Address;
+use protocol::cells::Layout;
 use protocol::maintenance::Request;
+use protocol::{Address, AnchorId};
 use secrets::{Authority, Certificates, Folder};
 use tokio::time::sleep;
 
 use super::fingerprints::{Recipient, ensure_not_lone, open_unchanged};
-use super::recipients;
+use super::{recipients, whole_service};
 use crate::maintenance::{Session, known_anchors, links, retrying};
+use crate::service;
 
 /// How long to wait for nodes to notice new certificates. They read their folders five times a
 /// second.
@@ -46,6 +50,11 @@ pub(crate) struct Flags {
         requires = "revoke_old"
     )]
     recipients: Vec<Recipient>,
+    // A thief's cell then cannot hold up a revocation. It is off because it would also cut off a cell that the
+    // operator has merely forgotten to name. It is hidden, and the refusal names it.
+    /// Go on although --recipients has no server of some cell, or of the directory
+    #[arg(long, hide = true, requires = "recipients")]
+    shut_out_cells: bool,
     /// The --listen address of any anchor [default: those that the folder lists, if it lists any]
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,..")]
     anchors: Vec<Address>,
@@ -60,8 +69,9 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     let mut authority = Authority::load(&key_file)?;
     let earlier_hosts = authority.hosts().to_vec();
     authority.add_hosts(&flags.host)?;
-    flags.choose_recipients().await?;
-    let recipients = flags.open_recipients().await?;
+    let layout = service::layout(&flags.dir).await?;
+    flags.choose_recipients(layout.as_ref()).await?;
+    let recipients = flags.open_recipients(layout.as_ref()).await?;
     let renewed = flags.next_generation(&recipients)?;
     // The key's file may be on a read-only medium, which matters only if it must record a new name.
     if authority.hosts() != earlier_hosts {
@@ -85,7 +95,9 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
         flags.install(&authority, revoking, &recipients).await?;
         sleep(TIME_TO_NOTICE).await;
         println!("Every earlier certificate is revoked.");
-        recipients::note_revocation(&links(&flags.dir)?, &recipients).await;
+        for cluster in recipients::by_cluster(&recipients) {
+            recipients::note_revocation(&links(&flags.dir)?, cluster).await;
+        }
     }
     println!("The gateways' certificate names: {}", authority.hosts().join(", "));
     if authority.hosts() != earlier_hosts {
@@ -103,37 +115,63 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
 
 impl Flags {
     /// Chooses the recipients of a revocation, if the operator has named none.
-    async fn choose_recipients(&mut self) -> Result<()> {
-        if self.revoke_old && self.recipients.is_empty() {
-            let known = known_anchors(&self.anchors, &self.dir).context("nothing was revoked")?;
-            let survivors = Folder::at(&self.dir).survivors();
-            let links = links(&self.dir)?;
-            let undoubted =
-                async || recipients::undoubted(&links, &known, survivors.as_ref()).await;
-            let listed = retrying(undoubted).await?;
-            let pinned = listed.iter().map(|(_, at)| Recipient::pinned_in(&self.dir, at.clone()));
-            self.recipients = pinned.collect::<Result<_>>()?;
-            // A recipient that was silent until now may be the only one that knows of a removal.
-            let sessions = open_unchanged(&self.dir, &self.recipients).await?;
-            recipients::ensure_undoubted(&listed, &sessions, survivors.as_ref())?;
-            recipients::ensure_complete(&listed, &Folder::at(&self.dir))?;
-            ensure_not_lone(&self.recipients)?;
+    async fn choose_recipients(&mut self, layout: Option<&Layout>) -> Result<()> {
+        if !self.revoke_old || !self.recipients.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let known = known_anchors(&self.anchors, &self.dir).context("nothing was revoked")?;
+        let folder = Folder::at(&self.dir);
+        let mut listed = self.choose_from(&known, folder.survivors().as_ref()).await?;
+        let own = Vec::from_iter(listed.iter().map(|(_, address)| address.clone()));
+        for (part, addresses) in whole_service::other_parts(layout, &own) {
+            listed.extend(self.choose_from(addresses, None).await.context(part)?);
+        }
+        recipients::ensure_complete(&listed, &folder)?;
+        if layout.is_some() {
+            let listed = Vec::from_iter(listed.into_iter().map(|(_, address)| address));
+            whole_service::ensure_none_forgotten(&links(&self.dir)?, &listed, &folder).await?;
+        }
+        ensure_not_lone(&self.recipients)
+    }
+
+    /// Adds the members of the cluster that has some at `known` to the recipients, and returns them.
+    async fn choose_from(
+        &mut self,
+        known: &[Address],
+        survivors: Option<&BTreeMap<AnchorId, Address>>,
+    ) -> Result<BTreeSet<(AnchorId, Address)>> {
+        let links = links(&self.dir)?;
+        let listed =
+            retrying(async || recipients::undoubted(&links, known, survivors).await).await?;
+        let pinned = listed.iter().map(|(_, at)| Recipient::pinned_in(&self.dir, at.clone()));
+        let pinned = pinned.collect::<Result<Vec<_>>>()?;
+        // A recipient that was silent until now may be the only one that knows of a removal.
+        let sessions = open_unchanged(&self.dir, &pinned).await?;
+        recipients::ensure_undoubted(&listed, &sessions, survivors)?;
+        self.recipients.extend(pinned);
+        Ok(listed)
     }
 
     /// A folder that knows of no anchor can be given new certificates, but it can revoke nothing.
-    async fn open_recipients(&self) -> Result<Vec<Session>> {
+    async fn open_recipients(&self, layout: Option<&Layout>) -> Result<Vec<Session>> {
         let links = links(&self.dir)?;
         if self.revoke_old {
             let sessions = recipients::open_each(&self.dir, &self.recipients).await?;
-            recipients::name_the_rest(&sessions);
+            if !self.shut_out_cells {
+                whole_service::ensure_all_parts(layout, &sessions)?;
+            }
+            recipients::by_cluster(&sessions).for_each(recipients::name_the_rest);
             return Ok(sessions);
         }
-        match known_anchors(&self.anchors, &self.dir) {
-            Ok(known) => Session::open_all(&links, &known).await,
-            Err(_) => Ok(Vec::new()),
+        let Ok(known) = known_anchors(&self.anchors, &self.dir) else { return Ok(Vec::new()) };
+        let mut sessions = Session::open_all(&links, &known).await?;
+        // A copy of the folder may be older than the service.
+        let layout = layout.cloned().or(sessions.iter().find_map(|it| it.found.layout.clone()));
+        let own = Vec::from_iter(sessions.iter().map(|session| session.address.clone()));
+        for (part, addresses) in whole_service::other_parts(layout.as_ref(), &own) {
+            sessions.extend(Session::open_all(&links, addresses).await.context(part)?);
         }
+        Ok(sessions)
     }
 
     /// A generation that follows this folder's and every recipient's.

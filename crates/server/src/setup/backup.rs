@@ -41,11 +41,14 @@ pub(crate) async fn run(Flags { file, anchors, secrets }: Flags) -> Result<()> {
     if let Some(reason) = &doubt {
         eprintln!("Warning: saving this server's copy of the keys, which may be old: {reason:#}");
     }
+    let (anchors, layout) = (folder.anchors(), folder.layout().unwrap_or_default());
+    let everyone = layout.parts().flat_map(|(_, addresses)| addresses);
     let backup = Backup {
         made_at_s: jiff::Timestamp::now().as_second(),
         is_current: doubt.is_none(),
         export,
-        anchors: folder.anchors(),
+        rest_of_service: everyone.filter(|it| !anchors.contains(it)).cloned().collect(),
+        anchors,
         certificates,
         authority_key: read(&folder.authority_path())?.map(|file| file.text),
         files: files_beside(&secrets)?,

@@ -35,6 +35,9 @@ pub(super) struct Backup {
     pub export: Export,
     /// Where the anchors were.
     pub anchors: Vec<Address>,
+    /// Where the members of any other cells and of the directory were.
+    #[serde(default)]
+    pub rest_of_service: Vec<Address>,
     pub certificates: Certificates,
     /// The key that signs certificates, if it had not been moved off the server.
     pub authority_key: Option<String>,
@@ -140,6 +143,7 @@ mod tests {
             is_current: true,
             export: Export { page, ..Export::of([key]) },
             anchors: vec!["mesh0:7400".into()],
+            rest_of_service: Vec::new(),
             certificates: Certificates { authority, anchor, gateway },
             authority_key: None,
             files: BTreeMap::new(),

@@ -11,13 +11,14 @@ use futures::future::join_all;
 use link::Links;
 use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId, ClusterId};
-use secrets::{ServerFingerprint, ServerKey, check_host};
+use secrets::{ServerFingerprint, ServerKey};
 use tokio::time::{Instant, sleep};
 use toml::Table;
 
 use super::environment;
 use super::installation::{self, Installation, LINK_PORT, addresses};
 use super::invitation::{self, Invitation};
+use super::machine::{self, Machine};
 use crate::maintenance::{Session, links, retrying};
 use crate::models;
 use crate::secrets::imports;
@@ -31,7 +32,7 @@ pub(crate) const NO_STANDBY: &str = "one server has no standby: while it is down
 pub(super) struct FirstServer {
     /// Every server, this one first, by names that servers and terminals can all resolve
     #[arg(required = true, value_name = "SERVER")]
-    pub servers: Vec<String>,
+    pub servers: Vec<Machine>,
     // One server is enough with this, and its `init` took 4 s. It is off because a lost disk then
     // loses tokens that clients have seen. Turn it on for a pilot. See journal/operating.md.
     /// Run a pilot on one server, although its tokens have no standby. `draftmesh invite` adds more later
@@ -40,7 +41,7 @@ pub(super) struct FirstServer {
     /// One more machine, which may be small, that only keeps the ledger and votes. With three servers,
     /// any three of the four then serve after a power cut
     #[arg(long, value_name = "NAME", conflicts_with = "no_standby")]
-    witness: Option<String>,
+    witness: Option<Machine>,
     /// The model that answers. docs/real-models.md says which ones work
     #[arg(long, required_unless_present = "stand_in", value_name = "MODEL")]
     pub model: Option<PathBuf>,
@@ -77,38 +78,21 @@ impl FirstServer {
     }
 
     /// The servers, and then any witness.
-    pub(super) fn machines(&self) -> Vec<String> {
+    pub(super) fn machines(&self) -> Vec<Machine> {
         self.servers.iter().chain(&self.witness).cloned().collect()
     }
 
     /// Checks the models before anything is written, since a bad model would otherwise show only in
     /// the services' logs.
     pub(super) fn check(&self) -> Result<()> {
-        let mut names = self.machines();
-        names.sort();
-        names.dedup();
-        ensure!(names.len() == self.machines().len(), "a server is named twice");
+        machine::check_founders(&self.machines())?;
         ensure!(
             self.servers.len() > 1 || self.no_standby,
             "{NO_STANDBY}. Name three servers, or accept that for a pilot with --no-standby"
         );
-        ensure!(names.len() == 1 || !self.no_standby, "--no-standby is only for one server");
-        ensure!(
-            names.iter().all(|name| !name.contains([':', ','])),
-            "name the servers without ports, and with spaces between them"
-        );
-        names.iter().try_for_each(|name| check_host(name))?;
-        check_resolves(&self.servers[0])?;
-        let load = |file: &PathBuf| anyhow::Ok(cli::models::drafter(file, None)?.1);
-        let vocabulary = self.model.as_ref().map(load).transpose()?;
-        for draft in &self.draft_model {
-            ensure!(
-                Some(models::draft_vocabulary(draft)?) == vocabulary,
-                "--draft-model {} has another vocabulary than --model; choose one of the same family",
-                draft.display()
-            );
-        }
-        Ok(())
+        ensure!(self.servers.len() == 1 || !self.no_standby, "--no-standby is only for one server");
+        check_resolves(&self.servers[0].name)?;
+        models::check_family(self.model.as_deref(), &self.draft_model)
     }
 
     /// Makes the folders, and copies the models.
@@ -161,14 +145,14 @@ impl FirstServer {
         let others = (1..).zip(&machines[1..]).map(|(id, server)| {
             let mut settings =
                 installation::settings_for(&passed_on, server, AnchorId(id), &anchors);
-            if !servers.contains(server) {
-                settings = installation::as_witness(settings, &servers[0]);
+            if id as usize >= servers.len() {
+                settings = installation::with_no_model("witness", settings, &servers[0].name);
             }
-            Invitation::new(here, server.clone(), settings)
+            Invitation::new(here, server.name.clone(), settings)
         });
         if !self.no_standby {
-            invitation::hand_out(here, *listen, &servers[0], others.collect::<Result<_>>()?)
-                .await?;
+            let others = others.collect::<Result<_>>()?;
+            invitation::hand_out(here, *listen, &servers[0].name, others, None).await?;
         }
 
         println!(
@@ -201,7 +185,11 @@ impl FirstServer {
 
 /// Has an anchor record its cluster's id. A founding waits only for the voters, so any other anchor
 /// may still be loading its model.
-async fn record_cluster(links: &Links, anchor: &Address, cluster: ClusterId) -> Result<()> {
+pub(super) async fn record_cluster(
+    links: &Links,
+    anchor: &Address,
+    cluster: ClusterId,
+) -> Result<()> {
     if Session::open(links, anchor).await.is_err() {
         println!("Still waiting for {anchor}.");
         await_anchor(links, anchor, |_| true).await?;

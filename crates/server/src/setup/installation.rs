@@ -11,8 +11,12 @@ use protocol::{Address, AnchorId};
 use secrets::{Folder, create_folder, write_public};
 use toml::{Table, Value, toml};
 
-pub(super) const LINK_PORT: u16 = 7400;
+use super::machine::Machine;
+
+pub(crate) const LINK_PORT: u16 = 7400;
 pub(super) const PEER_PORT: u16 = 7401;
+pub(crate) const ANCHOR_METRICS_PORT: u16 = 7402;
+pub(crate) const GATEWAY_METRICS_PORT: u16 = 7403;
 pub(crate) const GATEWAY_PORT: u16 = 8443;
 pub(super) const OPERATOR_KEY: &str = "operator-key";
 pub(super) const JOIN_TOKEN: &str = "join-token";
@@ -20,7 +24,7 @@ pub(super) const SETTINGS: &str = "draftmesh.toml";
 pub(super) const CONFIG: &str = "/etc/draftmesh";
 const MODELS: &str = "/var/lib/draftmesh-models";
 const DATA: &str = "/var/lib/draftmesh";
-/// A witness runs only the first.
+/// A machine with no model runs only the first.
 const SERVICES: [&str; 2] = ["draftmesh-anchor", "draftmesh-gateway"];
 
 #[derive(clap::Args)]
@@ -139,7 +143,7 @@ impl Installation {
             // The services must be able to read these files, whatever root's umask was.
             run(Command::new("chmod").arg("a+rX").args([self.path(CONFIG), self.file(SETTINGS)]))?;
         }
-        let services = if is_witness(&self.read_settings()?) { &SERVICES[..1] } else { &SERVICES };
+        let services = if has_model(&self.read_settings()?) { &SERVICES } else { &SERVICES[..1] };
         run(Command::new("systemctl").args(["enable", "--quiet"]).args(services))?;
         if self.root.is_none() {
             // None of those programs syncs what it changes.
@@ -171,12 +175,12 @@ fn run(command: &mut Command) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn addresses(servers: &[String], port: u16) -> Vec<Address> {
-    servers.iter().map(|server| format!("{server}:{port}")).collect()
+pub(super) fn addresses(servers: &[Machine], port: u16) -> Vec<Address> {
+    servers.iter().map(|server| format!("{}:{port}", server.name)).collect()
 }
 
 /// The settings of the first of `servers`. `hosts` are the names that patrons use.
-pub(super) fn first_settings(servers: &[String], hosts: &[String], patrons: bool) -> Table {
+pub(super) fn first_settings(servers: &[Machine], hosts: &[String], patrons: bool) -> Table {
     let anchors = addresses(servers, LINK_PORT);
     let numbered: Vec<_> =
         anchors.iter().enumerate().map(|(id, at)| format!("{id}={at}")).collect();
@@ -187,14 +191,14 @@ pub(super) fn first_settings(servers: &[String], hosts: &[String], patrons: bool
         anchors = numbered
         listen = (everywhere(LINK_PORT))
         peer-listen = (everywhere(PEER_PORT))
-        metrics-listen = (everywhere(7402))
+        metrics-listen = (everywhere(ANCHOR_METRICS_PORT))
         model = MODELS
         data = DATA
         secrets = (secrets.clone())
 
         [gateway]
         listen = (everywhere(GATEWAY_PORT))
-        metrics-listen = (everywhere(7403))
+        metrics-listen = (everywhere(GATEWAY_METRICS_PORT))
         secrets = (secrets.clone())
         patrons = patrons
 
@@ -217,9 +221,11 @@ pub(super) fn first_settings(servers: &[String], hosts: &[String], patrons: bool
 
 /// The settings of the first of `servers`, with all that `saved` says about anything but its own server's
 /// place in the cluster.
-pub(super) fn restored_settings(saved: &Table, servers: &[String]) -> Table {
-    let of_place =
-        ["id", "anchors", "join", "address", "peer-address", "no-standby", "model", "witness"];
+pub(super) fn inherited_settings(saved: &Table, servers: &[Machine]) -> Table {
+    let mut of_place = vec!["id", "anchors", "join", "address", "peer-address", "site"];
+    of_place.extend(["no-standby", "model", "witness", "directory"]);
+    // A machine with no model has no gateway, so its `status` asks another's.
+    of_place.extend((!has_model(saved)).then_some("url"));
     let mut settings = first_settings(servers, &[], false);
     for (command, flags) in saved {
         let table = settings.entry(command).or_insert(Table::new().into());
@@ -241,14 +247,15 @@ pub(super) fn paths_for_services(settings: &Table) -> Vec<&str> {
 /// Another server's `settings`, changed to be those of `server`. The cluster now has `anchors`.
 pub(super) fn settings_for(
     settings: &Table,
-    server: &str,
+    server: &Machine,
     id: AnchorId,
     anchors: &[Address],
 ) -> Table {
-    let (mut settings, address) = (settings.clone(), format!("{server}:{LINK_PORT}"));
+    let (mut settings, address) = (settings.clone(), format!("{}:{LINK_PORT}", server.name));
     let Some(Value::Table(anchor)) = settings.get_mut("anchor") else { return settings };
     anchor.insert("id".into(), id.0.into());
     anchor.remove("peer-address");
+    anchor.extend(server.site.as_ref().map(|site| ("site".into(), site.as_str().into())));
     if !founders(anchor).any(|founder| founder == format!("{}={address}", id.0)) {
         anchor.remove("anchors");
         anchor.remove("no-standby");
@@ -258,20 +265,36 @@ pub(super) fn settings_for(
     settings
 }
 
-/// The same `settings` for a witness, whose `status` asks the gateway of its `inviter`. They keep what only
-/// other servers use, so that its backup has that.
-pub(super) fn as_witness(mut settings: Table, inviter: &str) -> Table {
+/// The same `settings` for a machine whose `role` is "witness" or "directory", and whose `status` asks the
+/// gateway of its `inviter`. They keep what only other servers use, so that its backup has that.
+pub(super) fn with_no_model(role: &str, mut settings: Table, inviter: &str) -> Table {
     if let Some(Value::Table(status)) = settings.get_mut("status") {
         status.insert("url".into(), format!("https://{inviter}:{GATEWAY_PORT}").into());
     }
     if let Some(Value::Table(anchor)) = settings.get_mut("anchor") {
-        anchor.insert("witness".into(), true.into());
+        anchor.insert(role.into(), true.into());
     }
     settings
 }
 
-pub(super) fn is_witness(settings: &Table) -> bool {
-    settings.get("anchor").and_then(|anchor| anchor.get("witness")?.as_bool()) == Some(true)
+pub(super) fn has_role(settings: &Table, role: &str) -> bool {
+    settings.get("anchor").and_then(|anchor| anchor.get(role)?.as_bool()) == Some(true)
+}
+
+pub(super) fn has_model(settings: &Table) -> bool {
+    !has_role(settings, "witness") && !has_role(settings, "directory")
+}
+
+/// Leaves out the settings that suit only the model for which they were written.
+pub(super) fn forget_model_settings(settings: &mut Table) {
+    let Some(Value::Table(anchor)) = settings.get_mut("anchor") else { return };
+    for name in ["chat-template", "context-tokens"] {
+        if anchor.remove(name).is_some() {
+            println!(
+                "Warning: the new servers do not get `{name}`, which is for this server's model.\n"
+            );
+        }
+    }
 }
 
 /// The name of the server whose `settings` these are.

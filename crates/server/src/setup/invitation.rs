@@ -14,7 +14,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ use tokio::io::{AsyncBufRead, AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::time::timeout;
 use toml::Table;
 
-use super::installation::{Installation, LINK_PORT, OPERATOR_KEY, is_witness, own_name};
+use super::installation::{Installation, LINK_PORT, OPERATOR_KEY, has_model, own_name};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const BUFFER_BYTES: usize = 1 << 20;
@@ -51,6 +51,13 @@ impl Invitation {
     }
 }
 
+/// A cell or a directory that the invited servers are to found, beside the inviter's own cluster.
+pub(super) struct NewCluster {
+    pub anchors: Vec<Address>,
+    /// The files of its models, each with its name. `None` stands for the inviter's own.
+    pub models: Option<Vec<(PathBuf, String)>>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Bundle {
     settings: String,
@@ -61,6 +68,8 @@ struct Bundle {
     /// See [`ModelFolder::export_old_settings`].
     old_settings: Option<Vec<u8>>,
     server_key: ServerKey,
+    /// It is for a [`NewCluster`], so a server that has been in any other must refuse it.
+    needs_bare_server: bool,
 }
 
 impl Bundle {
@@ -83,6 +92,7 @@ pub(super) async fn hand_out(
     listen: SocketAddr,
     inviter: &str,
     invitations: Vec<Invitation>,
+    new: Option<&NewCluster>,
 ) -> Result<()> {
     let for_this_run = Certificates::new(&[])?;
     let identity = Identity::new(&for_this_run.authority, &for_this_run.anchor)?;
@@ -108,7 +118,7 @@ pub(super) async fn hand_out(
             }
             Some(greeted) = handshakes.next() => {
                 if let Ok(Ok((io, digest))) = greeted && let Some(invitation) = open.remove(&digest) {
-                    transfers.push(async move { (send(here, &invitation, io).await, digest, invitation) });
+                    transfers.push(async move { (send(here, &invitation, new, io).await, digest, invitation) });
                 }
             }
             Some((sent, digest, invitation)) = transfers.next() => match sent {
@@ -131,25 +141,38 @@ async fn read_digest(tls: Acceptor, io: Box<dyn Io>) -> Result<(Box<dyn Io>, [u8
     Ok((io, digest))
 }
 
-async fn send(here: &Installation, invitation: &Invitation, mut io: Box<dyn Io>) -> Result<()> {
+async fn send(
+    here: &Installation,
+    invitation: &Invitation,
+    new: Option<&NewCluster>,
+    mut io: Box<dyn Io>,
+) -> Result<()> {
     let (mut models, mut files) = (Vec::new(), Vec::new());
-    let paths = match is_witness(&invitation.settings) {
-        true => Vec::new(),
-        false => ModelFolder::files(&here.models().current())?,
+    let chosen = new.and_then(|new| new.models.clone());
+    let old_settings = here.models().export_old_settings().filter(|_| chosen.is_none());
+    let paths = match chosen {
+        None if has_model(&invitation.settings) => {
+            let own = ModelFolder::files(&here.models().current())?.into_iter();
+            own.map(|path| (path.clone(), crate::models::name(&path))).collect()
+        }
+        chosen => chosen.unwrap_or_default(),
     };
-    for path in paths {
-        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    for (path, name) in paths {
         let file = File::open(path).await?;
         models.push((name, file.metadata().await?.len()));
         files.push(file);
     }
     let bundle = protocol::encode(&Bundle {
         settings: invitation.settings.to_string(),
-        secrets: here.secrets().files()?,
+        secrets: match new {
+            Some(new) => here.secrets().files_for_new_cluster(&new.anchors)?,
+            None => here.secrets().files()?,
+        },
         operator_key: std::fs::read_to_string(here.file(OPERATOR_KEY)).ok(),
         models,
-        old_settings: here.models().export_old_settings(),
+        old_settings,
         server_key: invitation.key.clone(),
+        needs_bare_server: new.is_some(),
     });
     io.write_u32(bundle.len().try_into()?).await?;
     io.write_all(&bundle).await?;
@@ -182,6 +205,11 @@ pub(super) async fn accept(here: &Installation, inviter: &Address, invitation: &
     check_cluster(here, &bundle)?;
     let settings = bundle.settings.parse()?;
     check_server(here, &settings)?;
+    ensure!(
+        !bundle.needs_bare_server || here.secrets().membership().is_none(),
+        "this server has been in another cluster. If that is removed or forgotten, stop its services, \
+         empty /etc/draftmesh and /var/lib/draftmesh, and run this again"
+    );
 
     let mut io = BufReader::with_capacity(BUFFER_BYTES, io);
     let staged = here.models().stage()?;
@@ -258,8 +286,15 @@ mod tests {
             let (secrets, models) = (vec![(secret.into(), String::new())], vec![(model.into(), 0)]);
             let (settings, server_key) = (String::new(), ServerKey::generate().unwrap().0);
             let (operator_key, old_settings) = (None, None);
-            let bundle =
-                Bundle { settings, secrets, operator_key, models, old_settings, server_key };
+            let bundle = Bundle {
+                settings,
+                secrets,
+                operator_key,
+                models,
+                old_settings,
+                server_key,
+                needs_bare_server: false,
+            };
             bundle.check_names().is_ok()
         };
         assert!(is_accepted("anchor.pem", "small.gguf"));

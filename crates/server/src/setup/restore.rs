@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
 use jiff::Timestamp;
 use link::{Links, Tcp};
 use protocol::keys::KeyAction;
@@ -85,7 +84,7 @@ impl Restore {
         let (cluster, here) = (&self.cluster, &self.cluster.inviting.installation);
         let folder = keys::open(&here.secrets_path())?;
         let settings =
-            installation::restored_settings(&saved_settings(backup, here)?, &cluster.servers);
+            installation::inherited_settings(&saved_settings(backup, here)?, &cluster.servers);
         let name = blake3::hash(&protocol::encode(&(backup, &self.revoke))).to_string();
         let announce = || {
             fs::remove_file(here.file(UNFINISHED))?;
@@ -207,12 +206,22 @@ fn check_no_ledger(here: &Installation, settings: &Table) -> Result<()> {
 /// A restore beside a server that still has the ledger would make two clusters with the same keys.
 async fn check_cluster_is_lost(backup: &Backup) -> Result<()> {
     let links = Links::new(Arc::new(Tcp), backup.identity()?);
-    let sessions = join_all(backup.anchors.iter().map(|it| Session::open(&links, it))).await;
-    for Session { address, found, .. } in sessions.into_iter().flatten() {
+    let (own, others) = tokio::join!(
+        Session::open_some(&links, &backup.anchors),
+        Session::open_some(&links, &backup.rest_of_service)
+    );
+    for Session { address, found, .. } in own {
         ensure!(
             found.anchors.is_empty(),
             "the anchor at {address} still has the ledger, so nothing was changed. On that server, \
              run `draftmesh anchors recover` if it does not serve, and `draftmesh invite` for this one"
+        );
+    }
+    for Session { address, found, .. } in others {
+        ensure!(
+            found.anchors.is_empty(),
+            "{address} still has the service's keys and settings, so nothing was changed. Run `draftmesh \
+             cells invite` there to replace a cell, or `draftmesh cells init` to replace the directory"
         );
     }
     Ok(())

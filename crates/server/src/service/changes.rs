@@ -8,9 +8,9 @@ use protocol::cells::operating::{CellChange, CellsError, CellsRequest, ServiceSt
 use protocol::{Address, CellId};
 use tokio::time::{Instant, sleep};
 
+use super::directory::Directory;
 use crate::confirmation::confirm;
 use crate::maintenance::LONGEST_SILENCE;
-use crate::service::Directory;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The least time between two lines of progress, and before the first.
@@ -113,6 +113,18 @@ impl Changes {
             status = self.order(cell, CellChange::SetDefault(chosen.contains(&cell))).await?;
         }
         Ok(status)
+    }
+
+    /// Returns once the layout names the model that the cell now has.
+    pub(crate) async fn until_described(&self, cell: CellId) -> Result<ServiceStatus> {
+        let awaited = |status: &ServiceStatus| match status.cells.get(&cell)? {
+            Err(_) => silence(status, cell),
+            Ok(it) if it.description.model == status.layout.cells.get(&cell)?.description.model => {
+                None
+            }
+            Ok(_) => Some(format!("the directory has yet to note the model of {cell}")),
+        };
+        self.watch(self.directory.send(&CellsRequest::List).await?, awaited).await
     }
 
     /// Returns as soon as the directory has committed the change.

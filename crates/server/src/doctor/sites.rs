@@ -1,0 +1,34 @@
+//! Whether a ledger that spans sites would survive the loss of each.
+
+use std::collections::BTreeSet;
+
+use protocol::maintenance::Inspection;
+use protocol::vital_sites;
+
+use super::findings::Findings;
+
+/// `subject` names the cluster of which one member was `found`. This says nothing of one that is on one site.
+pub(super) fn check(subject: &str, found: &Inspection, findings: &Findings) {
+    let sites = BTreeSet::from_iter(found.sites.values());
+    if sites.len() < 2 {
+        return;
+    }
+    if sites.iter().any(|site| !site.is_named()) {
+        let fix = "set `site` under [anchor] on the others too, and restart them one at a time";
+        return findings.warn_if(
+            true,
+            "sites",
+            format!("only some machines of {subject} have a site"),
+            fix,
+        );
+    }
+    let vital = vital_sites(found.voters.iter().filter_map(|id| found.sites.get(id)));
+    let finding = match Vec::from_iter(vital.iter().map(|site| site.as_str())).join(" or ").as_str()
+    {
+        "" => format!("{subject} keeps a quorum if any one of its {} sites is lost", sites.len()),
+        names => format!("{subject} loses its quorum if {names} is lost"),
+    };
+    let fix =
+        "keep machines of it running on three sites or more; `draftmesh invite NAME@SITE` adds one";
+    findings.warn_if(!vital.is_empty(), "sites", finding, fix);
+}

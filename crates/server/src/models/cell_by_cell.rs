@@ -1,0 +1,114 @@
+//! Keeps requests away from a cell while its model is changed, so that the other cells take them.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use protocol::cells::operating::{CellChange, CellsError};
+use protocol::cells::{Layout, Stage};
+use protocol::{Address, CellId};
+
+use crate::maintenance::{Session, known_anchors, links};
+use crate::service::{self, Changes};
+
+/// A cluster whose models are to be changed.
+pub(super) struct Turn {
+    pub anchors: Vec<Address>,
+    /// `None` for a cluster on its own.
+    pub cell: Option<CellId>,
+    /// Whether the service has other cells, which can take its requests meanwhile.
+    pub can_be_spared: bool,
+}
+
+/// The clusters to change, in order. In a service they are the `chosen` cells, or else the one that has the
+/// `given` anchors, or else the default cells.
+pub(super) async fn turns(
+    chosen: &[CellId],
+    given: &[Address],
+    secrets: &Path,
+) -> Result<Vec<Turn>> {
+    let alone = || {
+        Ok(vec![Turn { anchors: known_anchors(given, secrets)?, cell: None, can_be_spared: false }])
+    };
+    let Some(layout) = service::layout(secrets).await? else {
+        ensure!(chosen.is_empty(), service::ON_ITS_OWN);
+        return alone();
+    };
+    let mut cells = chosen.to_vec();
+    if !given.is_empty() {
+        let cluster = Session::find_serving(&links(secrets)?, given).await?.cluster;
+        let Some(cell) = cluster.and_then(|cluster| layout.cell_of(cluster)) else {
+            return alone();
+        };
+        cells.push(cell);
+    }
+    in_order(&layout, &cells)
+}
+
+/// A cell that is drained comes first, since a run that was interrupted may have left it so. No two are then
+/// out of service at once.
+fn in_order(layout: &Layout, chosen: &[CellId]) -> Result<Vec<Turn>> {
+    for &cell in chosen {
+        match layout.stage(cell).ok_or(CellsError::Unknown(cell))? {
+            Stage::Joining => Err(CellsError::Joining(cell))?,
+            Stage::Leaving => Err(CellsError::Leaving(cell))?,
+            Stage::Serving | Stage::Draining => {}
+        }
+    }
+    let at_stage = |stage| layout.cells.iter().filter(move |(_, cell)| cell.stage == stage);
+    let cells = at_stage(Stage::Draining).chain(at_stage(Stage::Serving));
+    let cells =
+        cells.filter(|(id, cell)| chosen.contains(id) || chosen.is_empty() && cell.is_default);
+    let turns = Vec::from_iter(cells.map(|(&id, cell)| Turn {
+        anchors: cell.description.anchors.clone(),
+        cell: Some(id),
+        can_be_spared: layout.cells.len() > 1,
+    }));
+    ensure!(!turns.is_empty(), "there is no default cell; name the cells with --cell");
+    Ok(turns)
+}
+
+/// Returns once `cell` is sent no requests and runs no reply.
+pub(super) async fn take_out(changes: &Changes, cell: CellId) -> Result<()> {
+    println!("Draining {cell}. If you interrupt this, run it again, or the cell stays drained.");
+    let layout = changes.drain(cell).await?.layout;
+    let model = &layout.cells[&cell].description.model;
+    if layout.serving().all(|(_, other)| other.description.model != *model) {
+        println!("No other cell serves {model}, so requests that name it are refused from now on.");
+    }
+    Ok(())
+}
+
+/// Has `cell` sent requests again, once the directory knows which model it has.
+pub(super) async fn put_back(changes: &Changes, cell: CellId) -> Result<()> {
+    changes.until_described(cell).await?;
+    changes.order(cell, CellChange::Resume).await.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::cells::{Cell, CellDescription};
+
+    use super::*;
+
+    #[test]
+    fn the_default_cells_are_changed_and_one_that_is_drained_comes_first() {
+        let mut layout = Layout::default();
+        let cells = [
+            (Stage::Serving, true),
+            (Stage::Draining, true),
+            (Stage::Serving, false),
+            (Stage::Leaving, true),
+        ];
+        for (id, (stage, is_default)) in (0..).zip(cells) {
+            let description = CellDescription::default();
+            layout.cells.insert(CellId(id), Cell { description, stage, is_default });
+        }
+        let order = |chosen: &[CellId]| {
+            let turns = in_order(&layout, chosen).ok()?;
+            Some(Vec::from_iter(turns.iter().map(|turn| turn.cell.unwrap().0)))
+        };
+        assert_eq!(order(&[]), Some(vec![1, 0]));
+        assert_eq!(order(&[CellId(2), CellId(2)]), Some(vec![2]));
+        assert_eq!((order(&[CellId(3)]), order(&[CellId(0), CellId(4)])), (None, None));
+    }
+}
