@@ -78,3 +78,25 @@ tests:
           - { labels: '{alertname="DraftmeshSlowAnchor"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowDisk"}', value: 1 }
           - { labels: '{alertname="DraftmeshSlowFirstToken"}', value: 1 }
+
+  - name: a service that loses a site names the site and its cell, and is not down
+    interval: 1m
+    input_series:
+      - { series: 'up{job="draftmesh-anchor", instance="a", cell="0", site="north"}', values: 1x10 }
+      - { series: 'up{job="draftmesh-anchor", instance="b", cell="1", site="east"}', values: 0x10 }
+      - { series: 'up{job="draftmesh-anchor", instance="d", cell="directory", site="north"}', values: 1x10 }
+      - { series: 'draftmesh_serving{instance="a", cell="0"}', values: 1x10 }
+      - { series: 'draftmesh_directory_ready{instance="d", cell="directory"}', values: 1x10 }
+      - { series: 'draftmesh_directory_whole{instance="d", cell="directory"}', values: 1x6 0x3 }
+      - { series: 'draftmesh_gateway_anchors_serving{instance="g"}', values: 1x10 }
+    promql_expr_test:
+      - expr: count by (alertname, cell, site) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="DraftmeshCellDown", cell="1"}', value: 1 }
+          - { labels: '{alertname="DraftmeshSiteDown", site="east"}', value: 1 }
+          - { labels: '{alertname="DraftmeshNodeDown", cell="1", site="east"}', value: 1 }
+      - expr: count(ALERTS{alertstate="firing", alertname="DraftmeshDirectoryDown"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: "{}", value: 1 }

@@ -1,5 +1,6 @@
-# Prometheus alert rules for one cluster. docs/dashboard.md shows how to load them.
-# They expect the jobs draftmesh-anchor and draftmesh-gateway.
+# Prometheus alert rules. docs/dashboard.md shows how to load them.
+# They expect the jobs draftmesh-anchor and draftmesh-gateway. In a service of several cells, each
+# target needs the labels that `draftmesh cells targets` gives it.
 groups:
   - name: draftmesh
     rules:
@@ -21,8 +22,35 @@ groups:
           action: Start a gateway, or read in its log why it has no link.
           runbook: docs/runbooks.md#draftmeshnogateway
 
+      - alert: DraftmeshCellDown
+        expr: count by (cell) (up{job="draftmesh-anchor", cell=~"[0-9]+"}) unless on (cell) draftmesh_serving == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No anchor of cell {{ $labels.cell }} is serving, so its replies are paused."
+          action: Start its anchors. The other cells take the new requests meanwhile.
+          runbook: docs/runbooks.md#draftmeshcelldown
+
+      - alert: DraftmeshDirectoryDown
+        expr: count(up{cell="directory"}) unless on () (draftmesh_directory_ready == 1 and draftmesh_directory_whole == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The directory routes no request, so some new requests fail, and keys cannot change.
+          action: Run `draftmesh status`, which says what the directory waits for.
+          runbook: docs/runbooks.md#draftmeshdirectorydown
+
+      - alert: DraftmeshSiteDown
+        expr: max by (site) (up{job="draftmesh-anchor", site!=""}) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No machine at {{ $labels.site }} answers."
+          action: Take its gateways out of the load balancer, and restart nothing elsewhere.
+          runbook: docs/runbooks.md#draftmeshsitedown
+
       - alert: DraftmeshLedgerAlarm
-        expr: sum(increase(draftmesh_ledger_alarms_total[15m])) > 0
+        expr: sum by (cell) (increase(draftmesh_ledger_alarms_total[15m])) > 0
         labels: { severity: critical }
         annotations:
           summary: The ledger refused tokens that only a faulty anchor could have sent.
@@ -48,7 +76,9 @@ groups:
           runbook: docs/runbooks.md#draftmeshnodedown
 
       - alert: DraftmeshAnchorNotServing
-        expr: (draftmesh_serving == 0 or draftmesh_witness_ready == 0) and on () max(draftmesh_serving) == 1
+        expr: >-
+          (draftmesh_serving == 0 or draftmesh_witness_ready == 0 or draftmesh_directory_ready == 0)
+          and on (cell) (draftmesh_serving == 1 or draftmesh_directory_ready == 1)
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -66,7 +96,7 @@ groups:
           runbook: docs/runbooks.md#draftmeshgatewaycutoff
 
       - alert: DraftmeshFrequentElections
-        expr: max(changes(draftmesh_ledger_term[15m])) > 3
+        expr: max by (cell) (changes(draftmesh_ledger_term[15m])) > 3
         labels: { severity: warning }
         annotations:
           summary: The ledger keeps changing its leader, and each change pauses every reply.
@@ -92,7 +122,7 @@ groups:
           runbook: docs/runbooks.md#draftmeshslowanchor
 
       - alert: DraftmeshFull
-        expr: sum(rate(draftmesh_ledger_refusals_total{reason="full"}[5m])) > 0.1
+        expr: sum by (cell) (rate(draftmesh_ledger_refusals_total{reason="full"}[5m])) > 0.1
         for: 10m
         labels: { severity: warning }
         annotations:

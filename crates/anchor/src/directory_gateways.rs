@@ -4,6 +4,7 @@ use directory::Directory;
 use ledger::Ledger;
 use link::Link;
 use protocol::AnchorId;
+use protocol::report::Report;
 use protocol::serving::{FromGateway, Refusal, Status, ToGateway};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -28,7 +29,7 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
             }
             request = requests.recv(), if answers.len() < MAX_UNANSWERED => {
                 let Ok(request) = request else { return };
-                answers.spawn(answer(ledger.clone(), directory.clone(), request));
+                answers.spawn(answer(anchor, ledger.clone(), directory.clone(), request));
             }
         }
         for message in messages {
@@ -39,13 +40,29 @@ pub(crate) async fn serve(anchor: AnchorId, ledger: Ledger, directory: Directory
     }
 }
 
-async fn answer(ledger: Ledger, directory: Directory, request: FromGateway) -> Option<ToGateway> {
+async fn answer(
+    anchor: AnchorId,
+    ledger: Ledger,
+    directory: Directory,
+    request: FromGateway,
+) -> Option<ToGateway> {
     Some(match request {
         FromGateway::Route { request_id, request } => {
             ToGateway::Routed { request_id, outcome: directory.route(request).await }
         }
         FromGateway::CatchUp { request_id } => {
             ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
+        }
+        FromGateway::GetReport { request_id, .. } => {
+            let (serving, unread_cells) = (*ledger.serving().borrow(), ledger.directory().unread());
+            let report = Report {
+                anchor,
+                serving,
+                ledger: ledger.report(),
+                unread_cells,
+                ..Report::default()
+            };
+            ToGateway::Report { request_id, report: report.into() }
         }
         FromGateway::ChangeKeys { request_id, change } => {
             let outcome = match ledger.change_keys(change.clone()).await {

@@ -323,7 +323,11 @@ pub(crate) async fn next_result<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T>
     }
 }
 
-async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
+async fn report(
+    service: Arc<GatewayService>,
+    request_id: u64,
+    named: Option<String>,
+) -> Option<ToGateway> {
     let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
     let (ledger, instructions) = (service.ledger.report(), service.instructions.clone());

@@ -3,7 +3,6 @@
 use futures::future::join_all;
 use ledger::DirectoryCommand;
 use link::Link;
-use protocol::cells::Stage;
 use protocol::cells::operating::{CellsError, CellsRequest, ServiceStatus};
 use protocol::{Address, ClusterId};
 
@@ -47,11 +46,10 @@ async fn survey(cells: &CellLinks, added: Option<ClusterId>) -> ServiceStatus {
     let statuses = view.layout.cells.iter().map(|(&id, cell)| async move {
         (id, promptly(cells.status(&cell.description)).await.map_err(|it| it.to_string()))
     });
-    let joined = view.layout.cells.iter().filter(|(_, cell)| cell.stage != Stage::Joining);
     ServiceStatus {
         cells: join_all(statuses).await.into_iter().collect(),
         added: added.and_then(|cluster| view.layout.cell_of(cluster)),
-        awaited: joined.map(|(&id, _)| id).filter(|id| !view.imported.contains(id)).collect(),
+        awaited: view.unread(),
         claims: view.claims,
         layout: view.layout,
     }

@@ -50,3 +50,8 @@ fn the_demo_page_races_and_breaks_the_real_cluster() {
 fn the_dashboard_and_status_tell_the_operator_what_is_happening() {
     run("operator.test.js");
 }
+
+#[test]
+fn the_dashboard_and_status_show_a_service_and_each_of_its_cells() {
+    run("cells.test.js");
+}

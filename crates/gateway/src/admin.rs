@@ -7,6 +7,7 @@ pub(crate) mod keys;
 pub(crate) mod monitor;
 pub mod overview;
 pub(crate) mod page;
+mod survey;
 pub(crate) mod usage;
 mod use_by_key;
 
@@ -24,6 +25,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use self::history::{DAY_S, SAMPLE_EVERY};
 use self::monitor::unix_seconds;
+use self::survey::{Search, Survey};
 use crate::openai::headers::NO_STORE;
 use crate::state::Gateway;
 use crate::{ApiError, Operator};
@@ -31,28 +33,24 @@ use crate::{ApiError, Operator};
 /// The longest search for a peer's name. No peer's name is as long.
 const MAX_SEARCH_BYTES: usize = 256;
 
-#[derive(Deserialize)]
-pub(crate) struct Search {
-    /// List only the peers whose names contain this.
-    #[serde(default)]
-    peer: String,
-}
-
 /// `GET /operator/status`.
 pub(crate) async fn status(
     State(gateway): State<Arc<Gateway>>,
     operator: Operator,
     search: Result<Query<Search>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
+    if search.as_ref().is_err_and(|error| error.body_text().contains("cell")) {
+        return Err(ApiError::invalid("cell", "give a cell's number"));
+    }
     let search = search.ok().filter(|search| search.peer.len() <= MAX_SEARCH_BYTES);
     let search = search.ok_or_else(|| ApiError::invalid("peer", "give a part of a peer's name"))?;
-    let reports = gateway.service.home().survey(&search.peer).await;
+    let survey = Survey::take(&gateway.service, &search).await;
     // An anchor sends its keys before its report. Unless one that serves has reported, the gateway's
     // keys may be old, the operator's among them, so they are left out.
     gateway.check_key(operator.0).map_err(|_| Operator::refusal())?;
-    let is_current = reports.iter().any(|report| report.serving);
+    let is_current = survey.has_brought_keys();
     let mut overview =
-        gateway.monitor().overview(&gateway.service, &gateway.keys, reports, unix_seconds());
+        gateway.monitor().overview(&gateway.service, &gateway.keys, &survey, unix_seconds());
     overview.keys.retain(|row| is_current || row.kind.is_none());
     Ok((NO_STORE, Json(overview)))
 }
@@ -110,15 +108,14 @@ pub(crate) async fn sample(gateway: Arc<Gateway>, name: String) {
             streams: metrics.followed.get() as u32,
             counts: metrics.usage.counts(),
         };
-        gateway.service.home().publish(&own);
-        let reports = gateway.service.home().survey("").await;
+        survey::publish(&gateway.service, &own);
+        let survey = Survey::take(&gateway.service, &Search::default()).await;
         let (mut monitor, now) = (gateway.monitor(), unix_seconds());
-        let growth = monitor.take_reports(own, &reports, now);
-        // An anchor sends its keys before its report.
-        if reports.iter().any(|report| report.serving) {
+        let growth = monitor.take_reports(own, &survey, now);
+        if survey.has_brought_keys() {
             monitor.note_keys(&gateway.keys, now);
         }
-        let overview = monitor.overview(&gateway.service, &gateway.keys, reports, now);
+        let overview = monitor.overview(&gateway.service, &gateway.keys, &survey, now);
         monitor.record(overview, &growth, now);
     }
 }
@@ -135,8 +132,8 @@ pub(crate) async fn has_peers(gateway: &Gateway) -> bool {
         }
         monitor.asked_about_peers = Some(Instant::now());
     }
-    let reports = gateway.service.home().survey("").await;
+    let survey = Survey::take(&gateway.service, &Search::default()).await;
     let mut monitor = gateway.monitor();
-    monitor.note_peers(&reports);
+    monitor.note_peers(&survey);
     monitor.has_peers
 }

@@ -73,6 +73,7 @@ const ASSETS: &[(&str, &str)] = &ours![
     "chat/storage.js",
     "chat/turns.js",
     "dashboard/api.js",
+    "dashboard/cells.js",
     "dashboard/charts.js",
     "dashboard/dashboard.css",
     "dashboard/dashboard.js",

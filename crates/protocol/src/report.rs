@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::counts::{Count, Counts};
 use crate::cluster::Awaited;
 use crate::site::Site;
-use crate::{Address, AnchorId, JoinTokenId, Privacy};
+use crate::{Address, AnchorId, CellId, JoinTokenId, Privacy};
 
 /// The most peers of one [`PeerState`] that a report lists. The rest are only counted.
 pub const LISTED_OF_EACH_STATE: usize = 25;
@@ -35,6 +35,8 @@ pub struct Report {
     pub privacy: Privacy,
     /// The latest report of each gateway, and how long ago that came.
     pub gateways: Vec<(Duration, GatewayReport)>,
+    /// From a node of a directory: the cells that it must read before it answers a gateway.
+    pub unread_cells: Vec<CellId>,
 }
 
 /// One gateway's status report, which anchors pass on to the other gateways.

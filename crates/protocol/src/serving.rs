@@ -85,8 +85,8 @@ pub enum FromGateway {
     GetReport {
         /// Comes back with the report.
         request_id: u64,
-        /// List only the peers whose names hold this.
-        named: String,
+        /// List only the peers whose names hold this. With `None`, they are only counted.
+        named: Option<String>,
     },
     /// This gateway's status, which the anchor adds to its own reports so that other gateways see
     /// it.

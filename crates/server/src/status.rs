@@ -1,6 +1,8 @@
 //! `draftmesh status`: the dashboard, in a terminal.
 
+mod cells;
 mod fetch;
+mod table;
 mod text;
 
 use std::fs;
@@ -8,7 +10,9 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use gateway::overview::Health;
+use gateway::overview::{Cluster, Health, Overview};
+use protocol::CellId;
+use protocol::cells::operating::CellsError;
 use serde_json::Value;
 
 const USUAL_URL: &str = "http://127.0.0.1:8080";
@@ -34,6 +38,10 @@ pub(crate) struct Flags {
     /// List only the peers whose names hold this
     #[arg(long, value_name = "NAME")]
     peer: Option<String>,
+    // It is hidden, since a cluster on its own has no use for it. A service's status names it.
+    /// Show the anchors and peers of this cell
+    #[arg(long, hide = true, value_name = "N")]
+    cell: Option<u16>,
     // Programs can read this form. It is off because people run this command most. Turn it on in
     // scripts. There is no gain to measure, and no journal entry covers it.
     /// Print JSON
@@ -69,14 +77,22 @@ impl Flags {
 pub(crate) async fn run(flags: Flags) -> Result<()> {
     let (url, key) = flags.url_and_key()?;
     let peer = flags.peer.as_deref().unwrap_or_default();
-    let overview = fetch::overview(&url, &key, peer, flags.authority.as_deref()).await?;
+    let overview =
+        fetch::overview(&url, &key, peer, flags.cell, flags.authority.as_deref()).await?;
+    let cell = flags.cell.map(|cell| find(&overview, CellId(cell))).transpose()?;
     let page = if flags.json {
         serde_json::to_string_pretty(&overview)?
     } else {
-        text::page(&overview, peer)
+        text::page(&overview, cell, peer)
     };
     // A reader such as `head` may leave early.
     writeln!(std::io::stdout(), "{page}").ok();
-    ensure!(overview.health != Health::Down, "{}", overview.summary);
+    let Cluster { health, summary, .. } = cell.unwrap_or(&overview.cluster);
+    ensure!(*health != Health::Down, "{summary}");
     Ok(())
+}
+
+fn find(overview: &Overview, id: CellId) -> Result<&Cluster> {
+    let cells = &overview.service.as_ref().context(crate::service::ON_ITS_OWN)?.cells;
+    Ok(&cells.iter().find(|cell| cell.id == id).ok_or(CellsError::Unknown(id))?.cluster)
 }

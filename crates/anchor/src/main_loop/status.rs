@@ -22,9 +22,9 @@ const MAX_QUESTIONS: usize = 12 * ANSWERS_A_ROUND;
 /// A gateway's report is passed on for this long.
 const GATEWAY_REPORT_LIFE: Duration = Duration::from_secs(60);
 
-/// A request for a report: the text that listed peers' names must contain, and where to send the
+/// A request for a report: the text that listed peers' names must contain, if any are listed, and where to send the
 /// answer.
-type Question = (String, oneshot::Sender<WorkReport>);
+type Question = (Option<String>, oneshot::Sender<WorkReport>);
 
 /// Asks the pass loop what it is doing, and holds what else goes in a report.
 #[derive(Clone)]
@@ -48,11 +48,12 @@ impl StatusClient {
 
     /// The anchor's report, without the part about the ledger. It lists only the peers whose names
     /// contain `named`. `None` if too many requests are waiting.
-    pub(crate) async fn report(&self, named: String) -> Option<Report> {
+    pub(crate) async fn report(&self, named: Option<String>) -> Option<Report> {
         let (answer, work) = oneshot::channel();
         self.questions.try_send((named, answer)).ok()?;
         let work = work.await.ok()?;
-        let gateways = self.gateways.lock().expect("no holder panics");
+        let mut gateways = self.gateways.lock().expect("no holder panics");
+        gateways.retain(|(came, _)| came.elapsed() < GATEWAY_REPORT_LIFE);
         let gateways =
             gateways.iter().map(|(came, report)| (came.elapsed(), report.clone())).collect();
         Some(Report {
@@ -109,7 +110,7 @@ impl StatusRecorder {
     pub(super) fn close_round(&mut self, engine: &Engine, now: Instant) {
         for _ in 0..ANSWERS_A_ROUND {
             let Ok((named, answer)) = self.questions.try_recv() else { break };
-            answer.send(self.report(engine, &named, now)).ok();
+            answer.send(self.report(engine, named.as_deref(), now)).ok();
         }
         if self.rounds.len() == ROUNDS {
             self.rounds.pop_front();
@@ -117,7 +118,7 @@ impl StatusRecorder {
         self.rounds.push_back((now, TimeUse::default()));
     }
 
-    fn report(&self, engine: &Engine, named: &str, now: Instant) -> WorkReport {
+    fn report(&self, engine: &Engine, named: Option<&str>, now: Instant) -> WorkReport {
         let mut time_use = TimeUse::default();
         self.rounds.iter().for_each(|&(_, round)| time_use += round);
         let peers = engine.peer_stats();
@@ -141,14 +142,14 @@ impl StatusRecorder {
 /// among thousands of good ones.
 fn list_peers<'a>(
     peers: impl Iterator<Item = (&'a str, PeerStats)>,
-    named: &str,
+    named: Option<&str>,
 ) -> (BTreeMap<PeerState, u32>, Vec<(String, PeerStats)>) {
     let mut counts = BTreeMap::new();
     let mut lists = BTreeMap::<_, Vec<_>>::new();
     for (name, peer) in peers {
         *counts.entry(peer.status).or_default() += 1;
         let list = lists.entry(peer.status).or_default();
-        if list.len() < LISTED_OF_EACH_STATE && name.contains(named) {
+        if list.len() < LISTED_OF_EACH_STATE && named.is_some_and(|it| name.contains(it)) {
             list.push((name.to_owned(), peer));
         }
     }
@@ -178,11 +179,12 @@ mod tests {
                 (name.as_str(), peer)
             })
         };
-        let (counts, listed) = list_peers(peers(), "");
+        let (counts, listed) = list_peers(peers(), Some(""));
         assert_eq!(counts, [(PeerState::Inaccurate, 1), (PeerState::Ready, 4999)].into());
         assert_eq!((listed.len(), &*listed[0].0), (LISTED_OF_EACH_STATE + 1, "desk-4999"));
 
-        let (_, found) = list_peers(peers(), "-3210");
+        let (_, found) = list_peers(peers(), Some("-3210"));
         assert_eq!((found.len(), &*found[0].0), (1, "desk-3210"));
+        assert_eq!(list_peers(peers(), None), (counts, Vec::new()));
     }
 }

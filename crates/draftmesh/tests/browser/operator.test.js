@@ -170,7 +170,8 @@ test("status speaks HTTPS, and only to a gateway whose authority it trusts", () 
 test("every metric that an alert rule or the Grafana dashboard names is one that a node exports", async () => {
   const read = (file) =>
     readFileSync(new URL(`../../../../deploy/${file}`, import.meta.url), "utf8");
-  const rules = read("alerts.yml") + JSON.stringify(JSON.parse(read("grafana.json")));
+  const boards = ["grafana.json", "grafana-cells.json"].map((file) => JSON.parse(read(file)));
+  const rules = read("alerts.yml") + JSON.stringify(boards);
   // A counter with labels appears only once it has counted.
   const headers = {
     Authorization: `Bearer ${cluster.api_key}`,
@@ -179,10 +180,13 @@ test("every metric that an alert rule or the Grafana dashboard names is one that
   };
   const body = JSON.stringify({ model: "default", messages, stream: true });
   await fetch(`${cluster.url}/v1/chat/completions`, { method: "POST", headers, body });
-  const witnessed = await Cluster.start("--witness", "--fleet=none");
-  const nodes = [...cluster.nodes, ...witnessed.nodes];
+  const others = await Promise.all(
+    ["--witness", "--cells=1"].map((flag) => Cluster.start(flag, "--fleet=none")),
+  );
+  const nodes = [cluster, ...others].flatMap(({ nodes }) => nodes);
+  const stop = () => Promise.all(others.map((other) => other.stop()));
   const scrape = async (node) => (await fetch(node.metrics)).text();
-  const pages = await Promise.all(nodes.map(scrape)).finally(() => witnessed.stop());
+  const pages = await Promise.all(nodes.map(scrape)).finally(stop);
   const names = rules.match(/\b(draftmesh_|vllm:)[\w:]+/g);
   const isExported = (name) => new RegExp(`^${name}[ {]`, "m").test(pages.join("\n"));
   assert(names.length > 10);

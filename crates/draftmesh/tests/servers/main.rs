@@ -5,17 +5,20 @@
 extern crate cpu as draftmesh_cpu;
 
 mod backups;
+mod cells;
 mod certificates;
 mod files;
 mod held_reply;
 mod interrupted;
 mod keys;
+mod lost_parts;
 mod models;
 mod offers;
 mod replacing;
 mod restored_pilots;
 mod rig;
 mod server_keys;
+mod service;
 mod setup;
 mod split_keys;
 mod stalls;

@@ -133,13 +133,14 @@ impl Server {
             .replace("[anchor]\n", &anchor);
         fs::write(self.root.path().join("here.toml"), settings).unwrap();
         self.anchor = self.command("anchor").spawn().ok();
-        if !self.read("draftmesh.toml").contains("witness = true") {
+        let is = |role| self.read("draftmesh.toml").contains(&format!("{role} = true"));
+        if !is("witness") && !is("directory") {
             self.gateway = self.command("gateway").spawn().ok();
         }
     }
 
     pub(crate) async fn stop(&mut self) {
-        for mut node in [self.anchor.take().unwrap()].into_iter().chain(self.gateway.take()) {
+        for mut node in self.anchor.take().into_iter().chain(self.gateway.take()) {
             node.kill().await.unwrap();
         }
     }
@@ -226,6 +227,11 @@ impl Server {
 
     pub(crate) async fn answers(&self, key: &str) -> u16 {
         self.http("GET /v1/models", key, "").await.0
+    }
+
+    pub(crate) async fn until_status_says(&self, words: &str) {
+        let status = async || String::from_utf8(self.try_run("status").await.stdout).unwrap();
+        until(async || status().await.contains(words)).await;
     }
 
     /// Whether its gateway says that the ledger is behind a secrets folder.

@@ -6,12 +6,6 @@ async fn until_serving(server: &Server, anchors: u32) {
     until(async || server.http("GET /health", "", "").await.1["anchors_serving"] == anchors).await;
 }
 
-async fn until_status_says(server: &Server, words: &str) {
-    let says =
-        async || String::from_utf8(server.try_run("status").await.stdout).unwrap().contains(words);
-    until(says).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn an_invited_witness_lets_two_servers_return_from_a_power_cut_and_can_be_removed() {
     let (mut servers, mut witness) = (cluster("--stand-in").await, [Server::bare()]);
@@ -24,7 +18,7 @@ async fn an_invited_witness_lets_two_servers_return_from_a_power_cut_and_can_be_
     for machine in [&servers[0], &witness] {
         assert!(machine.run("doctor").await.contains("with a witness, one machine may stay down"));
     }
-    until_status_says(&witness, "All 3 anchors are serving.\n").await;
+    witness.until_status_says("All 3 anchors are serving.\n").await;
     let key = witness.run("secrets add DIR api-key catalogue").await;
 
     for machine in servers.iter_mut().chain([&mut witness]) {
@@ -37,10 +31,10 @@ async fn an_invited_witness_lets_two_servers_return_from_a_power_cut_and_can_be_
     until_serving(&servers[1], 3).await;
 
     witness.stop().await;
-    until_status_says(&servers[1], "does not answer. One more failure would stop").await;
+    servers[1].until_status_says("does not answer. One more failure would stop").await;
     assert_eq!(servers[1].run("anchors remove 3").await.lines().count(), 4);
     servers[0].stop().await;
-    until_status_says(&servers[1], "2 of 3 anchors are serving.").await;
+    servers[1].until_status_says("2 of 3 anchors are serving.").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,7 +64,7 @@ async fn a_witness_follows_changes_of_model_keys_and_certificates_and_has_all_th
         std::fs::remove_dir_all(server.path("/var/lib/draftmesh")).unwrap();
     }
     servers.iter_mut().for_each(Server::start);
-    until_status_says(&servers[0], "too many voters have lost their disks").await;
+    servers[0].until_status_says("too many voters have lost their disks").await;
     servers[0].run("anchors recover --yes").await;
     until_serving(&servers[2], 3).await;
     let request = format!("GET /v1/responses/{}", reply["id"].as_str().unwrap());

@@ -2,6 +2,7 @@
 
 import { byId, ignoreSecondClicks, onSubmit, setText, sleep } from "../dom.js";
 import { call, isSignedIn, signIn, signOut } from "./api.js";
+import { choose, chosenCell, drawService } from "./cells.js";
 import { drawHistory } from "./charts.js";
 import { TONES, count, ms, percent, times, wholeMs, words } from "./format.js";
 import { drawKeys } from "./keys.js";
@@ -60,13 +61,19 @@ function drawTiles({ speed, traffic, ledger, peer_counts }) {
   );
 }
 
+/** A search for a peer covers every cell. */
+function drawNodes(overview) {
+  const cluster = drawService(overview);
+  drawAnchors(cluster);
+  drawPeers({ ...(byId("named").value.trim() ? overview : cluster), peers: overview.peers });
+}
+
 function draw(overview) {
   [latest, answeredAt] = [overview, new Date()];
   drawHealth(TONES[overview.health], overview.summary);
   document.title = `${words(overview.health)} · draftmesh`;
   setText(byId("model"), overview.model ? `Model: ${overview.model}` : "");
-  for (const part of [drawSpeedup, drawTiles, drawAnchors, drawGateways, drawKeys, drawPeers])
-    part(overview);
+  for (const part of [drawSpeedup, drawTiles, drawNodes, drawGateways, drawKeys]) part(overview);
   byId("overview").hidden = false;
   byId("overview").classList.remove("stale");
 }
@@ -97,9 +104,9 @@ async function refreshHistory() {
 async function watch() {
   showSignIn(false);
   for (; ; await sleep(1000)) {
-    const answer = paused
-      ? null
-      : await call("GET", `status?${new URLSearchParams({ peer: byId("named").value.trim() })}`);
+    const peer = byId("named").value.trim();
+    const search = new URLSearchParams(peer ? { peer } : chosenCell());
+    const answer = paused ? null : await call("GET", `status?${search}`);
     if (paused) continue;
     if (answer.status === 401) break;
     if (answer.ok) {
@@ -132,7 +139,13 @@ byId("pause").addEventListener("click", () => {
   setText(byId("pause"), paused ? "Resume" : "Pause");
   if (paused) drawStale("plain", "Paused.");
 });
-byId("states").addEventListener("change", () => drawPeers(latest));
+byId("states").addEventListener("change", () => drawNodes(latest));
+byId("cells").addEventListener("click", ({ target }) => {
+  if (!target.dataset.part) return;
+  choose(target.dataset.part);
+  drawNodes({ ...latest, peers: [] });
+  byId("cells").querySelector('[aria-pressed="true"]').focus();
+});
 byId("periods").addEventListener("change", refreshHistory);
 
 if (isSignedIn()) watch();

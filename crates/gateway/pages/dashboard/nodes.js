@@ -15,8 +15,9 @@ export function drawAnchors({ anchors, witnesses, ledger }) {
   patch(byId("anchors"), [...anchors.map(drawAnchor), ...witnesses.map(drawWitness)]);
 }
 
-function drawCard({ id, address, voter, slowness }, role, contents) {
-  const notes = [address, !voter && "no vote", slowness > 1.2 && `${times(slowness)} as slow`];
+function drawCard({ id, address, site, voter, slowness }, role, contents) {
+  const slow = slowness > 1.2 && `${times(slowness)} as slow`;
+  const notes = [address, site && `at ${site}`, !voter && "no vote", slow];
   const where = notes.filter(Boolean).join(", ");
   const title = element(
     "div",
@@ -29,6 +30,8 @@ function drawCard({ id, address, voter, slowness }, role, contents) {
 }
 
 function drawAnchor(anchor) {
+  if (anchor.routes)
+    return drawCard(anchor, anchor.role, [element("p", "quiet", "It runs no model.")]);
   const silence = element(
     "p",
     "quiet",
@@ -91,7 +94,7 @@ export function drawPeers({ peer_counts, peers }) {
         count(peer.steps_per_second),
         ms(peer.round_trip_ms),
         peer.strikes,
-        peer.anchor,
+        peer.cell == null ? peer.anchor : `${peer.anchor} of cell-${peer.cell}`,
       ];
       return row(peer.name || "(no name)", [badge(peer.state), peer.reason], figures);
     }),

@@ -4,10 +4,11 @@
 use std::collections::BTreeMap;
 
 use protocol::CallerId;
+use protocol::cells::Stage;
 use secrets::Grant;
 use serde::Serialize;
 
-use super::overview::{Anchor, Health, Overview, Role};
+use super::overview::{Anchor, Cell, Cluster, Health, Overview, Role, Service};
 
 /// Something that an operator would want marked on a chart.
 #[derive(Clone, Serialize)]
@@ -27,13 +28,68 @@ pub(super) enum Kind {
 }
 
 pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)> {
-    let mut events = anchors(before, after);
-    match (before.health == Health::Down, after.health == Health::Down) {
-        (false, true) => events.push((Kind::Failure, after.summary.clone())),
-        (true, false) => events.push((Kind::Recovery, "The service is back.".into())),
-        _ => {}
+    let mut events = anchors(&before.cluster, &after.cluster);
+    events.extend(outage(&before.cluster, &after.cluster, "The service is back."));
+    events.extend(members(&before.cluster, &after.cluster));
+    events.extend(after.service.iter().flat_map(|now| parts(before.service.as_ref(), now)));
+    for gateway in &after.gateways {
+        let (name, was) =
+            (&gateway.name, before.gateways.iter().find(|it| it.name == gateway.name));
+        events.extend(match (was.map(|it| it.answering), gateway.answering) {
+            (Some(true), false) => {
+                Some((Kind::Failure, format!("Gateway {name} stopped reporting.")))
+            }
+            (Some(false), true) => Some((Kind::Recovery, format!("Gateway {name} is back."))),
+            _ => None,
+        });
     }
-    let leader = |it: &Overview| it.ledger.as_ref().and_then(|it| Some((it.leader?, it.term)));
+    if let Some(model) = after.model.as_ref().filter(|_| before.model != after.model) {
+        events.push((Kind::Change, format!("The model is now {model}.")));
+    }
+    events
+}
+
+/// What has happened in each cell and in the directory.
+fn parts(before: Option<&Service>, after: &Service) -> Vec<(Kind, String)> {
+    let Some(before) = before else {
+        return vec![(Kind::Change, "The cluster has become a cell of a service.".into())];
+    };
+    let (mut events, mut former) = (Vec::new(), BTreeMap::from_iter(before.parts()));
+    for (part, now) in after.parts() {
+        let Some(was) = former.remove(&part) else {
+            events.push((Kind::Change, format!("{part} was added.")));
+            continue;
+        };
+        let outage = outage(was, now, "It serves again.");
+        let within = anchors(was, now).into_iter().chain(outage).chain(members(was, now));
+        events.extend(within.map(|(kind, text)| (kind, format!("In {part}: {text}"))));
+    }
+    events
+        .extend(former.keys().map(|part| (Kind::Change, format!("{part} has left the service."))));
+    for Cell { id, stage, model, .. } in &after.cells {
+        let Some(was) = before.cells.iter().find(|cell| cell.id == *id) else { continue };
+        let requests = if *stage == Stage::Serving { "requests" } else { "no more requests" };
+        let changes = [
+            (was.model != *model).then(|| format!("{id} now has the model {model}.")),
+            (was.stage != *stage).then(|| format!("{id} is sent {requests}.")),
+        ];
+        events.extend(changes.into_iter().flatten().map(|text| (Kind::Change, text)));
+    }
+    events
+}
+
+fn outage(before: &Cluster, after: &Cluster, recovery: &str) -> Option<(Kind, String)> {
+    match (before.health == Health::Down, after.health == Health::Down) {
+        (false, true) => Some((Kind::Failure, after.summary.clone())),
+        (true, false) => Some((Kind::Recovery, recovery.into())),
+        _ => None,
+    }
+}
+
+/// Elections, anchors that have become slow or fast, and witnesses that have gone or returned.
+fn members(before: &Cluster, after: &Cluster) -> Vec<(Kind, String)> {
+    let mut events = Vec::new();
+    let leader = |it: &Cluster| it.ledger.as_ref().and_then(|it| Some((it.leader?, it.term)));
     if let Some((anchor, term)) = leader(after).filter(|&now| Some(now) != leader(before)) {
         events.push((Kind::Change, format!("{anchor} leads the ledger, in term {term}.")));
     }
@@ -49,17 +105,6 @@ pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)
             },
         );
     }
-    for gateway in &after.gateways {
-        let (name, was) =
-            (&gateway.name, before.gateways.iter().find(|it| it.name == gateway.name));
-        events.extend(match (was.map(|it| it.answering), gateway.answering) {
-            (Some(true), false) => {
-                Some((Kind::Failure, format!("Gateway {name} stopped reporting.")))
-            }
-            (Some(false), true) => Some((Kind::Recovery, format!("Gateway {name} is back."))),
-            _ => None,
-        });
-    }
     for witness in &after.witnesses {
         let (address, was) =
             (&witness.address, before.witnesses.iter().find(|it| it.id == witness.id));
@@ -72,9 +117,6 @@ pub(super) fn between(before: &Overview, after: &Overview) -> Vec<(Kind, String)
             }
             _ => None,
         });
-    }
-    if let Some(model) = after.model.as_ref().filter(|_| before.model != after.model) {
-        events.push((Kind::Change, format!("The model is now {model}.")));
     }
     events
 }
@@ -102,14 +144,14 @@ impl KeyEvents {
     }
 }
 
-fn anchors(before: &Overview, after: &Overview) -> Vec<(Kind, String)> {
+fn anchors(before: &Cluster, after: &Cluster) -> Vec<(Kind, String)> {
     use Role::{Drained, Follower, Leader, NotServing, Unreachable};
     // An overview with no anchors means that this gateway reached none, not that they were removed.
     if before.anchors.is_empty() || after.anchors.is_empty() {
         return Vec::new();
     }
     let role =
-        |overview: &Overview, id| overview.anchors.iter().find(|it| it.id == id).map(|it| it.role);
+        |cluster: &Cluster, id| cluster.anchors.iter().find(|it| it.id == id).map(|it| it.role);
     let mut ids: Vec<_> = before.anchors.iter().chain(&after.anchors).map(|it| it.id).collect();
     ids.sort_unstable();
     ids.dedup();
@@ -150,7 +192,7 @@ mod tests {
             (report.ledger.leader, report.ledger.term) = (Some(AnchorId(answering[0])), term);
             report
         };
-        Overview::new(answering.iter().map(report).collect())
+        Overview::of_cluster(&Vec::from_iter(answering.iter().map(report)))
     }
 
     #[test]

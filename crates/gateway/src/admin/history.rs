@@ -8,7 +8,7 @@ use protocol::report::{Count, Counts};
 use serde::Serialize;
 
 use super::events::{Event, Kind};
-use super::overview::{Overview, State};
+use super::overview::{Cluster, State};
 use super::use_by_key::Traffic;
 
 /// The time between samples. It equals the period over which an anchor measures its rates.
@@ -68,7 +68,7 @@ struct Point {
 
 impl History {
     /// Adds a sample, with how much the counters have grown since the last.
-    pub(super) fn record(&mut self, at: u64, overview: &Overview, growth: &Counts) {
+    pub(super) fn record(&mut self, at: u64, cluster: &Cluster, growth: &Counts) {
         let (mut traffic, all) = (growth.only(|it| matches!(it, Count::Ttft(_))), CallerId(0));
         let Traffic { requests, refusals, errors, .. } = Traffic::of(growth);
         traffic.add(Count::Requests(all), requests);
@@ -76,10 +76,10 @@ impl History {
         traffic.add(Count::Errors(all), errors);
         self.samples.push_back(Sample {
             at,
-            tokens_per_second: overview.speed.map_or(0.0, |speed| speed.tokens_per_second),
-            tpot_ms: overview.speed.map(|speed| (speed.tpot_ms, speed.tpot_ms_without_peers)),
-            streams: overview.ledger.as_ref().map(|ledger| ledger.running_streams.into()),
-            drafting_peers: overview.peer_counts[&State::Drafting].into(),
+            tokens_per_second: cluster.speed.map_or(0.0, |speed| speed.tokens_per_second),
+            tpot_ms: cluster.speed.map(|speed| (speed.tpot_ms, speed.tpot_ms_without_peers)),
+            streams: cluster.ledger.as_ref().map(|ledger| ledger.running_streams.into()),
+            drafting_peers: cluster.peer_counts[&State::Drafting].into(),
             traffic,
         });
         match self.hours.back_mut() {
@@ -154,17 +154,18 @@ fn point(samples: &[&Sample]) -> Point {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::admin::overview::Overview;
 
     #[test]
     fn a_day_is_kept_and_no_more_and_is_drawn_with_a_few_hundred_points() {
         let (mut history, mut growth) = (History::default(), Counts::default());
         growth.add(Count::Requests(CallerId(7)), 1);
-        let (overview, now) = (Overview::new(Vec::new()), 2 * DAY_S);
+        let (overview, now) = (Overview::of_cluster(&[]), 2 * DAY_S);
         for at in (0..=now).step_by(5) {
             if at % (7 * HOUR_S) == 0 {
                 history.mark(at, Kind::Failure, format!("hour {}", at / HOUR_S));
             }
-            history.record(at, &overview, &growth);
+            history.record(at, &overview.cluster, &growth);
         }
         let Span { points, events, .. } = history.since(now - DAY_S, now);
         assert_eq!((points.len(), points[0].requests_per_minute), (361, 12.0));

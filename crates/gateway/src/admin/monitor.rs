@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use protocol::Privacy;
-use protocol::report::{Count, Counts, GatewayReport, Report};
+use protocol::report::{Count, Counts, GatewayReport};
+use protocol::{AnchorId, CellId, Privacy};
 use secrets::Keyring;
 use tokio::time::Instant;
 
 use super::events::{self, KeyEvents};
 use super::history::{History, SAMPLE_EVERY};
 use super::overview::{self, Overview, PastSpeed};
+use super::survey::Survey;
 use super::use_by_key::{self, Traffic};
 use crate::service::Service;
 
@@ -49,13 +50,13 @@ pub(super) fn unix_seconds() -> u64 {
 }
 
 impl Monitor {
-    /// Builds the overview from the anchors' `reports`, and adds what only the history knows, such
+    /// Builds the overview from a `survey`, and adds what only the history knows, such
     /// as each key's use in the last day.
     pub(super) fn overview(
         &self,
         service: &Service,
         keys: &Keyring,
-        reports: Vec<Report>,
+        survey: &Survey,
         now: u64,
     ) -> Overview {
         let listed = |(report, heard): &(GatewayReport, u64)| overview::Gateway {
@@ -65,45 +66,42 @@ impl Monitor {
             connections: report.connections,
             streams: report.streams,
         };
+        let reports = Vec::from_iter(survey.reports());
         Overview {
             model: service.known_model(),
             last_speed: self.last_speed,
             traffic: Traffic::of(&self.history.last_minute(now)),
             gateways: self.gateways.values().map(listed).collect(),
             keys: use_by_key::list(&keys.grants(), &self.history.last_day(), &reports),
-            ..Overview::new(reports)
+            ..survey.overview()
         }
     }
 
-    pub(super) fn note_peers(&mut self, reports: &[Report]) {
-        let has_peers = reports.iter().map(|report| !report.work.statuses.is_empty()).max();
+    pub(super) fn note_peers(&mut self, survey: &Survey) {
+        let has_peers = survey.reports().map(|report| !report.work.statuses.is_empty()).max();
         self.has_peers = has_peers.unwrap_or(self.has_peers);
     }
 
     /// Returns how much all counters have grown since the last reports.
-    pub(super) fn take_reports(
-        &mut self,
-        own: GatewayReport,
-        reports: &[Report],
-        now: u64,
-    ) -> Counts {
+    pub(super) fn take_reports(&mut self, own: GatewayReport, survey: &Survey, now: u64) -> Counts {
         if self.previous.is_none() {
             self.began = now;
         }
-        self.privacy = reports.iter().map(|report| report.privacy).min().unwrap_or(self.privacy);
-        self.note_peers(reports);
+        self.privacy = survey.reports().map(|report| report.privacy).min().unwrap_or(self.privacy);
+        self.note_peers(survey);
         let mut growth = Counts::default();
-        for report in reports {
+        for (cell, report) in survey.by_cell() {
             let mut counts = Counts::default();
             for (&token, used) in &report.work.join_tokens {
                 counts.add(Count::ChatsRead(token), used.chats_read);
                 counts.add(Count::AcceptedTokens(token), used.accepted_tokens);
             }
-            self.take_counts(&report.anchor.to_string(), report.uptime, counts, &mut growth, now);
+            let name = self.name_of(cell, report.anchor);
+            self.take_counts(&name, report.uptime, counts, &mut growth, now);
         }
         // Several anchors pass on a report of each gateway. Use the newest.
         let mut relayed: Vec<_> =
-            reports.iter().flat_map(|report| report.gateways.clone()).collect();
+            survey.reports().flat_map(|report| report.gateways.clone()).collect();
         relayed.push((Duration::ZERO, own));
         relayed.sort_by(|a, b| (&a.1.name, a.0).cmp(&(&b.1.name, b.0)));
         relayed.dedup_by(|a, b| a.1.name == b.1.name);
@@ -120,6 +118,16 @@ impl Monitor {
             self.counters.remove(&name);
         }
         growth
+    }
+
+    /// An anchor gets a longer name when its cluster becomes the first cell, and its counters go with it.
+    fn name_of(&mut self, cell: Option<CellId>, anchor: AnchorId) -> String {
+        let Some(cell) = cell else { return anchor.to_string() };
+        let name = format!("{anchor} of {cell}");
+        if let Some(counters) = self.counters.remove(&anchor.to_string()) {
+            self.counters.insert(name.clone(), counters);
+        }
+        name
     }
 
     fn take_counts(
@@ -163,8 +171,8 @@ impl Monitor {
             self.history.mark(now, kind, text);
         }
         self.last_speed =
-            overview.speed.map(|speed| PastSpeed { at: now, speed }).or(self.last_speed);
-        self.history.record(now, &overview, growth);
+            overview.cluster.speed.map(|speed| PastSpeed { at: now, speed }).or(self.last_speed);
+        self.history.record(now, &overview.cluster, growth);
         self.previous = Some(overview);
     }
 }
@@ -172,6 +180,7 @@ impl Monitor {
 #[cfg(test)]
 mod tests {
     use protocol::CallerId;
+    use protocol::report::Report;
 
     use super::*;
 
@@ -190,13 +199,14 @@ mod tests {
     /// Takes a sample, and returns how many new requests it counted. `relayed` has each anchor's
     /// copy of another gateway's report, with that copy's age.
     fn sample(monitor: &mut Monitor, now: u64, relayed: &[(u64, GatewayReport)]) -> u64 {
-        let report = |(age_s, other): &(u64, GatewayReport)| Report {
+        let report = |(id, (age_s, other)): (u32, &(u64, GatewayReport))| Report {
+            anchor: AnchorId(id),
             gateways: vec![(Duration::from_secs(*age_s), other.clone())],
             ..Report::default()
         };
-        let reports: Vec<_> = relayed.iter().map(report).collect();
-        let growth = monitor.take_reports(gateway("own", now - 100, 0), &reports, now);
-        monitor.record(Overview::new(reports), &growth, now);
+        let survey = Survey::of_cluster((0..).zip(relayed).map(report).collect());
+        let growth = monitor.take_reports(gateway("own", now - 100, 0), &survey, now);
+        monitor.record(survey.overview(), &growth, now);
         growth.get(REQUESTS)
     }
 

@@ -62,7 +62,7 @@ impl Traffic {
 }
 
 /// The rows of the dashboard's table: first the patrons, and then every key and join token by name.
-pub(super) fn list(grants: &[Grant], day: &Counts, reports: &[Report]) -> Vec<Key> {
+pub(super) fn list(grants: &[Grant], day: &Counts, reports: &[&Report]) -> Vec<Key> {
     let of_caller = |caller| Key {
         requests: day.get(Count::Requests(caller)),
         refusals: day.get(Count::Refusals(caller)),

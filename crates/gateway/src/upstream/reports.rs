@@ -11,13 +11,14 @@ use super::Upstream;
 const TIMEOUT: Duration = Duration::from_millis(1500);
 
 impl Upstream {
-    /// Has the anchors pass this gateway's report on to the others.
-    pub(crate) fn publish(&self, report: &GatewayReport) {
-        self.router().publish(report);
+    /// Has the anchors pass this gateway's report on to the others. With a `pick`, only the serving
+    /// anchor that it falls on does.
+    pub(crate) fn publish(&self, report: &GatewayReport, pick: Option<usize>) {
+        self.router().publish(report, pick);
     }
 
-    /// The reports of the anchors that answer, listing only peers whose names hold `named`.
-    pub(crate) async fn survey(&self, named: &str) -> Vec<Report> {
+    /// The reports of the anchors that answer, listing only peers whose names hold `named`, if given.
+    pub(crate) async fn survey(&self, named: Option<&str>) -> Vec<Report> {
         let mut answers = self.router().survey(named);
         let mut reports = Vec::new();
         let gather = async {

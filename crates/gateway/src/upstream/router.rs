@@ -290,23 +290,31 @@ impl AnchorRouter {
     }
 
     /// Asks each of its anchors that it is linked to. The channel closes when no more reports can come.
-    pub(super) fn survey(&mut self, named: &str) -> mpsc::Receiver<Report> {
+    pub(super) fn survey(&mut self, named: Option<&str>) -> mpsc::Receiver<Report> {
         let (reports, answers) = mpsc::channel(self.connections.len().max(1));
         for (index, connection) in self.connections.iter_mut().enumerate() {
             if connection.outbox.is_some() && connection.is_ours() {
                 let request_id = self.next_request_id;
                 self.next_request_id += 1;
                 self.surveys.insert(request_id, (ConnectionId(index), reports.clone()));
-                connection.send(FromGateway::GetReport { request_id, named: named.to_owned() });
+                connection
+                    .send(FromGateway::GetReport { request_id, named: named.map(Into::into) });
             }
         }
         answers
     }
 
-    /// Sends this gateway's report to every anchor that it has a link to.
-    pub(super) fn publish(&mut self, report: &GatewayReport) {
-        for connection in self.connections.iter_mut().filter(|it| it.outbox.is_some()) {
-            connection.send(FromGateway::Publish(report.clone()));
+    /// Sends this gateway's report to every anchor that it has a link to, or to the one that `pick` falls on.
+    pub(super) fn publish(&mut self, report: &GatewayReport, pick: Option<usize>) {
+        let (serving, linked) = (self.anchors_serving().max(1), self.connections.iter_mut());
+        let send = |it: &mut AnchorConnection| it.send(FromGateway::Publish(report.clone()));
+        match pick {
+            Some(pick) => linked
+                .filter(|it| it.serving().is_some())
+                .skip(pick % serving)
+                .take(1)
+                .for_each(send),
+            None => linked.filter(|it| it.outbox.is_some()).for_each(send),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use protocol::cells::operating::CellsError;
-use protocol::cells::{Claim, Layout, RouteRequest, Routing};
+use protocol::cells::{Claim, Layout, RouteRequest, Routing, Stage};
 use protocol::serving::Refusal;
 use protocol::{CellId, StreamId};
 use replication::Status;
@@ -28,6 +28,14 @@ pub struct DirectoryView {
     pub claims: u64,
     /// The number that the next claim will get.
     pub next_claim: u64,
+}
+
+impl DirectoryView {
+    /// The cells that have served, and whose records have yet to be taken in.
+    pub fn unread(&self) -> Vec<CellId> {
+        let joined = self.layout.cells.iter().filter(|(_, cell)| cell.stage != Stage::Joining);
+        joined.map(|(&id, _)| id).filter(|id| !self.imported.contains(id)).collect()
+    }
 }
 
 impl Ledger {

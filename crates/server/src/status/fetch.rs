@@ -14,9 +14,10 @@ pub(super) async fn overview(
     url: &str,
     key: &str,
     peer: &str,
+    cell: Option<u16>,
     authority: Option<&Path>,
 ) -> Result<Overview> {
-    let request = Request::get(address(url, peer)?)
+    let request = Request::get(address(url, peer, cell)?)
         .header(header::AUTHORIZATION, format!("Bearer {key}"))
         .body(String::new())
         .context("the operator's key must be one line of text")?;
@@ -35,9 +36,10 @@ pub(super) async fn overview(
     }
 }
 
-fn address(url: &str, peer: &str) -> Result<Uri> {
+fn address(url: &str, peer: &str, cell: Option<u16>) -> Result<Uri> {
     let peer: String = peer.bytes().map(|byte| format!("%{byte:02x}")).collect();
-    let address = format!("{}/operator/status?peer={peer}", url.trim_end_matches('/'));
+    let cell = cell.map(|cell| format!("&cell={cell}")).unwrap_or_default();
+    let address = format!("{}/operator/status?peer={peer}{cell}", url.trim_end_matches('/'));
     let address: Uri = address.parse().context("--url must be like https://HOST:PORT")?;
     let host = address.host().unwrap_or_default().trim_matches(['[', ']']);
     let is_here = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
