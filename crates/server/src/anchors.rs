@@ -6,7 +6,7 @@ mod choice;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use link::{Links, Purpose};
 use protocol::cells::Part;
 use protocol::operating::{AdminError, AdminRequest, AnchorInfo};
@@ -29,10 +29,10 @@ pub(crate) struct Flags {
     // This flag and the next are hidden, since a cluster on its own has no use for them. `cells --help`
     // names them.
     /// Act on this cell of the service [default: this server's own cluster]
-    #[arg(long, global = true, hide = true, value_name = "N", conflicts_with = "anchors")]
+    #[arg(long, global = true, hide = true, value_name = "N")]
     cell: Option<u16>,
     /// Act on the service's directory
-    #[arg(long, global = true, hide = true, conflicts_with_all = ["anchors", "cell"])]
+    #[arg(long, global = true, hide = true)]
     directory: bool,
     /// The secrets folder, as an anchor has it
     #[arg(long, global = true, default_value = "secrets", value_name = "DIR")]
@@ -78,6 +78,7 @@ enum Verb {
 
 /// Repeats the request until it has taken full effect, and prints the list of anchors.
 pub(crate) async fn run(flags: Flags) -> Result<()> {
+    ensure!(flags.cell.is_none() || !flags.directory, "give --cell or --directory, and not both");
     let cell = flags.cell.map(|cell| Part::Cell(CellId(cell)));
     let part = cell.or(flags.directory.then_some(Part::Directory));
     let anchors = &service::addresses_of(part, &flags.anchors, &flags.secrets).await?;

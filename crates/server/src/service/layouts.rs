@@ -40,7 +40,10 @@ pub(crate) async fn addresses_of(
     secrets: &Path,
 ) -> Result<Vec<Address>> {
     let Some(part) = part else { return known_anchors(given, secrets) };
-    let mut layout = layout(secrets).await?.context(ON_ITS_OWN)?;
+    let mut layout = match layout(secrets).await? {
+        Some(layout) => layout,
+        None => layout_held_by(&links(secrets)?, given).await.context(ON_ITS_OWN)?,
+    };
     Ok(match part {
         Part::Directory => layout.directory_nodes,
         Part::Cell(id) => {

@@ -1,5 +1,6 @@
 //! The table that `draftmesh cells` prints.
 
+use protocol::Site;
 use protocol::cells::Stage;
 use protocol::cells::enrolment::CellStatus;
 use protocol::cells::operating::ServiceStatus;
@@ -13,7 +14,7 @@ pub(crate) fn print(status: &ServiceStatus) {
     let models = status.layout.cells.values().map(|cell| cell.description.model.chars().count());
     let width = models.fold("model".len(), usize::max);
     let headings = ["cell", "state", "default", "anchors", "running", "stored"];
-    row(headings, &format!("{:width$}  first anchor", "model"));
+    row(headings, &format!("{:width$}  first anchor, and sites", "model"));
     for (id, cell) in &status.layout.cells {
         let heard = status.cells.get(id).and_then(|it| it.as_ref().ok());
         let count = |of: fn(&CellStatus) -> u32| heard.map_or("?".into(), |it| of(it).to_string());
@@ -26,7 +27,9 @@ pub(crate) fn print(status: &ServiceStatus) {
             &count(|it| it.running_streams),
             &count(|it| it.kept_streams),
         ];
-        row(columns, &format!("{model:width$}  {}", anchors.first().map_or("", String::as_str)));
+        let sites = cell.description.sites.iter().filter(|it| it.is_named()).map(Site::as_str);
+        let place = Vec::from_iter(anchors.first().map(String::as_str).into_iter().chain(sites));
+        row(columns, &format!("{model:width$}  {}", place.join(", ")));
     }
     println!("The directory is at {}.", status.layout.directory_nodes.join(", "));
     for line in status.cells.keys().filter_map(|&cell| silence(status, cell)) {
