@@ -36,6 +36,13 @@ async fn add(cells: &CellLinks, anchors: &[Address]) -> Result<ClusterId, CellsE
     let dialled = promptly(cells.dial(anchors, None)).await;
     let (_, status) = dialled.map_err(|failure| CellsError::Unreachable(failure.to_string()))?;
     let (cluster, description) = (status.description.cluster, status.description);
+    let layout = cells.ledger.directory().layout;
+    if let Some(other) = layout.cell_of(cluster).filter(|_| cluster == ClusterId::default())
+        && layout.cells[&other].description.anchors != description.anchors
+        && status.copy.is_none()
+    {
+        return Err(CellsError::SameId(other));
+    }
     let enrolled = status.copy.map(|copy| (copy.generation, copy.cell));
     cells.ledger.change_directory(DirectoryCommand::Add { description, enrolled }).await?;
     Ok(cluster)

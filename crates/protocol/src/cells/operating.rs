@@ -77,6 +77,12 @@ pub enum CellsError {
     /// The cluster has another directory.
     #[error("that cluster is a cell of another directory")]
     OtherService,
+    /// The cluster has the id that all lone anchors share unless they are given one, and so has another cell.
+    #[error(
+        "that lone anchor cannot be told from {0}; start it afresh, with a folder from `draftmesh secrets \
+         copy --no-standby`"
+    )]
+    SameId(CellId),
     /// No anchor of the cluster answered, for this reason.
     #[error("cannot reach that cluster: {0}")]
     Unreachable(String),
