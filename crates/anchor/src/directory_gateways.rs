@@ -54,7 +54,8 @@ async fn answer(
             ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
         }
         FromGateway::GetReport { request_id, .. } => {
-            let (serving, unread_cells) = (*ledger.serving().borrow(), ledger.directory().unread());
+            let serving = *ledger.serving().borrow();
+            let unread_cells = ledger.directory().unread();
             let report = Report {
                 anchor,
                 serving,

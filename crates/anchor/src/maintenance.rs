@@ -149,6 +149,9 @@ impl Maintenance {
             None => Default::default(),
         };
         let Generation { number, oldest_valid } = generation.unwrap_or_default();
+        // No watch may stay borrowed below. The ledger writes them under the lock that those calls take.
+        let serving = *self.ledger.serving().borrow();
+        let layout = self.ledger.layout().borrow().clone();
         Inspection {
             generation: number,
             oldest_valid_generation: oldest_valid,
@@ -157,11 +160,11 @@ impl Maintenance {
             changed_servers: pins.changed.into_iter().collect(),
             id: self.id,
             clock_ms: clock.as_millis() as u64,
-            serving: *self.ledger.serving().borrow(),
+            serving,
             voters: listings.iter().filter(|(_, it)| it.voter).map(|(&id, _)| id).collect(),
             sites: listings.iter().map(|(&id, listing)| (id, listing.site.clone())).collect(),
             cluster: self.ledger.id().map(|ledger| ledger.cluster),
-            layout: self.ledger.layout().borrow().as_ref().map(|it| it.verified().clone()),
+            layout: layout.map(|layout| layout.verified().clone()),
             anchors: listings.into_iter().map(|(id, listing)| (id, listing.address)).collect(),
             witnesses: self.ledger.witnesses().iter().map(|witness| witness.id).collect(),
             is_witness: self.ledger.role() != Role::Anchor,
