@@ -7,6 +7,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -25,6 +26,8 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 const KEEP_ALIVE: Duration = Duration::from_millis(100);
 const PAD_EVERY: Duration = Duration::from_millis(250);
+/// The same after [`Sender::pad_seldom`], once the link is this old.
+const PAD_SELDOM_EVERY: Duration = Duration::from_secs(4);
 /// The contents of a frame of padding: more than fits in one Ethernet frame.
 pub(crate) const PADDING: [u8; 2048] = [0; _];
 /// The bit in a frame's length that marks it as padding.
@@ -42,6 +45,7 @@ pub struct Link {
     silence_timeout: Duration,
     delays: Delays,
     round_trips: Arc<RoundTrips>,
+    pads_seldom: Arc<AtomicBool>,
     queue: mpsc::Sender<Vec<u8>>,
     unwanted: CancellationToken,
     wanted: Arc<DropGuard>,
@@ -67,13 +71,16 @@ impl Link {
         let (queue, queued) = mpsc::channel(QUEUED_MESSAGES);
         let unwanted = CancellationToken::new();
         let round_trips = Arc::new(RoundTrips::new());
-        tokio::spawn(write_while_wanted(writer, queued, round_trips.clone(), unwanted.clone()));
+        let pads_seldom = Arc::<AtomicBool>::default();
+        let writing = write_frames(writer, queued, round_trips.clone(), pads_seldom.clone());
+        tokio::spawn(write_while_wanted(writing, unwanted.clone()));
         Self {
             version,
             reader,
             silence_timeout,
             delays,
             round_trips,
+            pads_seldom,
             queue,
             wanted: Arc::new(unwanted.clone().drop_guard()),
             unwanted,
@@ -91,6 +98,7 @@ impl Link {
             self;
         let sender = Sender {
             queue,
+            pads_seldom: self.pads_seldom,
             unwanted: unwanted.clone(),
             _wanted: wanted.clone(),
             message: PhantomData,
@@ -113,12 +121,19 @@ impl Link {
 /// The outward direction of a link.
 pub struct Sender<Out> {
     queue: mpsc::Sender<Vec<u8>>,
+    pads_seldom: Arc<AtomicBool>,
     unwanted: CancellationToken,
     _wanted: Arc<DropGuard>,
     message: PhantomData<fn(Out)>,
 }
 
 impl<Out: Serialize> Sender<Out> {
+    /// Sends less padding, for a node that has dozens of such links. A new link still pads often, so it does
+    /// not last on a path that drops large packets.
+    pub fn pad_seldom(&self) {
+        self.pads_seldom.store(true, Ordering::Relaxed);
+    }
+
     /// Queues a message, and waits while the other end is not reading.
     /// If cancelled, it has sent the whole message or none of it.
     pub async fn send(&mut self, message: &Out) -> Result<(), Error> {
@@ -205,19 +220,14 @@ impl<In: DeserializeOwned> Receiver<In> {
     }
 }
 
-async fn write_while_wanted(
-    writer: WriteHalf<Box<dyn Io>>,
-    queued: mpsc::Receiver<Vec<u8>>,
-    round_trips: Arc<RoundTrips>,
-    unwanted: CancellationToken,
-) {
+async fn write_while_wanted(writing: impl Future, unwanted: CancellationToken) {
     let lingered = async {
         unwanted.cancelled().await;
         sleep(LINGER).await;
     };
     tokio::select! {
         biased;
-        _ = write_frames(writer, queued, round_trips) => {}
+        _ = writing => {}
         () = lingered => {}
     }
 }
@@ -226,8 +236,9 @@ async fn write_frames(
     mut writer: WriteHalf<Box<dyn Io>>,
     mut queued: mpsc::Receiver<Vec<u8>>,
     round_trips: Arc<RoundTrips>,
+    pads_seldom: Arc<AtomicBool>,
 ) -> std::io::Result<()> {
-    let mut padded = Instant::now();
+    let (began, mut padded) = (Instant::now(), Instant::now());
     loop {
         let mut messages = Vec::new();
         match timeout(KEEP_ALIVE, queued.recv_many(&mut messages, QUEUED_MESSAGES)).await {
@@ -240,7 +251,8 @@ async fn write_frames(
             frames.put_u32(message.len() as u32);
             frames.put_slice(&message);
         }
-        if padded.elapsed() >= PAD_EVERY {
+        let is_seldom = pads_seldom.load(Ordering::Relaxed) && began.elapsed() > PAD_SELDOM_EVERY;
+        if padded.elapsed() >= if is_seldom { PAD_SELDOM_EVERY } else { PAD_EVERY } {
             let mut padding = PADDING;
             round_trips.write(&mut padding);
             frames.put_u32(IS_PADDING | padding.len() as u32);
@@ -270,6 +282,18 @@ mod tests {
         drop(sender);
         assert_eq!(receiver.recv().await.unwrap(), message);
         assert!(matches!(receiver.recv().await, Err(Error::Closed)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_that_pads_seldom_still_pads_often_while_it_is_new() {
+        let (near, mut far) = tokio::io::duplex(1 << 20);
+        let (sender, _receiver) = ends::<u64>(near);
+        sender.pad_seldom();
+        for paddings in [10..=16, 0..=1] {
+            sleep(PAD_SELDOM_EVERY).await;
+            let bytes = far.read(&mut vec![0; 1 << 20]).await.unwrap();
+            assert!(paddings.contains(&(bytes / PADDING.len())), "{bytes} bytes");
+        }
     }
 
     #[tokio::test(start_paused = true)]
