@@ -295,6 +295,10 @@ impl Connection {
     }
 
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
+        // Every gateway of a service has a link to this anchor.
+        if matches!(message, ToGateway::Layout(_)) {
+            self.sender.pad_seldom();
+        }
         let sent = timeout(SEND_TIMEOUT, self.sender.send(&message)).await;
         Ok(sent.map_err(|_| CloseReason::NotReading)??)
     }

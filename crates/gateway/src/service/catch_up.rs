@@ -11,6 +11,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::cells::Stage;
 use protocol::changes::ChangeCount;
 use protocol::serving::{FromGateway, Refusal};
 use tokio::sync::watch;
@@ -56,19 +59,28 @@ impl Service {
         self.before_giving_up(answered.wait_for(|&covered| covered >= own)).await.map(drop)
     }
 
-    /// Each `attempt` falls back on another cell.
+    /// Asks the directory, then one cell, which differs with each `attempt`, and then all together.
     async fn ask_for_changes(&self, attempt: usize) -> Option<ChangeCount> {
         let question = |request_id| FromGateway::CatchUp { request_id };
         let Some(cells) = self.cells() else {
             // If the cluster turns out to be a cell, the directory may know more.
             return self.home.ask(question).await.ok().filter(|_| self.cells().is_none());
         };
-        if let Some(directory) = self.directory()
-            && let Ok(count) = directory.ask_briefly(question).await
-        {
-            return Some(count);
+        let (directory, cell) = (self.directory(), cells.any_serving(attempt));
+        for cluster in directory.iter().chain(cell.map(|cell| &cell.upstream)) {
+            if let Ok(count) = cluster.ask_briefly(question).await {
+                return Some(count);
+            }
         }
-        cells.any_joined(attempt)?.upstream.ask_briefly(question).await.ok()
+        let joined =
+            cells.iter().filter(|it| it.cell.stage != Stage::Joining || cells.layout.is_founding());
+        let all = joined.map(|cell| &cell.upstream).chain(&directory);
+        let mut answers = FuturesUnordered::from_iter(all.map(|cluster| cluster.ask(question)));
+        loop {
+            if let Ok(count) = answers.next().await? {
+                return Some(count);
+            }
+        }
     }
 }
 

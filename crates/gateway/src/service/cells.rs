@@ -45,13 +45,8 @@ impl Cells {
 
     /// A cell that is in reach, and can be given a claim. Each `turn` gets the next.
     pub(super) fn any_serving(&self, turn: usize) -> Option<&LinkedCell> {
-        any_reachable(self.serving(), turn)
-    }
-
-    /// The same, for a cell that has the service's keys and page.
-    pub(super) fn any_joined(&self, turn: usize) -> Option<&LinkedCell> {
-        let joined = self.iter().filter(|it| it.cell.stage != Stage::Joining);
-        any_reachable(joined, turn).or(self.any_serving(turn))
+        let reachable = Vec::from_iter(self.serving().filter(|cell| cell.is_reachable()));
+        Some(reachable[turn.checked_rem(reachable.len())?])
     }
 
     /// The serving cells that have `model`, or with `None`, that answer requests for any model.
@@ -62,14 +57,6 @@ impl Cells {
         self.serving()
             .filter(move |it| model.map_or(it.cell.is_default, |model| it.model() == model))
     }
-}
-
-fn any_reachable<'a>(
-    cells: impl Iterator<Item = &'a LinkedCell>,
-    turn: usize,
-) -> Option<&'a LinkedCell> {
-    let reachable = Vec::from_iter(cells.filter(|cell| cell.is_reachable()));
-    Some(reachable[turn.checked_rem(reachable.len())?])
 }
 
 impl LinkedCell {

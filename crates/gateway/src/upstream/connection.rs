@@ -162,15 +162,21 @@ async fn pump(
         }
     };
     let sending = async {
-        while let Some(message) = tokio::select! {
-            biased;
-            // These skip the queue, or one caller's large requests would hold up everyone's tokens.
-            Ok(()) = acknowledgement.changed() => {
-                let (messages, took) = *acknowledgement.borrow_and_update();
-                Some(FromGateway::Acknowledge { messages, took })
+        loop {
+            // Each anchor of a service has a link from every gateway.
+            if upstream.shared.layout.borrow().is_some() {
+                sender.pad_seldom();
             }
-            message = queued.recv() => message,
-        } {
+            let message = tokio::select! {
+                biased;
+                // These skip the queue, or one caller's large requests would hold up everyone's tokens.
+                Ok(()) = acknowledgement.changed() => {
+                    let (messages, took) = *acknowledgement.borrow_and_update();
+                    Some(FromGateway::Acknowledge { messages, took })
+                }
+                message = queued.recv() => message,
+            };
+            let Some(message) = message else { return Error::Closed };
             // Drop requests that no client waits for any more. Their memory is no longer charged to
             // anyone, so they must not pile up on a slow link.
             if let FromGateway::Open { request_id, .. } | FromGateway::Tokenize { request_id, .. } =
@@ -184,7 +190,6 @@ async fn pump(
                 return failure;
             }
         }
-        Error::Closed
     };
     tokio::select! {
         biased;
