@@ -9,8 +9,10 @@ use protocol::cells::Routing;
 use protocol::cells::operating::{CellChange, CellsRequest};
 use protocol::serving::{FromGateway, OpenStream, Refusal, StreamAction, ToGateway};
 use protocol::{CellId, StreamId};
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use crate::client::{CHAT, Request, start_gateways, until_linked};
 use crate::peers::Fleet;
 use crate::service::*;
 
@@ -30,9 +32,9 @@ async fn start(cell: u16, at_once: u32, stream: u128) -> Result<(), Refusal> {
 }
 
 async fn cancel(cell: u16, stream: u128) {
-    let (stream, action, account) = (StreamId(stream), StreamAction::Cancel, key().caller().into());
+    let (stream, action, caller) = (StreamId(stream), StreamAction::Cancel, key().caller());
     let request =
-        FromGateway::Act { request_id: 0, stream, action, account, seal: None, routing: None };
+        FromGateway::Act { request_id: 0, stream, action, caller, seal: None, routing: None };
     let answer = |it| if let ToGateway::Answer { outcome, .. } = it { Some(outcome) } else { None };
     ask(cell, request, answer).await.unwrap();
 }
@@ -52,6 +54,25 @@ fn a_key_with_one_place_uses_each_cell_in_turn_and_is_refused_only_while_it_has_
             cancel(cell, stream).await;
         }
     });
+}
+
+#[test]
+fn a_gateway_finds_the_cell_that_has_a_keys_only_place_while_the_directory_is_down() {
+    for cell in 0..2 {
+        let mut service = Service::joined();
+        start_gateways(&mut service);
+        service.run(async move {
+            until_linked(0, 6).await;
+            start(cell, 1, 1).await.unwrap();
+            cancel(cell, 1).await;
+        });
+        service.cut_power(nodes(DIRECTORY));
+        let messages = json!([{"role": "user", "content": "Hello"}]);
+        let body = json!({"model": "default", "messages": messages, "max_tokens": 4});
+        let served_by =
+            service.run(async { Request::by("1", CHAT).with(body).send(0).await.cell() });
+        assert_eq!(served_by, cell);
+    }
 }
 
 #[test]

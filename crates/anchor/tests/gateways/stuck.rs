@@ -33,9 +33,9 @@ async fn a_gateway_that_stops_reading_is_hung_up_on_rather_than_queued_for() {
         Tokenizing::OnThreads,
     ));
     let (status_client, _) = StatusClient::new(Default::default());
-    let links = Links::new(Arc::new(link::Tcp), Identity::unchecked());
     let service = GatewayService {
-        borrower: directory::Borrower::new(ledger.clone(), links, &mut Default::default()).0,
+        borrower: directory::Borrower::new(ledger.clone(), links.clone(), &mut Default::default())
+            .0,
         cache_tokens: 400_000,
         anchor,
         model_name: String::new(),

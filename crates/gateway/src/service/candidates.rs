@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use protocol::serving::{CellLoad, OpenStream, Refusal};
-use protocol::{CellId, digest};
+use protocol::serving::{CellLoad, Limit, OpenStream, Refusal};
+use protocol::{AccountId, CellId, digest};
 
 use super::cells::{Cells, LinkedCell};
 use crate::upstream::LiveTurn;
@@ -21,6 +21,9 @@ const FREE_ATTEMPTS: usize = 3;
 /// The budget earns one detour from this many requests.
 const REQUESTS_PER_DETOUR: u32 = 4;
 const MOST_SAVED_DETOURS: u32 = 1024;
+/// A key that may run no more streams than this has too few places to lease some to every cell. Its chats
+/// all rank the cells in the order in which the directory leases them, so that they seldom wait for a place.
+const FEW_PLACES: u32 = 32;
 
 /// A retry budget. Without one, each request to a full service would try every cell.
 #[derive(Default)]
@@ -35,6 +38,8 @@ pub(super) struct Candidates {
     model: Option<String>,
     /// What is hashed to rank the cells.
     affinity: u64,
+    /// The account, if its key has [few places](FEW_PLACES).
+    small_account: Option<AccountId>,
     excluded: BTreeSet<CellId>,
     /// What the client is told if no cell is left.
     refusal: Option<Refusal>,
@@ -69,11 +74,13 @@ impl Candidates {
     /// template, whose load no one cell could bear, so all but one of them are spread out by their ids.
     pub(super) fn of(opening: &OpenStream, turn: Option<&LiveTurn>) -> Self {
         let affinity = turn.map_or(opening.stream.0 as u64, |turn| turn.chat().0);
-        Self::of_model(opening.model.clone(), affinity)
+        let is_small = opening.at_once.is_some_and(|places| places.get() <= FEW_PLACES);
+        let small_account = is_small.then_some(opening.account);
+        Self { small_account, ..Self::of_model(opening.model.clone(), affinity) }
     }
 
     pub(super) fn of_model(model: Option<String>, affinity: u64) -> Self {
-        Self { model, affinity, excluded: BTreeSet::new(), refusal: None }
+        Self { model, affinity, small_account: None, excluded: BTreeSet::new(), refusal: None }
     }
 
     /// The cell to try next, or the answer for the client. `None` if all are out of reach for the moment.
@@ -81,7 +88,10 @@ impl Candidates {
         let left =
             cells.serving_model(self.model.as_deref()).filter(|it| !self.excluded.contains(&it.id));
         let (reachable, unreachable): (Vec<_>, Vec<_>) = left.partition(|cell| cell.is_reachable());
-        let standings = Vec::from_iter(reachable.into_iter().map(|cell| self.standing(cell)));
+        let preferred =
+            self.small_account.map(|it| cells.layout.by_preference(it)).unwrap_or_default();
+        let standings =
+            Vec::from_iter(reachable.into_iter().map(|cell| self.standing(cell, &preferred)));
         // One full cell is asked, since it can say which limit the request has met.
         let best = best_of(standings).filter(|it| !it.is_full || self.refusal.is_none());
         match (best, &self.refusal) {
@@ -95,14 +105,15 @@ impl Candidates {
         }
     }
 
-    fn standing(&self, linked: &LinkedCell) -> Standing {
+    fn standing(&self, linked: &LinkedCell, preferred: &[(CellId, usize)]) -> Standing {
         let anchors = linked.cell.description.anchors.len() as u32;
         let load = linked.upstream.load().unwrap_or(CellLoad { streams: 0, anchors });
         let is_full = load.anchors == 0 || linked.upstream.is_full();
         // After a refusal, room matters more than the prefix cache does.
-        let rank = match self.refusal {
-            None => rank(self.affinity, linked.id, anchors),
-            Some(_) => -streams_per_anchor(load),
+        let rank = match (&self.refusal, preferred.iter().position(|&(it, _)| it == linked.id)) {
+            (None, None) => rank(self.affinity, linked.id, anchors),
+            (None, Some(position)) => -(position as f64),
+            (Some(_), _) => -streams_per_anchor(load),
         };
         Standing { cell: linked.id, rank, load, is_full }
     }
@@ -121,6 +132,8 @@ impl Candidates {
         self.exclude(cell);
         match refusal {
             Refusal::UnknownModel { .. } | Refusal::Fenced => {}
+            // This says nothing of the service's load, and any one cell may have the key's places.
+            Refusal::Full { limit: Limit::Lease, .. } => _ = self.refusal.get_or_insert(refusal),
             Refusal::Full { .. } if self.excluded.len() < FREE_ATTEMPTS || budget.spend() => {
                 self.refusal = Some(refusal);
             }
