@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 const LONGEST_WAIT: Duration = Duration::from_millis(2500);
 /// After this long without a leader, which is enough for an election, no request waits for one.
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1500);
+/// A terminal that has just left another cell may be counted there for this long.
+const RELEASE_TIME: Duration = Duration::from_millis(300);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const DIAL_EVERY: Duration = Duration::from_millis(250);
 const MOST_WAITING: usize = 4096;
@@ -77,7 +79,12 @@ impl Borrower {
     /// Asks for one more place for a join token. A cluster on its own has them all already.
     pub async fn for_terminal(&self, account: AccountId, deadline: Instant) -> LeaseAnswer {
         let Some(cell) = self.ledger.cell() else { return LeaseAnswer::AtLimit };
-        self.ask(Shortage { cell, account, places: 1, stream: None }, deadline).await
+        let shortage = Shortage { cell, account, places: 1, stream: None };
+        match self.ask(shortage, deadline).await {
+            LeaseAnswer::AtLimit => sleep(RELEASE_TIME).await,
+            answer => return answer,
+        }
+        self.ask(shortage, deadline).await
     }
 
     async fn ask(&self, shortage: Shortage, deadline: Instant) -> LeaseAnswer {

@@ -1,5 +1,7 @@
 //! A cell's fences, and a directory's claims and layout.
 
+mod leases;
+
 use protocol::cells::enrolment::{CellUpdate, Records};
 use protocol::cells::operating::{CellChange, CellsError};
 use protocol::cells::{
@@ -130,6 +132,7 @@ impl Cluster {
         self.become_directory();
         let (claim, layout) = (self.claim(900, FIRST, None), self.layout());
         self.claim(900, SECOND_CELL, Some(claim));
+        self.lend_and_borrow();
         for update in
             [CellUpdate::RaiseFloor(2), CellUpdate::Copy(self.layout(), Export::default())]
         {
