@@ -276,6 +276,8 @@ pub enum Harm {
     Quorum,
     /// Anything that this cell does. The other cells must carry on.
     Cell(u32),
+    /// One gateway's links to a cell, which also counts as harmed. The other gateways go on using the cell.
+    CellLink,
     /// Anything that the directory does.
     Directory,
     /// Nothing, but a cell is being added, drained or removed, or is out of the directory's reach.

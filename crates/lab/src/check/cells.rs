@@ -3,7 +3,7 @@
 use protocol::Privacy;
 
 use super::{Report, Rule};
-use crate::history::{Attempt, Chat, Fault, Harm, History, Millis};
+use crate::history::{Attempt, Behaviour, Chat, Fault, Harm, History, Millis};
 
 /// After a cell has been lost for this long, no gateway may send it a new request.
 const NOTICING: Millis = 2_000;
@@ -62,6 +62,8 @@ pub(super) fn needs_of(history: &History, chat: &Chat, since: Millis) -> Vec<Har
         (Harm::Cell(_), None) => {
             !(fault.from + fault.onset + NOTICING..fault.until).contains(&chat.sent())
         }
+        // Another gateway may be the first to claim the key.
+        (Harm::CellLink, None) => matches!(chat.behaviour, Behaviour::Racing | Behaviour::Erasing),
         (Harm::Directory, named) => {
             chat.body["private"] == true || chat.key.is_some() && named.is_none()
         }

@@ -112,6 +112,7 @@ impl Plan {
                     .extend(cut_from(target.nodes.iter().copied().filter(is_directory).collect()));
             }
             CutCellFromGateway | CutDirectoryFromGateway => {
+                plan.steps.extend(target.cell.and(Some(Step::Begin(Harm::CellLink))));
                 plan.steps.extend(cut_from(vec![Gateway(rng.random_range(0..GATEWAYS))]));
             }
             DrainCell => plan.steps.extend(change(CellChange::Drain)),
