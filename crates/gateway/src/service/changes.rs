@@ -52,6 +52,11 @@ impl Service {
         };
         let after = ledger.ask(|request_id| FromGateway::CatchUp { request_id }).await?;
         let id = ChangeId { operator, after, nonce: self.fresh_id().0 };
-        ledger.ask(|request_id| request(request_id, id)).await
+        let directory = || self.cells().map(|cells| cells.layout.directory);
+        let (asked, outcome) =
+            (directory(), ledger.ask(|request_id| request(request_id, id)).await);
+        // A directory that was recovered meanwhile may have learnt of the change from a cell, without its id.
+        // It then refuses the repeat as if it were another change, so its answer means nothing.
+        if asked.is_none() || asked == directory() { outcome } else { Err(Refusal::Unavailable) }
     }
 }
