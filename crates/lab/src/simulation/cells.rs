@@ -54,7 +54,14 @@ impl Cluster {
     pub(super) fn add_cells(&mut self, must_succeed: bool) {
         let mut cells = Vec::from_iter(Part::all(self.setup).map(|part| self.addresses(part)));
         let (directory, monitor) = (cells.pop().expect("it comes last"), self.monitor.clone());
-        let adding = async move { restore_cells(&links(), &directory, cells).await };
+        let adding = async move {
+            // A cell that is added with another model would take no requests for `default`.
+            for cell in restore_cells(&links(), &directory, cells).await? {
+                let request = CellsRequest::Change(cell, CellChange::SetDefault(true));
+                operate_cells(&links(), &directory, request).await?;
+            }
+            anyhow::Ok(())
+        };
         self.has_cells = true;
         self.give_order(adding.map(move |outcome| match outcome {
             Err(error) if must_succeed => {

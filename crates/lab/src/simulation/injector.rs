@@ -77,8 +77,12 @@ impl Cluster {
             }
             Step::Recover(wait) => {
                 self.was_recovered = true;
-                // A directory can read all that it loses from its cells.
-                let most_missing = if self.aim == Part::Directory { usize::MAX } else { 1 };
+                // With more missing the ledger could split, unless their disks are gone.
+                let most_missing = if self.disks.lost.map(Part::of) == Some(Part::Directory) {
+                    usize::MAX
+                } else {
+                    1
+                };
                 self.spawn(force_recovery(self.addresses(self.aim), most_missing, millis(wait)));
             }
             Step::ChangeCell(cell, change) => self.change_cell(cell, change),
