@@ -91,6 +91,7 @@ since changed; [a table below](#old-words) translates them.
 
 ## Cells
 - [directory.md](directory.md): why the directory is a ledger with no model, and how claims and fences keep a request in one cell.
+- [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.
 
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
