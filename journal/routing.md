@@ -65,10 +65,10 @@ So what an anchor pays for a large service is its number of gateways, and one ce
 
 | load | 3 gateways, kB/s | 39 gateways, kB/s |
 |---|---|---|
-| the usual peak; all links padded every 250 ms | 180 to 220 | 780 to 970 |
-| 24 requests a second; the 39 padded every 4 s | 130 to 155 | 180 to 235 |
+| the usual peak; all links padded every 250 ms | 204 | 883 |
+| 24 requests a second; the 39 padded every 4 s | 125 | 233 |
 
-An anchor's whole traffic at the peak was about 1,800 kB/s, so padding alone would have made it 1.35 times a lone cell's. A service's links now pad seldom once they are 4 s old.
+An anchor's whole traffic at the peak was about 1,800 kB/s, so padding alone would have made it 1.37 times a lone cell's. A service's links now pad seldom once they are 4 s old.
 
-In the second row, with both clusters running at once, the 36 further gateways cost an anchor 0.04 to 0.07 of a core. That is a tenth of what it uses at the peak. But the machine was so busy that the peers hardly drafted, and
-the ratio in that run was 1.13 to 1.24. So this does not settle whether 1.2 is met. If it is not, two savings have yet to be tried: to acknowledge several deliveries at once, and to wake only the links whose streams a commit has touched.
+In the second row, with both clusters running at once, an anchor used 0.28 of a core with 3 gateways and 0.36 with 39, which is 1.27 times as much. But the machine was so busy that the peers hardly drafted.
+When they did, in the first row, an anchor used 0.65, and the same difference would make 1.12. So this does not settle whether 1.2 is met. If it is not, two savings have yet to be tried: to acknowledge several deliveries at once, and to wake only the links whose streams a commit has touched.
