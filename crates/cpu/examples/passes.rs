@@ -70,8 +70,12 @@ impl Bench {
     fn prefill(&mut self) -> Vec<Vec<u8>> {
         let (blocks, tokens) = (self.table(0), (0..self.context).map(token).collect());
         let batch = [Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }];
-        let ((), time) = timed(|| self.model.forward(&batch));
-        println!("prefill: {:.0} tokens a second", self.context as f64 / time.as_secs_f64());
+        let mut times = [(); ROUNDS].map(|()| timed(|| self.model.forward(&batch)).1);
+        let rate = |time: Duration| self.context as f64 / time.as_secs_f64();
+        let first = rate(times[0]);
+        times.sort();
+        let usual = rate(times[ROUNDS / 2]);
+        println!("prefill: {usual:.0} tokens a second, and {first:.0} into new memory");
 
         let blocks = &batch[0].blocks[..self.context.div_ceil(self.model.block_tokens())];
         let (copies, time) = timed(|| blocks.iter().map(|&it| self.model.export(it)).collect());
