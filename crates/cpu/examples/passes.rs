@@ -4,7 +4,8 @@
 //! `cargo run --release -p draftmesh-cpu --example passes MODEL.gguf THREADS CONTEXT SHAPE...`
 //!
 //! A shape is `STREAMS`, or `STREAMS+DEPTH` for a chain of draft tokens in each stream, or
-//! `STREAMS+DEPTHxCHAINS` for several chains. All of the last chain is accepted. One prompt of
+//! `STREAMS+DEPTHxCHAINS` for several chains. All of the last chain is accepted. A shape that ends in
+//! `/TOKENS` also has that much of a new prompt. One prompt of
 //! `CONTEXT` tokens is prefilled, and each stream gets its own copy of the blocks. Set
 //! `INSTRUCTIONS` to `avx2` or `portable` to time those kernels.
 
@@ -38,14 +39,16 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     println!("shape      pass, ms  forward, ms  sampling and keep, ms  one sample, µs");
     for shape in shapes {
-        let (streams, tree) = shape.split_once('+').unwrap_or((shape, "0"));
+        let (decoding, prompt) = shape.split_once('/').unwrap_or((shape, "0"));
+        let (streams, tree) = decoding.split_once('+').unwrap_or((decoding, "0"));
         let (depth, chains) = tree.split_once('x').unwrap_or((tree, "1"));
         let (streams, depth, chains) = (streams.parse()?, depth.parse()?, chains.parse()?);
         if streams == 0 || chains == 0 || depth > DEEPEST {
             return Err(format!("{shape} needs a stream, and chains of at most {DEEPEST}").into());
         }
         bench.add_streams(streams, &copies)?;
-        let mut times = [(); ROUNDS].map(|()| bench.pass(streams, depth, chains));
+        let prompt = prompt.parse()?;
+        let mut times = [(); ROUNDS].map(|()| bench.pass(streams, depth, chains, prompt));
         times.sort_by_key(|&[forward, verify, _]| forward + verify);
         let [forward, verify, sample] = times[ROUNDS / 2].map(milliseconds);
         let (pass, sample) = (forward + verify, sample * 1e3);
@@ -94,7 +97,13 @@ impl Bench {
     }
 
     /// The times of the forward pass, of verification, and of one token's sampling on its thread.
-    fn pass(&mut self, streams: usize, depth: usize, chains: usize) -> [Duration; 3] {
+    fn pass(
+        &mut self,
+        streams: usize,
+        depth: usize,
+        chains: usize,
+        prompt: usize,
+    ) -> [Duration; 3] {
         let parent = |node: usize| (!node.is_multiple_of(depth)).then(|| node - 1);
         let drafts =
             (0..chains * depth).map(|it| DraftNode { token: token(it), parent: parent(it) });
@@ -105,12 +114,18 @@ impl Bench {
             drafts: drafts.clone().collect(),
             samples: true,
         };
-        let batch: Vec<Segment> = (0..streams).map(segment).collect();
+        let mut batch: Vec<Segment> = (0..streams).map(segment).collect();
+        if prompt > 0 {
+            let blocks = (self.table(self.streams)[0].0..).map(BlockId);
+            let blocks = blocks.take(prompt.div_ceil(self.model.block_tokens())).collect();
+            let tokens = (0..prompt).map(token).collect();
+            batch.push(Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: false });
+        }
         let ((), forward) = timed(|| self.model.forward(&batch));
 
         let (path, sampling) = ((chains - 1) * depth..chains * depth, Mutex::new(Duration::ZERO));
         let ((), verify) = timed(|| {
-            self.model.verify_each(&batch, &|stream, logits| {
+            self.model.verify_each(&batch[..streams], &|stream, logits| {
                 let mut sampler = Sampler::from(SAMPLING);
                 for node in [None].into_iter().chain(path.clone().map(Some)) {
                     let (_, time) = timed(|| black_box(sampler.sample(logits.after(node), stream)));

@@ -1,6 +1,6 @@
 //! Keys and values, in blocks of 32 tokens.
 //!
-//! A block has a page for each layer and KV head, in the layer's [`Precision`].
+//! A block has a page for each layer and KV head, in the layer's precision.
 //!
 //! In a target model each page has checksums, which are verified after the page is read and before it
 //! is changed. So damage reaches no token, and no copy that is exported.
@@ -19,7 +19,6 @@ use model::{BlockId, NotABlock};
 use self::layout::Layout;
 use self::pages::{PageMut, Pages};
 use self::slabs::Slabs;
-use crate::kernels::attention::Precision;
 use crate::kernels::{GROUP, InstructionSet, Line};
 use crate::threads::Threads;
 use crate::weights::Weights;
@@ -92,10 +91,6 @@ impl KvCache {
 
     pub(crate) fn block_bytes(&self) -> usize {
         self.layout.block_lines * size_of::<Line>()
-    }
-
-    pub(crate) fn precision(&self, layer: usize) -> Precision {
-        self.layout.layers[layer].precision
     }
 
     /// Some KV heads' keys and values. Verify the pages after reading them.

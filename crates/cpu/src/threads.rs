@@ -5,11 +5,16 @@
 //! jobs out in one range for each thread, so neighbouring jobs run on the same core. A thread that has
 //! finished its own range takes jobs from the ends of the others. There is no barrier: a step ends
 //! when its jobs do, even if some thread has lost its core.
+//!
+//! The threads can also work as two teams, which each run steps of their own. A thread whose team has no
+//! job for it then helps the other team.
 
 #![expect(unsafe_code, reason = "threads that outlive a step borrow its work; see `share`")]
 
 use std::any::Any;
+use std::cell::Cell;
 use std::num::NonZero;
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, AtomicUsize};
@@ -23,6 +28,13 @@ const EAGER_POLLS: usize = 256;
 /// It polls this many times before it sleeps between passes, since sampling follows a pass at once.
 const POLLS_BEFORE_SLEEP: usize = 512;
 
+pub(crate) const TEAMS: usize = 2;
+
+thread_local! {
+    /// The team whose steps this thread deals out, during [`Threads::in_teams`].
+    static TEAM: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
 pub(crate) struct Threads {
     shared: Arc<Shared>,
     /// The calling thread works too, as number 0.
@@ -32,14 +44,22 @@ pub(crate) struct Threads {
 }
 
 struct Shared {
-    /// For each thread, the start and the end of its jobs that have not been taken.
+    all: Queue,
+    teams: [Queue; TEAMS],
+    is_awake: AtomicBool,
+    is_closed: AtomicBool,
+}
+
+/// The jobs of one step at a time.
+struct Queue {
+    /// The threads to which jobs are dealt.
+    members: Range<usize>,
+    /// For each member, the start and the end of its jobs that have not been taken.
     ranges: Vec<Padded<AtomicU64>>,
-    /// For each thread, how many jobs it has ever finished.
+    /// How many jobs have ever been finished. Each member adds to a count of its own.
     finished: Vec<Padded<AtomicUsize>>,
     /// The [`Step`] that is running, or null.
     step: Padded<AtomicPtr<()>>,
-    is_awake: AtomicBool,
-    is_closed: AtomicBool,
 }
 
 /// Keeps a value in cache lines of its own.
@@ -68,9 +88,8 @@ impl Threads {
     pub(crate) fn new(count: NonZero<u16>) -> Self {
         let count = usize::from(count.get());
         let shared = Arc::new(Shared {
-            ranges: (0..count).map(|_| Padded::default()).collect(),
-            finished: (0..count).map(|_| Padded::default()).collect(),
-            step: Padded::default(),
+            all: Queue::new(0..count),
+            teams: [0..(count / 2).max(1), count / 2..count].map(Queue::new),
             is_awake: false.into(),
             is_closed: false.into(),
         });
@@ -82,8 +101,13 @@ impl Threads {
         Self { helpers: (1..count).map(start).collect(), shared, pass: Mutex::new(()) }
     }
 
+    /// How many threads share the caller's steps.
     pub(crate) fn count(&self) -> usize {
-        self.shared.ranges.len()
+        self.queue().members.len()
+    }
+
+    fn queue(&self) -> &Queue {
+        TEAM.get().map_or(&self.shared.all, |team| &self.shared.teams[team])
     }
 
     /// Runs `work` with the threads awake. They poll for jobs meanwhile, because waking a thread takes
@@ -104,6 +128,30 @@ impl Threads {
             [] => {}
             [only] => work(0, only),
             _ => self.run(|| self.for_each_chunk(items, 1, |index, it| work(index, &mut it[0]))),
+        }
+    }
+
+    /// Calls `work` with each item, side by side if the threads are awake. The steps of each call are
+    /// shared among one team.
+    pub(crate) fn in_teams<T: Send>(&self, items: &mut [T; TEAMS], work: impl Fn(&mut T) + Sync) {
+        // Two jobs are dealt to the first thread of each team.
+        self.for_each_chunk(items, 1, |team, item| {
+            TEAM.set(Some(team));
+            let result = catch_unwind(AssertUnwindSafe(|| work(&mut item[0])));
+            TEAM.set(None);
+            result.unwrap_or_else(|panic| resume_unwind(panic));
+        });
+    }
+
+    /// Helps the other team until `poll` returns something.
+    pub(crate) fn help_until<R>(&self, mut poll: impl FnMut() -> Option<R>) -> R {
+        let mut polls = 0;
+        loop {
+            if let Some(result) = poll() {
+                return result;
+            }
+            self.shared.help_or_wait(0, polls);
+            polls += 1;
         }
     }
 
@@ -136,13 +184,39 @@ impl Threads {
         }
         let each = chunks.div_ceil(self.count() * JOBS_PER_THREAD);
         let items = AtomicPtr::new(items.as_mut_ptr());
-        self.shared.share(chunks.div_ceil(each), &move |job| {
+        self.share(chunks.div_ceil(each), &move |job| {
             let (items, start) = (items.load(Relaxed), job * each * size);
             let length = (each * size).min(length - start);
             // SAFETY: each job runs once, and the jobs have separate parts of the items, which this
             // call has borrowed mutably.
             run(job * each, unsafe { std::slice::from_raw_parts_mut(items.add(start), length) });
         });
+    }
+
+    /// Calls `work` once with each number below `jobs`, and returns only when all the calls have.
+    fn share(&self, jobs: usize, work: &(dyn Fn(usize) + Sync)) {
+        let (queue, step) = (self.queue(), Step { work, panic: OnceLock::new() });
+        let (none, address) = (std::ptr::null_mut(), (&raw const step).cast_mut().cast());
+        if queue.step.0.compare_exchange(none, address, Acquire, Relaxed).is_err() {
+            return (0..jobs).for_each(work);
+        }
+        let goal = queue.all_finished().wrapping_add(jobs);
+        let start =
+            |member: usize| (jobs as u64 * member as u64).div_ceil(queue.ranges.len() as u64);
+        for (member, range) in queue.ranges.iter().enumerate() {
+            range.0.store(start(member) << 32 | start(member + 1), Release);
+        }
+        while queue.run_job(0) {}
+        let polls = (0..).take_while(|_| queue.all_finished() != goal);
+        match TEAM.get() {
+            // A job of the other team's would delay this team's next step.
+            Some(_) => polls.for_each(wait),
+            None => polls.for_each(|polls| self.shared.help_or_wait(0, polls)),
+        }
+        queue.step.0.store(none, Release);
+        if let Some(panic) = step.panic.into_inner() {
+            resume_unwind(panic.into_inner().expect("it is never locked"));
+        }
     }
 }
 
@@ -154,39 +228,18 @@ impl Drop for Threads {
 }
 
 impl Shared {
-    /// Calls `work` once with each number below `jobs`, and returns only when all the calls have.
-    fn share(&self, jobs: usize, work: &(dyn Fn(usize) + Sync)) {
-        let step = Step { work, panic: OnceLock::new() };
-        let (none, address) = (std::ptr::null_mut(), (&raw const step).cast_mut().cast());
-        if self.step.0.compare_exchange(none, address, Acquire, Relaxed).is_err() {
-            return (0..jobs).for_each(work);
-        }
-        let goal = self.all_finished().wrapping_add(jobs);
-        let start =
-            |thread: usize| (jobs as u64 * thread as u64).div_ceil(self.ranges.len() as u64);
-        for (thread, range) in self.ranges.iter().enumerate() {
-            range.0.store(start(thread) << 32 | start(thread + 1), Release);
-        }
-        self.take_jobs(0);
-        (0..).take_while(|_| self.all_finished() != goal).for_each(wait);
-        self.step.0.store(none, Release);
-        if let Some(panic) = step.panic.into_inner() {
-            resume_unwind(panic.into_inner().expect("it is never locked"));
-        }
-    }
-
-    fn all_finished(&self) -> usize {
-        self.finished.iter().map(|count| count.0.load(Acquire)).fold(0, usize::wrapping_add)
-    }
-
     fn serve(&self, thread: usize) {
+        let queues = self.teams.iter().chain([&self.all]);
+        let own = Vec::from_iter(queues.filter(|queue| queue.members.contains(&thread)));
+        let member = |queue: &Queue| thread - queue.members.start;
         let mut polls = 0;
         while !self.is_closed.load(Relaxed) {
-            if has_jobs(self.ranges[thread].0.load(Relaxed)) {
-                self.take_jobs(thread);
+            let dealt = own.iter().find(|it| has_jobs(it.ranges[member(it)].0.load(Relaxed)));
+            if let Some(queue) = dealt {
+                while queue.run_job(member(queue)) {}
                 polls = 0;
             } else if polls < POLLS_BEFORE_SLEEP || self.is_awake.load(Relaxed) {
-                wait(polls);
+                self.help_or_wait(thread, polls);
                 polls += 1;
             } else {
                 thread::park();
@@ -194,22 +247,47 @@ impl Shared {
         }
     }
 
-    /// Runs a thread's own jobs from the first, and then each other thread's from the last.
-    fn take_jobs(&self, thread: usize) {
-        let (earlier, later) = self.ranges.split_at(thread);
+    /// Runs a job of either team, unless the thread has only begun to wait. Its own team's next step is
+    /// usually a moment away, and the other team's inputs are not in its cache.
+    fn help_or_wait(&self, thread: usize, polls: usize) {
+        let help = |team: &Queue| team.run_job(thread % team.members.len());
+        if polls < EAGER_POLLS || !self.teams.iter().any(help) {
+            wait(polls);
+        }
+    }
+}
+
+impl Queue {
+    fn new(members: Range<usize>) -> Self {
+        Self {
+            ranges: members.clone().map(|_| Padded::default()).collect(),
+            finished: members.clone().map(|_| Padded::default()).collect(),
+            step: Padded::default(),
+            members,
+        }
+    }
+
+    fn all_finished(&self) -> usize {
+        self.finished.iter().map(|count| count.0.load(Acquire)).fold(0, usize::wrapping_add)
+    }
+
+    /// Runs the first of a member's own jobs, or else the last of another's. Returns false if there is none.
+    fn run_job(&self, member: usize) -> bool {
+        let (earlier, later) = self.ranges.split_at(member);
         for (distance, range) in later.iter().chain(earlier).enumerate() {
             let shorten = |range| if distance == 0 { range + (1 << 32) } else { range - 1 };
-            while let Ok(before) =
+            if let Ok(before) =
                 range.0.fetch_update(Acquire, Relaxed, |it| has_jobs(it).then(|| shorten(it)))
             {
                 let job = if distance == 0 { (before >> 32) as u32 } else { before as u32 - 1 };
                 // SAFETY: `share` published its step before the range that this job came from. It
                 // neither returns nor lets another step begin until the job is counted below.
                 unsafe { &*self.step.0.load(Relaxed).cast::<Step>() }.run(job as usize);
-                let finished = &self.finished[thread].0;
-                finished.store(finished.load(Relaxed).wrapping_add(1), Release);
+                self.finished[member].0.fetch_add(1, Release);
+                return true;
             }
         }
+        false
     }
 }
 
@@ -251,6 +329,16 @@ mod tests {
             scope.spawn(|| assert_each_item_is_visited_once(&threads));
             threads.run(|| assert_each_item_is_visited_once(&threads));
         });
+    }
+
+    #[test]
+    fn each_chunk_is_run_once_while_two_teams_run_steps_and_help_each_other() {
+        for threads in [1, 2, 5].map(threads) {
+            let work = |rounds: &mut usize| {
+                (0..*rounds).for_each(|_| assert_each_item_is_visited_once(&threads));
+            };
+            threads.run(|| threads.in_teams(&mut [1, 2], work));
+        }
     }
 
     #[test]

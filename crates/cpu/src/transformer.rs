@@ -5,20 +5,22 @@ mod experts;
 mod grid;
 mod inputs;
 mod ops;
+mod pipeline;
 mod self_check;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use model::{BlockId, Token};
 
 use self::grid::Grid;
 use self::inputs::Inputs;
 use self::ops::Ops;
+use self::pipeline::{Pipeline, Stage};
 use crate::kernels::{Floats, InstructionSet};
 use crate::kv_cache::{KvCache, Slot};
-use crate::threads::Threads;
+use crate::threads::{TEAMS, Threads};
 use crate::weights::{FeedForward, Layer, Weights};
 
 /// A larger pass is run in parts of at most this many tokens, whose activations fit in the caches.
@@ -27,6 +29,10 @@ const MICRO_BATCH_TOKENS: usize = 192;
 /// model because each part reads the weights again, and a mixture does little arithmetic with each
 /// weight.
 const MIXTURE_MICRO_BATCH_TOKENS: usize = 512;
+/// A dense model's pass with this many tokens is cut in two even if one part could hold it, so that one
+/// part can attend while the other multiplies. With fewer, reading the weights twice costs more than that
+/// gains.
+const PIPELINED_TOKENS: usize = 96;
 
 /// One token of a pass, and what it attends to.
 pub(crate) struct Input<'a> {
@@ -57,6 +63,10 @@ impl<'a> Input<'a> {
             path: Vec::new(),
             wants_logits: wants_logits && count == tokens.len(),
         })
+    }
+
+    fn shares_table(&self, other: &Self) -> bool {
+        std::ptr::eq(self.table, other.table)
     }
 
     fn position(&self) -> usize {
@@ -93,7 +103,7 @@ impl Runtime {
 pub(crate) struct Transformer {
     pub(crate) runtime: Runtime,
     pub(crate) cache: KvCache,
-    activations: Activations,
+    activations: [Activations; TEAMS],
     /// The logits of each micro-batch of the last pass. Later entries are only spare memory.
     logits: Vec<Grid<Floats>>,
 }
@@ -115,24 +125,38 @@ impl Transformer {
             runtime.threads.clone(),
             runtime.verifies.then_some(runtime.instructions),
         );
-        Self { runtime, cache, activations: Activations::default(), logits: Vec::new() }
+        Self { runtime, cache, activations: Default::default(), logits: Vec::new() }
     }
 
     /// Stores each input's keys and values, and computes the logits of those that want them.
     /// It stops after any layer and returns false if `cancelled` has been set.
     pub(crate) fn forward_unless(&mut self, inputs: &[Input], cancelled: &AtomicBool) -> bool {
         let Self { runtime, cache, activations, logits } = self;
-        let is_dense = runtime.weights.architecture.experts.is_none();
-        let most = if is_dense { MICRO_BATCH_TOKENS } else { MIXTURE_MICRO_BATCH_TOKENS };
-        let parts = micro_batches(inputs, most);
+        let parts = micro_batches(inputs, runtime);
         logits.resize_with(logits.len().max(parts.len()), Grid::default);
+        let (pipeline, has_finished) =
+            (Pipeline::new(cache, parts.len(), cancelled), AtomicBool::new(true));
+        let waiting = Mutex::new(logits[..parts.len()].iter_mut().enumerate());
+        let next = || waiting.lock().expect("no holder panics").next();
+        let run_parts = |activations: &mut Activations| {
+            while has_finished.load(Relaxed)
+                && let Some((index, logits)) = next()
+            {
+                let stage = pipeline.stage(index);
+                has_finished.fetch_and(
+                    activations.run(Ops(runtime), &stage, parts[index], logits),
+                    Relaxed,
+                );
+            }
+        };
         runtime.threads.run(|| {
-            let has_finished = parts.into_iter().zip(logits).all(|(part, logits)| {
-                activations.run(Ops(runtime), cache, part, logits, cancelled)
-            });
+            match parts.len() {
+                ..TEAMS => run_parts(&mut activations[0]),
+                _ => runtime.threads.in_teams(activations, run_parts),
+            }
             runtime.verify(|set| runtime.weights.are_floats_intact(set, &runtime.threads));
-            has_finished
-        })
+        });
+        has_finished.into_inner()
     }
 
     /// The scores, by token, of the `index`th input of the last pass that wanted logits. They may
@@ -155,14 +179,19 @@ impl Transformer {
     }
 }
 
-/// Cuts a pass into nearly equal parts of at most `most` tokens. A cut moves back a little if it then
-/// falls between two sequences, since each part reads the KV cache of all its sequences.
-fn micro_batches<'a>(mut inputs: &'a [Input<'a>], most: usize) -> Vec<&'a [Input<'a>]> {
-    let mut parts = Vec::new();
-    for remaining in (1..=inputs.len().div_ceil(most)).rev() {
+/// Cuts a pass into nearly equal parts. A cut moves back a little if it then falls between two
+/// sequences, since each part reads the KV cache of all its sequences.
+fn micro_batches<'a>(mut inputs: &'a [Input<'a>], runtime: &Runtime) -> Vec<&'a [Input<'a>]> {
+    let is_dense = runtime.weights.architecture.experts.is_none();
+    let most = if is_dense { MICRO_BATCH_TOKENS } else { MIXTURE_MICRO_BATCH_TOKENS };
+    let (mut parts, mut count) = (Vec::new(), inputs.len().div_ceil(most));
+    if is_dense && inputs.len() >= PIPELINED_TOKENS && runtime.threads.count() >= TEAMS {
+        count = count.next_multiple_of(TEAMS);
+    }
+    for remaining in (1..=count).rev() {
         let even = inputs.len().div_ceil(remaining);
         let least = inputs.len().saturating_sub((remaining - 1) * most).max(even - even / 8);
-        let is_boundary = |&cut: &usize| !std::ptr::eq(inputs[cut - 1].table, inputs[cut].table);
+        let is_boundary = |&cut: &usize| !inputs[cut - 1].shares_table(&inputs[cut]);
         let cut = (least..=even).rev().filter(|&cut| cut < inputs.len()).find(is_boundary);
         parts.extend(inputs.split_off(..cut.unwrap_or(even)));
     }
@@ -171,16 +200,9 @@ fn micro_batches<'a>(mut inputs: &'a [Input<'a>], most: usize) -> Vec<&'a [Input
 
 impl Activations {
     /// Runs one micro-batch. Returns false if it was cancelled.
-    fn run(
-        &mut self,
-        ops: Ops,
-        cache: &mut KvCache,
-        batch: &[Input],
-        logits: &mut Grid<Floats>,
-        cancelled: &AtomicBool,
-    ) -> bool {
+    fn run(&mut self, ops: Ops, stage: &Stage, batch: &[Input], logits: &mut Grid<Floats>) -> bool {
         let weights = &*ops.0.weights;
-        let attention = attention::Plan::new(ops, batch, cache);
+        let attention = attention::Plan::new(ops, batch);
         let groups = weights.output_norm.len();
         // The norm that a layer applies to its input. The output's comes after the last layer.
         let norm = |index| {
@@ -191,12 +213,14 @@ impl Activations {
             ops.embed(batch[token].token, row);
         });
         for (index, layer) in weights.layers.iter().enumerate() {
-            if index > 0 && cancelled.load(Relaxed) {
+            ops.multiply(&layer.qkv, &self.inputs, &mut self.products);
+            let attend = |cache: &mut KvCache| {
+                attention.store(index, &self.products, cache);
+                attention.attend(index, &self.products, cache, &mut self.hidden);
+            };
+            if !stage.with_cache(&ops.0.threads, index, attend) {
                 return false;
             }
-            ops.multiply(&layer.qkv, &self.inputs, &mut self.products);
-            attention.store(index, &self.products, cache);
-            attention.attend(index, &self.products, cache, &mut self.hidden);
 
             // After the last layer's keys and values are stored, only the tokens whose logits are
             // wanted need any more work.

@@ -3,8 +3,9 @@
 use protocol::integrity;
 
 use crate::Error;
-use crate::architecture::{Architecture, Experts};
+use crate::architecture::{Architecture, Arithmetic, Experts};
 use crate::gguf::Gguf;
+use crate::kernels::attention::Precision;
 use crate::kernels::{Floats, GROUP, InstructionSet, checksum};
 use crate::matrix::{Arena, Encoding, Matrix};
 use crate::threads::Threads;
@@ -14,6 +15,11 @@ use crate::threads::Threads;
 /// rows. The slices depend only on the matrix. Changing this constant changes the last bits of the
 /// logits.
 const SLICE_GROUPS: usize = 128;
+
+/// The largest root mean square of a head's key biases with which keys are rounded to 8 bits.
+const LARGEST_BIAS: f32 = 3.0;
+/// The same limit for the weights of the keys' norm, as a multiple of their median.
+const LARGEST_SPREAD: f32 = 3.0;
 
 pub(crate) struct Weights {
     pub(crate) architecture: Architecture,
@@ -34,6 +40,8 @@ pub(crate) struct Layer {
     pub(crate) qkv_biases: [Option<Vec<f32>>; 3],
     /// Qwen 3 and Gemma 3 normalize each query and key. None normalizes a value.
     pub(crate) qkv_norms: [Option<Vec<f32>>; 3],
+    /// How its keys and values are cached.
+    pub(crate) precision: Precision,
     pub(crate) attention_output: Projection,
     pub(crate) feed_forward_norm: Vec<Floats>,
     pub(crate) feed_forward: FeedForward,
@@ -136,6 +144,23 @@ impl Weights {
 }
 
 impl Layer {
+    /// Whether its biases (in Qwen 2) or norm (in Qwen 3 and Gemma 3) make part of every key much
+    /// larger than the rest. That part would set the key's scale, and leave too few bits for the rest.
+    ///
+    /// A change to this rule changes the logits of converted models.
+    fn has_outlier_keys(&self, head_width: usize) -> bool {
+        let rms =
+            |head: &[f32]| (head.iter().map(|it| it * it).sum::<f32>() / head_width as f32).sqrt();
+        let is_uneven = |norm: &Vec<f32>| {
+            let mut magnitudes = Vec::from_iter(norm.iter().map(|weight| weight.abs()));
+            magnitudes.sort_by(f32::total_cmp);
+            rms(norm) > LARGEST_SPREAD * magnitudes[head_width / 2]
+        };
+        let ([_, biases, _], [_, norm, _]) = (&self.qkv_biases, &self.qkv_norms);
+        let mut heads = biases.iter().flat_map(|biases| biases.chunks(head_width));
+        heads.any(|head| rms(head) > LARGEST_BIAS) || norm.as_ref().is_some_and(is_uneven)
+    }
+
     fn matrices(&self) -> Vec<&Matrix> {
         let mut matrices = Vec::from_iter(self.qkv.iter().chain(&self.attention_output.slices));
         match &self.feed_forward {
@@ -180,7 +205,7 @@ impl Loader<'_> {
         let name = |part: &str| format!("blk.{index}.{part}");
         let Architecture { width, feed_forward_width: hidden, head_width, .. } = *sizes;
         let (queries, keys) = (sizes.heads * head_width, sizes.kv_heads * head_width);
-        Ok(Layer {
+        let mut layer = Layer {
             attention_norm: self.norm(&name("attn_norm"))?,
             qkv: [
                 self.matrix(&name("attn_q"), queries, width)?,
@@ -197,6 +222,7 @@ impl Loader<'_> {
                 self.optional(&name("attn_k_norm.weight"), head_width)?,
                 None,
             ],
+            precision: Precision::Half,
             attention_output: self.projection(
                 &name("attn_output"),
                 queries,
@@ -211,7 +237,11 @@ impl Loader<'_> {
                     down: self.projection(&name("ffn_down"), hidden, &name("post_ffw_norm"))?,
                 },
             },
-        })
+        };
+        if sizes.arithmetic == Arithmetic::Int8 && !layer.has_outlier_keys(head_width) {
+            layer.precision = Precision::Int8;
+        }
+        Ok(layer)
     }
 
     /// `name` gives the full name of a part of the layer, and `hidden` is the width of one expert.

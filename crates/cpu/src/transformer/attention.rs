@@ -17,6 +17,7 @@ use crate::kernels::attention::{Job, MaskedBlock};
 use crate::kernels::{Floats, GROUP, even_ranges, prefetch};
 use crate::kv_cache::{BLOCK_TOKENS, Block, KvCache};
 use crate::rope::Rotation;
+use crate::weights::Weights;
 
 /// A sequence is cut into runs of about this many queries for each KV head. Long runs read and verify
 /// a prompt's cache less often, and short ones are easier to share evenly among the threads.
@@ -60,7 +61,7 @@ struct Run {
 }
 
 impl<'a> Plan<'a> {
-    pub(super) fn new(ops: Ops<'a>, batch: &'a [Input<'a>], cache: &KvCache) -> Self {
+    pub(super) fn new(ops: Ops<'a>, batch: &'a [Input<'a>]) -> Self {
         let (sizes, threads) = (&ops.0.weights.architecture, &ops.0.threads);
         let mut rotations = vec![Rotation::default(); batch.len() * sizes.ropes.len()];
         threads.for_each_chunk(&mut rotations, sizes.ropes.len(), |token, rotations| {
@@ -76,7 +77,7 @@ impl<'a> Plan<'a> {
         let (blocks, writers) = writers.into_iter().unzip();
 
         let mut reaches = Vec::new();
-        for reach in (0..sizes.layers).map(|layer| reach(sizes, cache, layer)) {
+        for reach in (0..sizes.layers).map(|layer| reach(&ops.0.weights, layer)) {
             if !reaches.contains(&reach) {
                 reaches.push(reach);
             }
@@ -96,7 +97,8 @@ impl<'a> Plan<'a> {
     /// Puts the keys and values of `qkv` in the cache.
     pub(super) fn store(&self, layer: usize, qkv: &Grid<Floats>, cache: &mut KvCache) {
         let (heads, groups) = (self.sizes.kv_heads, self.sizes.head_width / GROUP);
-        let (set, precision) = (self.ops.0.instructions, cache.precision(layer));
+        let (set, precision) =
+            (self.ops.0.instructions, self.ops.0.weights.layers[layer].precision);
         let mut pages = cache.pages_mut(&self.blocks, layer);
         let size = pages.len().div_ceil(JOBS_PER_THREAD * self.ops.0.threads.count());
         self.ops.0.threads.for_each_chunk(&mut pages, size, |chunk, pages| {
@@ -198,7 +200,7 @@ impl<'a> Plan<'a> {
         kv_heads: Range<usize>,
         heads: &mut [Floats],
     ) {
-        let reach = self.reaches.iter().position(|&it| it == reach(self.sizes, cache, layer));
+        let reach = self.reaches.iter().position(|&it| it == reach(&self.ops.0.weights, layer));
         let Visibility { blocks, masks } = &run.visibilities[reach.expect("every reach is listed")];
         let pages = blocks.iter().map(|&(block, _)| cache.pages(block, layer, kv_heads.clone()));
         let pages = Vec::from_iter(pages.inspect(|pages| pages.prefetch_checksums()));
@@ -212,7 +214,7 @@ impl<'a> Plan<'a> {
         let checksums =
             &mut vec![[0; 2]; usize::from(self.ops.0.verifies) * blocks.len() * kv_heads];
         let job = Job { blocks, kv_heads, checksums };
-        cache.precision(layer).attend(self.ops.0.instructions, heads, job);
+        self.ops.0.weights.layers[layer].precision.attend(self.ops.0.instructions, heads, job);
         let mut found = checksums.iter().copied();
         pages.iter().for_each(|pages| pages.compare(found.by_ref().take(kv_heads)));
     }
@@ -260,8 +262,9 @@ impl<'a> Plan<'a> {
     }
 }
 
-fn reach(sizes: &Architecture, cache: &KvCache, layer: usize) -> Reach {
-    Reach { window: sizes.window(layer), span_tokens: cache.precision(layer).span_tokens() }
+fn reach(weights: &Weights, layer: usize) -> Reach {
+    let span_tokens = weights.layers[layer].precision.span_tokens();
+    Reach { window: weights.architecture.window(layer), span_tokens }
 }
 
 /// Cuts a batch into runs, which have no visibilities yet, and into jobs.
@@ -277,7 +280,7 @@ fn divide(
         .clamp(*RUN_QUERIES.start(), *RUN_QUERIES.end());
     let longest_run = (run_queries / sharing).min(for_each_thread).max(1);
     let (mut runs, mut jobs) = (Vec::<Run>::new(), Vec::new());
-    for sequence in batch.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
+    for sequence in batch.chunk_by(Input::shares_table) {
         let (first_run, first) = (runs.len(), runs.last().map_or(0, |run| run.tokens.end));
         for run in even_ranges(sequence.len(), longest_run) {
             let tokens = first + run.start..first + run.end;

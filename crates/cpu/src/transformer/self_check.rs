@@ -63,12 +63,12 @@ fn run_attention(ops: Ops, tokens: usize, record: &mut impl FnMut(&[Floats])) {
     let table = Vec::from_iter((0..).map(BlockId).take(tokens.div_ceil(BLOCK_TOKENS)));
     let text = vec![Token(0); tokens];
     let batch = Vec::from_iter(Input::text(&table, 0, &text, false));
-    let (plan, mut precisions) = (attention::Plan::new(ops, &batch, &cache), Vec::new());
+    let (plan, mut precisions) = (attention::Plan::new(ops, &batch), Vec::new());
     for (index, layer) in ops.0.weights.layers.iter().enumerate() {
-        if precisions.contains(&cache.precision(index)) {
+        if precisions.contains(&layer.precision) {
             continue;
         }
-        precisions.push(cache.precision(index));
+        precisions.push(layer.precision);
         let qkv = random_grid(layer.qkv.iter().map(|it| it.strips).sum(), tokens);
         let mut output = Grid::default();
         plan.store(index, &qkv, &mut cache);
