@@ -11,7 +11,6 @@ mod slabs;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use model::{BlockId, NotABlock};
@@ -72,18 +71,14 @@ pub(crate) struct KvCache {
     layout: Layout,
     /// The instructions for checksums, or `None` if it keeps none.
     checks: Option<InstructionSet>,
-    threads: Arc<Threads>,
+    threads: Threads,
 }
 
 impl KvCache {
-    pub(crate) fn new(
-        weights: &Weights,
-        threads: Arc<Threads>,
-        checks: Option<InstructionSet>,
-    ) -> Self {
+    pub(crate) fn new(weights: &Weights, threads: Threads, checks: Option<InstructionSet>) -> Self {
         let layout = Layout::new(weights);
         // A draft model commits no memory ahead of need, since a terminal has little to spare.
-        let prefault = checks.map(|_| threads.clone());
+        let prefault = checks.map(|_| threads);
         let [pool, scratch] =
             [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages(), prefault.clone()));
         Self { pool, scratch, layout, checks, threads }
@@ -112,7 +107,7 @@ impl KvCache {
     pub(crate) fn keep(&mut self, mut moves: Vec<(Slot, Slot)>) {
         if !moves.is_empty() {
             moves.sort_by_key(|(_, to)| to.block);
-            self.threads.clone().run(|| self.copy_tokens(&moves));
+            self.threads.run(|| self.copy_tokens(&moves));
         }
     }
 

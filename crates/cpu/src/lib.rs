@@ -19,6 +19,7 @@ mod damage_tests;
 mod draft;
 mod error;
 mod gguf;
+mod job_memory;
 mod kernels;
 mod kv_cache;
 mod matrix;
@@ -77,9 +78,9 @@ impl Hardware {
         architecture: architecture::Architecture,
         vocabulary: &vocabulary::Vocabulary,
     ) -> Result<transformer::Runtime, Error> {
-        let threads = Arc::new(threads::Threads::new(self.threads));
+        let threads = threads::Threads::new(self.threads);
         let weights = threads
-            .run(|| weights::Weights::load(file, architecture, vocabulary.size(), &threads))?;
+            .run(|| weights::Weights::load(file, architecture, vocabulary.size(), threads))?;
         Ok(transformer::Runtime {
             weights: Arc::new(weights),
             threads,

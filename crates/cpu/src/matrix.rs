@@ -153,7 +153,7 @@ impl Arena {
     /// Copies in the columns of `groups`, which must not cut a block.
     pub(crate) fn add(
         &mut self,
-        threads: &Threads,
+        threads: Threads,
         rows: &Rows,
         groups: Range<usize>,
     ) -> Result<Matrix, Error> {

@@ -12,7 +12,7 @@
 #![expect(unsafe_code, reason = "threads that outlive a step borrow its work; see `share`")]
 
 use std::any::Any;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::num::NonZero;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -20,27 +20,34 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 /// A step is cut into at most this many jobs for each thread, so that the others can help a slow one.
 const JOBS_PER_THREAD: usize = 64;
 /// A waiting thread polls this many times before it begins to offer its core to other programs.
 const EAGER_POLLS: usize = 256;
-/// It polls this many times before it sleeps between passes, since sampling follows a pass at once.
-const POLLS_BEFORE_SLEEP: usize = 512;
+/// Between passes it polls for this long before it sleeps. The next pass is usually a moment away, and
+/// a core that has gone idle is slow to wake, above all in a virtual machine.
+const STAY_AWAKE: Duration = Duration::from_millis(2);
 
 pub(crate) const TEAMS: usize = 2;
 
 thread_local! {
+    /// The pool that this thread leads or helps in. Models that take turns on one thread, as a target and
+    /// its draft model do, so share their helpers too, which then never compete for the cores.
+    static POOL: RefCell<Option<Pool>> = const { RefCell::new(None) };
     /// The team whose steps this thread deals out, during [`Threads::in_teams`].
     static TEAM: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
-pub(crate) struct Threads {
+/// How many threads a model runs on, the calling one included.
+#[derive(Clone, Copy)]
+pub(crate) struct Threads(usize);
+
+struct Pool {
     shared: Arc<Shared>,
-    /// The calling thread works too, as number 0.
+    /// Only the leader has these. It works too, as number 0.
     helpers: Vec<JoinHandle<()>>,
-    /// Held for a whole pass.
-    pass: Mutex<()>,
 }
 
 struct Shared {
@@ -86,44 +93,31 @@ impl Step<'_> {
 
 impl Threads {
     pub(crate) fn new(count: NonZero<u16>) -> Self {
-        let count = usize::from(count.get());
-        let shared = Arc::new(Shared {
-            all: Queue::new(0..count),
-            teams: [0..(count / 2).max(1), count / 2..count].map(Queue::new),
-            is_awake: false.into(),
-            is_closed: false.into(),
-        });
-        let start = |index| {
-            let (shared, builder) = (shared.clone(), thread::Builder::new());
-            let helper = builder.name(format!("model-{index}")).spawn(move || shared.serve(index));
-            helper.expect("the model's threads can start")
-        };
-        Self { helpers: (1..count).map(start).collect(), shared, pass: Mutex::new(()) }
+        Self(count.get().into())
     }
 
     /// How many threads share the caller's steps.
-    pub(crate) fn count(&self) -> usize {
-        self.queue().members.len()
-    }
-
-    fn queue(&self) -> &Queue {
-        TEAM.get().map_or(&self.shared.all, |team| &self.shared.teams[team])
+    pub(crate) fn count(self) -> usize {
+        TEAM.get().map_or(self.0, |team| teams(self.0)[team].len())
     }
 
     /// Runs `work` with the threads awake. They poll for jobs meanwhile, because waking a thread takes
-    /// longer than most jobs do.
-    pub(crate) fn run<R>(&self, work: impl FnOnce() -> R) -> R {
-        let pass = self.pass.lock().expect("panics are caught");
-        self.shared.is_awake.store(true, Relaxed);
-        self.helpers.iter().for_each(|helper| helper.thread().unpark());
+    /// longer than most jobs do. Calls of this must not be nested.
+    pub(crate) fn run<R>(self, work: impl FnOnce() -> R) -> R {
+        let shared = POOL.with_borrow_mut(|pool| {
+            pool.take_if(|pool| pool.shared.all.members.len() != self.0);
+            let pool = pool.get_or_insert_with(|| Pool::start(self.0));
+            pool.shared.is_awake.store(true, Relaxed);
+            pool.wake();
+            pool.shared.clone()
+        });
         let result = catch_unwind(AssertUnwindSafe(work));
-        self.shared.is_awake.store(false, Relaxed);
-        drop(pass);
+        shared.is_awake.store(false, Relaxed);
         result.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// Runs one step outside a pass: calls `work` with each item and its index.
-    pub(crate) fn run_each<T: Send>(&self, items: &mut [T], work: impl Fn(usize, &mut T) + Sync) {
+    pub(crate) fn run_each<T: Send>(self, items: &mut [T], work: impl Fn(usize, &mut T) + Sync) {
         match items {
             [] => {}
             [only] => work(0, only),
@@ -133,7 +127,7 @@ impl Threads {
 
     /// Calls `work` with each item, side by side if the threads are awake. The steps of each call are
     /// shared among one team.
-    pub(crate) fn in_teams<T: Send>(&self, items: &mut [T; TEAMS], work: impl Fn(&mut T) + Sync) {
+    pub(crate) fn in_teams<T: Send>(self, items: &mut [T; TEAMS], work: impl Fn(&mut T) + Sync) {
         // Two jobs are dealt to the first thread of each team.
         self.for_each_chunk(items, 1, |team, item| {
             TEAM.set(Some(team));
@@ -144,13 +138,13 @@ impl Threads {
     }
 
     /// Helps the other team until `poll` returns something.
-    pub(crate) fn help_until<R>(&self, mut poll: impl FnMut() -> Option<R>) -> R {
+    pub(crate) fn help_until<R>(self, mut poll: impl FnMut() -> Option<R>) -> R {
         let mut polls = 0;
         loop {
             if let Some(result) = poll() {
                 return result;
             }
-            self.shared.help_or_wait(0, polls);
+            POOL.with_borrow(|pool| pool.iter().for_each(|it| it.shared.help_or_wait(0, polls)));
             polls += 1;
         }
     }
@@ -158,7 +152,7 @@ impl Threads {
     /// Calls `work` with the index and the items of each chunk. The other threads help only inside
     /// [`Self::run`], and not inside another call of this.
     pub(crate) fn for_each_chunk<T: Send>(
-        &self,
+        self,
         items: &mut [T],
         size: usize,
         work: impl Fn(usize, &mut [T]) + Sync,
@@ -169,7 +163,7 @@ impl Threads {
     /// Like `for_each_chunk`, but runs on this thread alone unless the work `is_large` enough to be
     /// worth sharing.
     pub(crate) fn for_each_chunk_if<T: Send>(
-        &self,
+        self,
         is_large: bool,
         items: &mut [T],
         size: usize,
@@ -179,23 +173,69 @@ impl Threads {
             (first..).zip(items.chunks_mut(size)).for_each(|(index, chunk)| work(index, chunk));
         };
         let (length, chunks) = (items.len(), items.len().div_ceil(size));
-        if !is_large || chunks <= 1 || self.helpers.is_empty() {
+        if !is_large || chunks <= 1 || self.0 == 1 {
             return run(0, items);
         }
         let each = chunks.div_ceil(self.count() * JOBS_PER_THREAD);
         let items = AtomicPtr::new(items.as_mut_ptr());
-        self.share(chunks.div_ceil(each), &move |job| {
+        let job = move |job: usize| {
             let (items, start) = (items.load(Relaxed), job * each * size);
             let length = (each * size).min(length - start);
             // SAFETY: each job runs once, and the jobs have separate parts of the items, which this
             // call has borrowed mutably.
             run(job * each, unsafe { std::slice::from_raw_parts_mut(items.add(start), length) });
+        };
+        POOL.with_borrow(|pool| match pool {
+            Some(pool) => pool.shared.share(chunks.div_ceil(each), &job),
+            None => (0..chunks.div_ceil(each)).for_each(job),
         });
     }
+}
 
+/// The threads of each team.
+fn teams(threads: usize) -> [Range<usize>; TEAMS] {
+    [0..(threads / 2).max(1), threads / 2..threads]
+}
+
+impl Pool {
+    fn start(threads: usize) -> Self {
+        let shared = Arc::new(Shared {
+            all: Queue::new(0..threads),
+            teams: teams(threads).map(Queue::new),
+            is_awake: false.into(),
+            is_closed: false.into(),
+        });
+        let start = |index| {
+            let (shared, builder) = (shared.clone(), thread::Builder::new());
+            let help = move || {
+                POOL.set(Some(Self { shared: shared.clone(), helpers: Vec::new() }));
+                shared.serve(index);
+            };
+            builder
+                .name(format!("model-{index}"))
+                .spawn(help)
+                .expect("the model's threads can start")
+        };
+        Self { helpers: (1..threads).map(start).collect(), shared }
+    }
+
+    fn wake(&self) {
+        self.helpers.iter().for_each(|helper| helper.thread().unpark());
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.shared.is_closed.store(true, Relaxed);
+        self.wake();
+    }
+}
+
+impl Shared {
     /// Calls `work` once with each number below `jobs`, and returns only when all the calls have.
     fn share(&self, jobs: usize, work: &(dyn Fn(usize) + Sync)) {
-        let (queue, step) = (self.queue(), Step { work, panic: OnceLock::new() });
+        let queue = TEAM.get().map_or(&self.all, |team| &self.teams[team]);
+        let step = Step { work, panic: OnceLock::new() };
         let (none, address) = (std::ptr::null_mut(), (&raw const step).cast_mut().cast());
         if queue.step.0.compare_exchange(none, address, Acquire, Relaxed).is_err() {
             return (0..jobs).for_each(work);
@@ -211,34 +251,27 @@ impl Threads {
         match TEAM.get() {
             // A job of the other team's would delay this team's next step.
             Some(_) => polls.for_each(wait),
-            None => polls.for_each(|polls| self.shared.help_or_wait(0, polls)),
+            None => polls.for_each(|polls| self.help_or_wait(0, polls)),
         }
         queue.step.0.store(none, Release);
         if let Some(panic) = step.panic.into_inner() {
             resume_unwind(panic.into_inner().expect("it is never locked"));
         }
     }
-}
 
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.shared.is_closed.store(true, Relaxed);
-        self.helpers.iter().for_each(|helper| helper.thread().unpark());
-    }
-}
-
-impl Shared {
     fn serve(&self, thread: usize) {
         let queues = self.teams.iter().chain([&self.all]);
         let own = Vec::from_iter(queues.filter(|queue| queue.members.contains(&thread)));
         let member = |queue: &Queue| thread - queue.members.start;
-        let mut polls = 0;
+        let (mut polls, mut idle_since) = (0, None);
         while !self.is_closed.load(Relaxed) {
             let dealt = own.iter().find(|it| has_jobs(it.ranges[member(it)].0.load(Relaxed)));
             if let Some(queue) = dealt {
                 while queue.run_job(member(queue)) {}
-                polls = 0;
-            } else if polls < POLLS_BEFORE_SLEEP || self.is_awake.load(Relaxed) {
+                (polls, idle_since) = (0, None);
+            } else if self.is_awake.load(Relaxed)
+                || idle_since.get_or_insert_with(Instant::now).elapsed() < STAY_AWAKE
+            {
                 self.help_or_wait(thread, polls);
                 polls += 1;
             } else {
@@ -311,7 +344,7 @@ mod tests {
     }
 
     /// Runs steps of many shapes, with further steps inside them.
-    fn assert_each_item_is_visited_once(threads: &Threads) {
+    fn assert_each_item_is_visited_once(threads: Threads) {
         for length in (0..2000).map(|step| step * 37 % 900) {
             let (mut items, size) = (vec![0; length], 1 + length % 5);
             threads.for_each_chunk(&mut items, size, |outer, chunk| {
@@ -324,10 +357,10 @@ mod tests {
     #[test]
     fn each_chunk_is_run_once_however_many_threads_are_awake_or_calling() {
         let threads = threads(4);
-        assert_each_item_is_visited_once(&threads);
+        assert_each_item_is_visited_once(threads);
         thread::scope(|scope| {
-            scope.spawn(|| assert_each_item_is_visited_once(&threads));
-            threads.run(|| assert_each_item_is_visited_once(&threads));
+            scope.spawn(|| assert_each_item_is_visited_once(threads));
+            threads.run(|| assert_each_item_is_visited_once(threads));
         });
     }
 
@@ -335,7 +368,7 @@ mod tests {
     fn each_chunk_is_run_once_while_two_teams_run_steps_and_help_each_other() {
         for threads in [1, 2, 5].map(threads) {
             let work = |rounds: &mut usize| {
-                (0..*rounds).for_each(|_| assert_each_item_is_visited_once(&threads));
+                (0..*rounds).for_each(|_| assert_each_item_is_visited_once(threads));
             };
             threads.run(|| threads.in_teams(&mut [1, 2], work));
         }

@@ -85,7 +85,7 @@ impl<'a> Input<'a> {
 #[derive(Clone)]
 pub(crate) struct Runtime {
     pub(crate) weights: Arc<Weights>,
-    pub(crate) threads: Arc<Threads>,
+    pub(crate) threads: Threads,
     pub(crate) instructions: InstructionSet,
     /// Whether a pass verifies the weights and the KV pages that it has read. A draft model does not,
     /// since no draft can change a token.
@@ -122,7 +122,7 @@ impl Transformer {
     pub(crate) fn new(runtime: Runtime) -> Self {
         let cache = KvCache::new(
             &runtime.weights,
-            runtime.threads.clone(),
+            runtime.threads,
             runtime.verifies.then_some(runtime.instructions),
         );
         Self { runtime, cache, activations: Default::default(), logits: Vec::new() }
@@ -154,7 +154,7 @@ impl Transformer {
                 ..TEAMS => run_parts(&mut activations[0]),
                 _ => runtime.threads.in_teams(activations, run_parts),
             }
-            runtime.verify(|set| runtime.weights.are_floats_intact(set, &runtime.threads));
+            runtime.verify(|set| runtime.weights.are_floats_intact(set, runtime.threads));
         });
         has_finished.into_inner()
     }
@@ -218,7 +218,7 @@ impl Activations {
                 attention.store(index, &self.products, cache);
                 attention.attend(index, &self.products, cache, &mut self.hidden);
             };
-            if !stage.with_cache(&ops.0.threads, index, attend) {
+            if !stage.with_cache(ops.0.threads, index, attend) {
                 return false;
             }
 

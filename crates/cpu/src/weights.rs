@@ -80,7 +80,7 @@ impl Weights {
         mut file: Gguf,
         architecture: Architecture,
         vocabulary_size: usize,
-        threads: &Threads,
+        threads: Threads,
     ) -> Result<Self, Error> {
         let arena = Arena::new(file.arena_lines()).map_err(Error::NoMemory)?;
         let width = architecture.width;
@@ -128,11 +128,11 @@ impl Weights {
     }
 
     /// Whether the norms, biases, routers, RoPE frequencies and sizes are as they were loaded.
-    pub(crate) fn are_floats_intact(&self, set: InstructionSet, threads: &Threads) -> bool {
+    pub(crate) fn are_floats_intact(&self, set: InstructionSet, threads: Threads) -> bool {
         self.checksum_floats(set, threads) == self.floats_checksum
     }
 
-    fn checksum_floats(&self, set: InstructionSet, threads: &Threads) -> u64 {
+    fn checksum_floats(&self, set: InstructionSet, threads: Threads) -> u64 {
         let mut layers = vec![0; self.layers.len()];
         threads.for_each_chunk(&mut layers, 1, |index, sum| {
             sum[0] = self.layers[index].checksum_floats(set);
@@ -196,7 +196,7 @@ impl Layer {
 struct Loader<'a> {
     file: &'a mut Gguf,
     arena: Arena,
-    threads: &'a Threads,
+    threads: Threads,
     width: usize,
 }
 

@@ -180,7 +180,8 @@ fn next_task(queue: &mpsc::Receiver<Task>, stay_awake: Duration) -> Option<Task>
         if let Ok(task) = queue.try_recv() {
             return Some(task);
         }
-        std::hint::spin_loop();
+        // The thread that plans the pass may be waiting for this very core.
+        thread::yield_now();
     }
     queue.recv().ok()
 }

@@ -11,10 +11,12 @@ mod sweep;
 
 use std::cell::RefCell;
 
+use bumpalo::Bump;
+
 use super::{Floats, GROUP, InstructionSet, Line};
 
 thread_local! {
-    /// Room for a job's scores, and the kernels' other buffers, which are too costly to allocate for
+    /// Room for a job's scores, and the kernels' other buffers, which are too costly to clear for
     /// each job.
     static BUFFERS: RefCell<(Vec<Floats>, int8::Buffers)> = RefCell::default();
 }
@@ -36,6 +38,7 @@ pub(crate) struct Job<'a> {
     /// For each block and head, the kernel puts here the checksums of the keys and of the values,
     /// taken just after their last use. It takes none if this is empty.
     pub(crate) checksums: &'a mut [[u64; 2]],
+    pub(crate) memory: &'a Bump,
 }
 
 /// One block's share of a [`Job`].

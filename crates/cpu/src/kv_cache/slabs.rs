@@ -3,8 +3,6 @@
 //! Attention reads a little from each of thousands of blocks, which with small pages would miss
 //! the TLB every 4 kB. So neighbouring blocks share a mapping, a slab, that gets huge pages.
 
-use std::sync::Arc;
-
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
@@ -32,7 +30,7 @@ pub(super) struct Slabs {
     shift: u32,
     /// If these are given, they fault in all of a new slab side by side. Otherwise memory is committed
     /// only as it is written, and a whole step waits while the system clears one huge page.
-    threads: Option<Arc<Threads>>,
+    threads: Option<Threads>,
 }
 
 struct Slab {
@@ -42,11 +40,7 @@ struct Slab {
 }
 
 impl Slabs {
-    pub(super) fn new(
-        block_lines: usize,
-        block_pages: usize,
-        threads: Option<Arc<Threads>>,
-    ) -> Self {
+    pub(super) fn new(block_lines: usize, block_pages: usize, threads: Option<Threads>) -> Self {
         let blocks = SLAB_BYTES.div_ceil(block_lines * size_of::<Line>());
         let shift = blocks.next_power_of_two().ilog2();
         Self { slabs: Vec::new(), block_lines, block_pages, shift, threads }

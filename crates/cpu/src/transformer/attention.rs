@@ -8,11 +8,15 @@ mod visibility;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
+use bumpalo::Bump;
+use bumpalo::collections::Vec as BumpVec;
+
 use self::visibility::{Reach, Visibility};
 use super::Input;
 use super::grid::Grid;
 use super::ops::Ops;
 use crate::architecture::Architecture;
+use crate::job_memory;
 use crate::kernels::attention::{Job, MaskedBlock};
 use crate::kernels::{Floats, GROUP, even_ranges, prefetch};
 use crate::kv_cache::{BLOCK_TOKENS, Block, KvCache};
@@ -62,7 +66,7 @@ struct Run {
 
 impl<'a> Plan<'a> {
     pub(super) fn new(ops: Ops<'a>, batch: &'a [Input<'a>]) -> Self {
-        let (sizes, threads) = (&ops.0.weights.architecture, &ops.0.threads);
+        let (sizes, threads) = (&ops.0.weights.architecture, ops.0.threads);
         let mut rotations = vec![Rotation::default(); batch.len() * sizes.ropes.len()];
         threads.for_each_chunk(&mut rotations, sizes.ropes.len(), |token, rotations| {
             for (rotation, rope) in rotations.iter_mut().zip(&sizes.ropes) {
@@ -102,31 +106,32 @@ impl<'a> Plan<'a> {
         let mut pages = cache.pages_mut(&self.blocks, layer);
         let size = pages.len().div_ceil(JOBS_PER_THREAD * self.ops.0.threads.count());
         self.ops.0.threads.for_each_chunk(&mut pages, size, |chunk, pages| {
-            let writers = |page: usize| {
-                let index = chunk * size + page;
-                self.writers[index / heads].iter().map(move |&token| [token, index % heads])
-            };
-            let mut buffer = vec![Floats::default(); 2 * groups];
-            let (key, value) = buffer.split_at_mut(groups);
-            for head in (0..pages.len()).flat_map(writers) {
-                let cells = [Part::Key, Part::Value].map(|part| self.cells(qkv, part, head));
-                cells.into_iter().flatten().for_each(|cell| prefetch(set, cell));
-            }
-            for page in 0..pages.len() {
-                pages.get(page + 1).inspect(|next| next.prefetch(set));
-                pages[page].edit(|[keys, values]| {
-                    for head @ [token, _] in writers(page) {
-                        self.read_head(layer, qkv, Part::Key, head, key);
-                        self.read_head(layer, qkv, Part::Value, head, value);
-                        precision.store(
-                            set,
-                            [key, value],
-                            [keys, values],
-                            self.batch[token].slot().offset,
-                        );
-                    }
-                });
-            }
+            job_memory::lend(|memory| {
+                let writers = |page: usize| {
+                    let index = chunk * size + page;
+                    self.writers[index / heads].iter().map(move |&token| [token, index % heads])
+                };
+                let [key, value] = [(); 2].map(|()| memory.alloc_slice_fill_default(groups));
+                for head in (0..pages.len()).flat_map(writers) {
+                    let cells = [Part::Key, Part::Value].map(|part| self.cells(qkv, part, head));
+                    cells.into_iter().flatten().for_each(|cell| prefetch(set, cell));
+                }
+                for page in 0..pages.len() {
+                    pages.get(page + 1).inspect(|next| next.prefetch(set));
+                    pages[page].edit(|[keys, values]| {
+                        for head @ [token, _] in writers(page) {
+                            self.read_head(layer, qkv, Part::Key, head, key);
+                            self.read_head(layer, qkv, Part::Value, head, value);
+                            precision.store(
+                                set,
+                                [key, value],
+                                [keys, values],
+                                self.batch[token].slot().offset,
+                            );
+                        }
+                    });
+                }
+            })
         });
     }
 
@@ -155,28 +160,32 @@ impl<'a> Plan<'a> {
         let outputs =
             self.jobs.iter().flat_map(|(_, heads)| rest.split_off_mut(..heads.len() * each));
         self.ops.0.threads.for_each_chunk(&mut Vec::from_iter(outputs), 1, |job, outputs| {
-            let (run, kv_heads) = (&self.runs[self.jobs[job].0], &self.jobs[job].1);
-            let mut heads = self.read_queries(layer, qkv, run, kv_heads.clone());
-            self.run_job(layer, cache, run, kv_heads.clone(), &mut heads);
-            let mut results = heads.chunks(each);
-            for outputs in outputs[0].chunks_mut(each) {
-                for (token, results) in (0..run.tokens.len()).zip(&mut results) {
-                    outputs.iter_mut().zip(results).for_each(|(cells, it)| cells[token] = *it);
+            job_memory::lend(|memory| {
+                let (run, kv_heads) = (&self.runs[self.jobs[job].0], &self.jobs[job].1);
+                let heads = self.read_queries(memory, layer, qkv, run, kv_heads.clone());
+                self.run_job(memory, layer, cache, run, kv_heads.clone(), heads);
+                let mut results = heads.chunks(each);
+                for outputs in outputs[0].chunks_mut(each) {
+                    for (token, results) in (0..run.tokens.len()).zip(&mut results) {
+                        outputs.iter_mut().zip(results).for_each(|(cells, it)| cells[token] = *it);
+                    }
                 }
-            }
+            })
         });
     }
 
     /// The queries of a job: by KV head, then by token, and then by head.
-    fn read_queries(
+    fn read_queries<'m>(
         &self,
+        memory: &'m Bump,
         layer: usize,
         qkv: &Grid<Floats>,
         run: &Run,
         kv_heads: Range<usize>,
-    ) -> Vec<Floats> {
+    ) -> &'m mut [Floats] {
         let (sharing, groups) = (self.sizes.heads_per_kv_head(), self.sizes.head_width / GROUP);
-        let mut heads = Vec::with_capacity(kv_heads.len() * run.tokens.len() * sharing);
+        let mut heads =
+            BumpVec::with_capacity_in(kv_heads.len() * run.tokens.len() * sharing, memory);
         for kv_head in kv_heads {
             for token in run.tokens.clone() {
                 heads.extend((0..sharing).map(|head| [token, kv_head * sharing + head]));
@@ -184,7 +193,7 @@ impl<'a> Plan<'a> {
         }
         let cells = heads.iter().flat_map(|&head| self.cells(qkv, Part::Query, head));
         cells.for_each(|cell| prefetch(self.ops.0.instructions, cell));
-        let mut queries = vec![Floats::default(); heads.len() * groups];
+        let queries = memory.alloc_slice_fill_default(heads.len() * groups);
         for (head, query) in heads.into_iter().zip(queries.chunks_mut(groups)) {
             self.read_head(layer, qkv, Part::Query, head, query);
         }
@@ -194,6 +203,7 @@ impl<'a> Plan<'a> {
     /// Replaces a job's queries by their results, and verifies the pages that it has read.
     fn run_job(
         &self,
+        memory: &Bump,
         layer: usize,
         cache: &KvCache,
         run: &Run,
@@ -203,17 +213,18 @@ impl<'a> Plan<'a> {
         let reach = self.reaches.iter().position(|&it| it == reach(&self.ops.0.weights, layer));
         let Visibility { blocks, masks } = &run.visibilities[reach.expect("every reach is listed")];
         let pages = blocks.iter().map(|&(block, _)| cache.pages(block, layer, kv_heads.clone()));
-        let pages = Vec::from_iter(pages.inspect(|pages| pages.prefetch_checksums()));
-        let masked = blocks.iter().zip(&pages).zip(masks.chunks(masks.len() / blocks.len()));
+        let pages = &*memory.alloc_slice_fill_iter(pages);
+        pages.iter().for_each(|pages| pages.prefetch_checksums());
+        let masked = blocks.iter().zip(pages).zip(masks.chunks(masks.len() / blocks.len()));
         let masked = masked.map(|((&(_, span), pages), masks)| MaskedBlock {
             lines: pages.lines,
             masks,
             span,
         });
-        let (blocks, kv_heads) = (&Vec::from_iter(masked), kv_heads.len());
-        let checksums =
-            &mut vec![[0; 2]; usize::from(self.ops.0.verifies) * blocks.len() * kv_heads];
-        let job = Job { blocks, kv_heads, checksums };
+        let (blocks, kv_heads) = (&*memory.alloc_slice_fill_iter(masked), kv_heads.len());
+        let verified = usize::from(self.ops.0.verifies) * blocks.len() * kv_heads;
+        let checksums = memory.alloc_slice_fill_default(verified);
+        let job = Job { blocks, kv_heads, checksums, memory };
         self.ops.0.weights.layers[layer].precision.attend(self.ops.0.instructions, heads, job);
         let mut found = checksums.iter().copied();
         pages.iter().for_each(|pages| pages.compare(found.by_ref().take(kv_heads)));

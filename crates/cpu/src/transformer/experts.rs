@@ -7,6 +7,7 @@
 use super::grid::Grid;
 use super::inputs::Inputs;
 use super::ops::Ops;
+use crate::job_memory;
 use crate::kernels::{Floats, elementwise};
 use crate::weights::{Expert, Mixture};
 
@@ -41,9 +42,13 @@ pub(super) fn route(
     let (tokens, strips) = (residual.len() / norm.len(), mixture.router.len());
     let mut scores = vec![Floats::default(); tokens * strips];
     ops.0.threads.for_each_chunk(&mut scores, 1, |index, scores| {
-        let input = ops.normalize(&residual[index / strips * norm.len()..][..norm.len()], norm);
-        let (set, columns) = (ops.0.instructions, &mixture.router[index % strips]);
-        scores[0] = elementwise::multiply_floats(set, columns, bytemuck::cast_slice(&input));
+        job_memory::lend(|memory| {
+            let input =
+                memory.alloc_slice_copy(&residual[index / strips * norm.len()..][..norm.len()]);
+            ops.normalize(input, norm);
+            let (set, columns) = (ops.0.instructions, &mixture.router[index % strips]);
+            scores[0] = elementwise::multiply_floats(set, columns, bytemuck::cast_slice(input));
+        });
     });
     let mut choices = vec![Vec::new(); tokens];
     ops.0.threads.for_each_chunk(&mut choices, 1, |token, choice| {

@@ -1,8 +1,11 @@
 //! The steps of a layer other than attention, each shared among the threads.
 
+use bumpalo::collections::Vec as BumpVec;
+
 use super::Runtime;
 use super::grid::{Grid, MANY_CELLS};
 use super::inputs::Inputs;
+use crate::job_memory;
 use crate::kernels::rotated_product::multiply_rotated;
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, elementwise, matmul};
@@ -30,19 +33,23 @@ impl Ops<'_> {
         let mut jobs = Vec::from_iter(residual.chunks_mut(each * groups).zip(runs));
         self.0.threads.for_each_chunk_if(is_large, &mut jobs, 1, |job, jobs| {
             let (rows, run) = &mut jobs[0];
-            for (index, row) in rows.chunks_mut(groups).enumerate() {
-                update(job * each + index, row);
-                run.round(self.0.instructions, index, &self.normalize(row, weights));
-            }
+            job_memory::lend(|memory| {
+                let normalized = memory.alloc_slice_fill_default(groups);
+                for (index, row) in rows.chunks_mut(groups).enumerate() {
+                    update(job * each + index, row);
+                    normalized.copy_from_slice(row);
+                    self.normalize(normalized, weights);
+                    run.round(self.0.instructions, index, normalized);
+                }
+            });
         });
     }
 
-    /// The RMSNorm of one token's values.
-    pub(super) fn normalize(self, row: &[Floats], weights: &[Floats]) -> Vec<Floats> {
+    /// Replaces one token's values by their RMSNorm.
+    pub(super) fn normalize(self, row: &mut [Floats], weights: &[Floats]) {
         let squares = elementwise::sum_of_squares(self.0.instructions, row);
-        let (factor, mut row) = (self.rms_factor(squares, row.len() * GROUP), row.to_vec());
-        elementwise::scale(self.0.instructions, &mut row, factor, weights);
-        row
+        let factor = self.rms_factor(squares, row.len() * GROUP);
+        elementwise::scale(self.0.instructions, row, factor, weights);
     }
 
     pub(super) fn rms_factor(self, sum_of_squares: f32, count: usize) -> f32 {
@@ -86,12 +93,13 @@ impl Ops<'_> {
         inputs: &Inputs,
         cells: &mut [Floats],
     ) {
-        let mut products = vec![Floats::default(); 2 * cells.len()];
-        let (gates, ups) = products.split_at_mut(cells.len());
-        self.multiply_strip(gate, index, inputs, gates);
-        self.multiply_strip(up, index, inputs, ups);
-        let activation = self.0.weights.architecture.activation;
-        elementwise::gate(self.0.instructions, activation, gates, ups, cells);
+        job_memory::lend(|memory| {
+            let [gates, ups] = [(); 2].map(|()| memory.alloc_slice_fill_default(cells.len()));
+            self.multiply_strip(gate, index, inputs, gates);
+            self.multiply_strip(up, index, inputs, ups);
+            let activation = self.0.weights.architecture.activation;
+            elementwise::gate(self.0.instructions, activation, gates, ups, cells);
+        });
     }
 
     /// Adds one token's part of a projection's `products` to its `row` of the residual stream.
@@ -108,9 +116,13 @@ impl Ops<'_> {
         let Some(weights) = &projection.norm else {
             return slices.for_each(|terms| elementwise::add(set, terms, row));
         };
-        let mut sums = Vec::from_iter(slice(0).copied());
-        slices.skip(1).for_each(|terms| elementwise::add(set, terms, &mut sums));
-        elementwise::add(set, &self.normalize(&sums, weights), row);
+        job_memory::lend(|memory| {
+            let mut sums = BumpVec::with_capacity_in(groups, memory);
+            sums.extend(slice(0));
+            slices.skip(1).for_each(|terms| elementwise::add(set, terms, &mut sums));
+            self.normalize(&mut sums, weights);
+            elementwise::add(set, &sums, row);
+        });
     }
 
     pub(super) fn multiply_strip(

@@ -42,7 +42,7 @@ impl Stage<'_, '_> {
     /// false instead if the pass was cancelled after the first layer, or if another micro-batch panicked.
     pub(super) fn with_cache(
         &self,
-        threads: &Threads,
+        threads: Threads,
         layer: usize,
         work: impl FnOnce(&mut KvCache),
     ) -> bool {

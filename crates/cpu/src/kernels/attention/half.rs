@@ -68,12 +68,12 @@ pub(super) fn attend<S: Instructions>(
     job: Job,
     scores: &mut Vec<Floats>,
 ) {
-    let (groups, totals) = (heads.len() / job.queries(), vec![0.0; job.queries()]);
-    let mut kernel =
-        Half { sums: vec![Floats::default(); heads.len()], queries: heads, groups, totals };
-    sweep(simd, &mut kernel, job, scores);
-    let Half { sums, totals, .. } = kernel;
-    for ((head, sums), total) in heads.chunks_mut(groups).zip(sums.chunks(groups)).zip(totals) {
+    let (groups, sums) =
+        (heads.len() / job.queries(), job.memory.alloc_slice_fill_default(heads.len()));
+    let totals = job.memory.alloc_slice_fill_default(job.queries());
+    sweep(simd, &mut Half { queries: heads, groups, sums, totals }, job, scores);
+    for ((head, sums), &mut total) in heads.chunks_mut(groups).zip(sums.chunks(groups)).zip(totals)
+    {
         for (group, sums) in head.iter_mut().zip(sums) {
             let [low, high] = sums.load(simd);
             group.store([low / total, high / total]);
@@ -86,8 +86,8 @@ struct Half<'a> {
     queries: &'a [Floats],
     groups: usize,
     /// The weighted sums of the values, and the sums of the weights.
-    sums: Vec<Floats>,
-    totals: Vec<f32>,
+    sums: &'a mut [Floats],
+    totals: &'a mut [f32],
 }
 
 #[expect(clippy::needless_range_loop, reason = "constant indices keep the sums in registers")]

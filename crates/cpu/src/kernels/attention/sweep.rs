@@ -54,11 +54,12 @@ pub(super) struct Tile<'a> {
 pub(super) fn sweep<S: Instructions, K: Kernel<S>>(
     simd: S,
     kernel: &mut K,
-    Job { blocks, kv_heads, checksums }: Job,
+    Job { blocks, kv_heads, checksums, memory }: Job,
     scores: &mut Vec<Floats>,
 ) {
     let spans = blocks.chunk_by(|left, right| left.span == right.span);
-    let mut order = Vec::with_capacity(2 * blocks.len() * kv_heads);
+    let mut order =
+        bumpalo::collections::Vec::with_capacity_in(2 * blocks.len() * kv_heads, memory);
     let page_lines = blocks[0].lines.map(|lines| lines.len() / kv_heads);
     for span in spans.clone() {
         for (part, size) in page_lines.into_iter().enumerate() {

@@ -34,7 +34,11 @@ fn attend(precision: Precision, query: &Head, text: &[[Head; 2]], seen: usize) -
             MaskedBlock { lines: [&page[0], &page[1]], masks, span }
         }));
         let (mut head, checksums) = (query.clone(), &mut vec![[0; 2]; blocks.len()]);
-        precision.attend(set, &mut head, Job { blocks: &blocks, kv_heads: 1, checksums });
+        precision.attend(
+            set,
+            &mut head,
+            Job { blocks: &blocks, kv_heads: 1, checksums, memory: &Bump::new() },
+        );
         for (block, found) in blocks.iter().zip(checksums) {
             assert_eq!(*found, block.lines.map(|lines| crate::kernels::checksum(set, lines)));
         }
