@@ -60,6 +60,9 @@ fn multiply_as<S: Instructions, const FORMAT: usize>(
     tile: Range<usize>,
     outputs: &mut [Floats],
 ) {
+    if let [output] = outputs {
+        return multiply_one::<S, FORMAT>(simd, strip, inputs, output);
+    }
     let (tokens, outputs) = (outputs.len(), &mut outputs[tile.clone()]);
     vectorize!(simd, {
         let format = const { Format::ALL[FORMAT] };
@@ -69,11 +72,8 @@ fn multiply_as<S: Instructions, const FORMAT: usize>(
         for (group, inputs) in inputs.chunks_exact(tokens).enumerate() {
             let (weights, inputs) =
                 (Weights::new(format, strip.lines, group), &inputs[tile.start..]);
-            for line in 0..format.group_lines() + format.header_lines() {
-                simd.prefetch(
-                    weights.scales.as_ptr().wrapping_add(line).wrapping_byte_add(PREFETCH_BYTES),
-                );
-            }
+            weights.prefetch(simd, 0);
+            weights.prefetch(simd, 1);
             if const { S::IS_WIDE } {
                 let (low, high) = (weights.unpack(simd, 0), weights.unpack(simd, 1));
                 for (input, output) in inputs.iter().zip(&mut *outputs) {
@@ -91,6 +91,28 @@ fn multiply_as<S: Instructions, const FORMAT: usize>(
                 }
             }
         }
+    });
+}
+
+/// The same for one token, whose sums stay in registers.
+fn multiply_one<S: Instructions, const FORMAT: usize>(
+    simd: S,
+    strip: Strip,
+    inputs: &[Quants],
+    output: &mut Floats,
+) {
+    vectorize!(simd, {
+        std::hint::black_box(&mut Line([0; 64]));
+        let [mut low, mut high] = [f32x16::splat(simd, 0.0); 2];
+        for (group, input) in inputs.iter().enumerate() {
+            let weights = Weights::new(const { Format::ALL[FORMAT] }, strip.lines, group);
+            weights.prefetch(simd, 0);
+            low = weights.unpack(simd, 0).add_product(input, low);
+            weights.prefetch(simd, 1);
+            // Loading the input again is quicker than keeping it, for which AVX2 lacks the registers.
+            high = weights.unpack(simd, 1).add_product(std::hint::black_box(input), high);
+        }
+        output.store([low, high]);
     });
 }
 
@@ -154,6 +176,16 @@ impl<'a> Weights<'a> {
         let (scales, quants) =
             strip[start..][..format.group_lines()].split_at(format.scale_lines());
         Self { format, header: &strip[header..][..format.header_lines()], scales, quants }
+    }
+
+    /// Prefetches one half of a later group, and its share of a header.
+    #[inline(always)]
+    fn prefetch<S: Instructions>(self, simd: S, half: usize) {
+        let lines = self.format.group_lines() + self.format.header_lines();
+        let first = self.scales.as_ptr().wrapping_byte_add(PREFETCH_BYTES);
+        for line in half * lines / 2..(half + 1) * lines / 2 {
+            simd.prefetch_near(first.wrapping_add(line));
+        }
     }
 
     /// Rows 0 to 15, or 16 to 31.
