@@ -10,7 +10,6 @@ use gguf_rs_lib::reader::GGUFFileReader;
 
 use crate::Error;
 use crate::kernels::GROUP;
-use crate::matrix::rotated::rotated_row_bytes;
 use crate::matrix::{Encoding, Rows, floats};
 
 /// One file, or the several into which `llama-gguf-split` has cut a large model.
@@ -121,9 +120,9 @@ impl Gguf {
     pub(crate) fn arena_lines(&self) -> usize {
         let lines = self.tensors.values().map(|tensor| match &tensor.shape[..] {
             [] | [_] => 0,
-            [columns, rows @ ..] => {
-                let lines =
-                    Encoding::of(tensor.kind).map_or(0, |it| it.strip_lines(columns / GROUP));
+            [length, rows @ ..] => {
+                let lines = Encoding::of(tensor.kind)
+                    .map_or(0, |it| it.strip_lines(it.columns(*length) / GROUP));
                 rows.iter().product::<usize>().div_ceil(GROUP) * lines
             }
         });
@@ -139,8 +138,8 @@ impl Gguf {
     /// `shape` has the columns, the rows, and for a tensor of experts their number.
     pub(crate) fn matrix(&mut self, name: &str, shape: &[usize]) -> Result<Rows<'_>, Error> {
         let mut stored = shape.to_vec();
-        if self.tensors.get(name).is_some_and(|tensor| tensor.kind == GGUFTensorType::I8) {
-            stored[0] = rotated_row_bytes(shape[0]);
+        if let Some(encoding) = self.tensors.get(name).and_then(|it| Encoding::of(it.kind)) {
+            stored[0] = encoding.row_length(shape[0]);
         }
         let kind = self.read(name, &stored)?;
         let encoding = Encoding::of(kind).ok_or_else(|| unsupported(name, kind))?;

@@ -35,7 +35,7 @@ mod amx;
 pub(crate) mod attention;
 mod checksum;
 pub(crate) mod elementwise;
-pub(crate) mod fit;
+pub(crate) mod five_bit_matmul;
 mod instructions;
 pub(crate) mod matmul;
 #[cfg(target_arch = "x86_64")]
@@ -176,6 +176,12 @@ impl Line {
     fn widen<S: Instructions>(&self, simd: S, half: usize) -> f32x16<S> {
         simd.widen_f16(&bytemuck::cast_ref::<Self, [[u16; 16]; 2]>(self)[half])
     }
+}
+
+/// Without this, half the vectors that an AVX2 kernel spills would straddle two cache lines.
+#[inline(always)]
+fn align_stack_frame() {
+    std::hint::black_box(&mut Line([0; 64]));
 }
 
 /// Asks the processor to fetch all of `value` into its cache.

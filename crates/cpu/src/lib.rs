@@ -44,7 +44,7 @@ pub use architecture::{ARCHITECTURES, INT8_ARITHMETIC, LEAST_WIDTH};
 pub use draft::CpuDraft;
 pub use error::Error;
 pub use kernels::InstructionSet;
-pub use matrix::Quantizer;
+pub use matrix::five_bits::{five_bit_row_bytes, round_to_five_bits};
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
 pub use model_file::{ModelFile, StoredTensor};
 pub use target::{CpuTarget, Settings};

@@ -1,8 +1,8 @@
 //! Quantized weights, rearranged without loss so that a SIMD lane holds a row.
 
+pub(crate) mod five_bits;
 pub(crate) mod format;
 mod pack;
-mod quantize;
 pub(crate) mod rotated;
 
 use std::ops::Range;
@@ -12,7 +12,6 @@ use memmap2::MmapMut;
 
 use self::format::{Format, Scaling, Strip};
 pub(crate) use self::pack::floats;
-pub use self::quantize::Quantizer;
 use crate::Error;
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, InstructionSet, Line, checksum, matmul};
@@ -24,28 +23,56 @@ pub(crate) enum Encoding {
     Gguf(Format),
     /// As [`rotated`] describes.
     Rotated,
+    /// As [`five_bits`] describes.
+    FiveBits,
 }
 
 impl Encoding {
     /// How a tensor of this type is kept in memory. Floats are rounded to Q8_0.
     pub(crate) fn of(kind: GGUFTensorType) -> Option<Self> {
         let rounded = floats(kind, &[]).map(|_| Format::Q8_0);
-        let rotated = (kind == GGUFTensorType::I8).then_some(Self::Rotated);
-        Format::of(kind).or(rounded).map(Self::Gguf).or(rotated)
+        match kind {
+            GGUFTensorType::I8 => Some(Self::Rotated),
+            GGUFTensorType::I16 => Some(Self::FiveBits),
+            _ => Format::of(kind).or(rounded).map(Self::Gguf),
+        }
+    }
+
+    pub(crate) fn is_rotated(self) -> bool {
+        !matches!(self, Self::Gguf(_))
+    }
+
+    /// The first dimension that a file gives for a tensor with this many columns.
+    pub(crate) fn row_length(self, columns: usize) -> usize {
+        match self {
+            Self::Gguf(_) => columns,
+            Self::Rotated => rotated::rotated_row_bytes(columns),
+            Self::FiveBits => five_bits::five_bit_row_bytes(columns) / size_of::<i16>(),
+        }
+    }
+
+    /// The inverse of [`Self::row_length`].
+    pub(crate) fn columns(self, row_length: usize) -> usize {
+        match self {
+            Self::Gguf(_) => row_length,
+            Self::Rotated => rotated::columns(rotated::BITS, row_length),
+            Self::FiveBits => rotated::columns(five_bits::BITS, row_length * size_of::<i16>()),
+        }
     }
 
     /// A row can be cut only at multiples of this many groups.
     pub(crate) fn block_groups(self) -> usize {
         match self {
             Self::Gguf(format) => format.superblock_groups(),
-            Self::Rotated => BLOCK_GROUPS,
+            Self::Rotated | Self::FiveBits => BLOCK_GROUPS,
         }
     }
 
     pub(crate) fn strip_lines(self, groups: usize) -> usize {
         match self {
             Self::Gguf(format) => format.strip_lines(groups),
-            Self::Rotated => rotated::strip_lines(groups),
+            Self::Rotated => rotated::strip_lines(rotated::BITS, groups),
+            Self::FiveBits => rotated::strip_lines(five_bits::BITS, groups),
         }
     }
 
@@ -54,6 +81,7 @@ impl Encoding {
         match self {
             Self::Gguf(format) => pack::pack_row(format, bytes, row, strip),
             Self::Rotated => rotated::pack_row(bytes, row, strip),
+            Self::FiveBits => five_bits::pack_row(bytes, row, strip),
         }
     }
 
@@ -72,6 +100,7 @@ impl Encoding {
                 }
             }
             Self::Rotated => rotated::unpack_row(set, lines, row, weights),
+            Self::FiveBits => five_bits::unpack_row(set, lines, row, weights),
         }
     }
 
@@ -79,6 +108,7 @@ impl Encoding {
         match self {
             Self::Gguf(format) => format.file_bytes(groups),
             Self::Rotated => rotated::rotated_row_bytes(groups * GROUP),
+            Self::FiveBits => five_bits::five_bit_row_bytes(groups * GROUP),
         }
     }
 }
@@ -110,6 +140,7 @@ impl Matrix {
         let encoding = match self.encoding {
             Encoding::Gguf(format) => format as usize,
             Encoding::Rotated => Format::ALL.len(),
+            Encoding::FiveBits => Format::ALL.len() + 1,
         };
         [encoding, self.groups.start, self.groups.end, self.strips]
     }

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::path::Path;
 
 use bytemuck::Zeroable;
-use gguf_rs_lib::format::{GGUFTensorType, Metadata};
+use gguf_rs_lib::format::Metadata;
 
 use crate::Error;
 use crate::gguf::{Gguf, Tensor, unsupported};
 use crate::kernels::{Floats, GROUP, InstructionSet, Line};
-use crate::matrix::{Encoding, floats, rotated};
+use crate::matrix::{Encoding, floats};
 
 /// A GGUF model, in one file or several, whose weights stay on the disk.
 pub struct ModelFile(Gguf);
@@ -39,8 +39,8 @@ impl ModelFile {
     pub fn tensors(&self) -> impl Iterator<Item = StoredTensor<'_>> {
         self.0.tensors.iter().map(|(name, stored)| {
             let mut shape = stored.shape.clone();
-            if let (GGUFTensorType::I8, Some(length)) = (stored.kind, shape.first_mut()) {
-                *length = rotated::columns(*length);
+            if let (Some(encoding), Some(length)) = (Encoding::of(stored.kind), shape.first_mut()) {
+                *length = encoding.columns(*length);
             }
             StoredTensor { name, shape, file: &self.0, stored }
         })

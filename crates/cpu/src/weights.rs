@@ -7,7 +7,7 @@ use crate::architecture::{Architecture, Arithmetic, Experts};
 use crate::gguf::Gguf;
 use crate::kernels::attention::Precision;
 use crate::kernels::{Floats, GROUP, InstructionSet, checksum};
-use crate::matrix::{Arena, Encoding, Matrix};
+use crate::matrix::{Arena, Matrix};
 use crate::threads::Threads;
 
 /// A product with longer rows than this many groups is cut into slices whose outputs are added up.
@@ -108,8 +108,8 @@ impl Weights {
             floats_checksum: 0,
         };
         // The matrices of one step share their inputs, which are rotated or not.
-        if weights.matrices().any(|it| (it.encoding == Encoding::Rotated) != weights.is_rotated()) {
-            return Err(Error::Unsupported("a mix of the type I8 with others".into()));
+        if weights.matrices().any(|it| it.encoding.is_rotated() != weights.is_rotated()) {
+            return Err(Error::Unsupported("a mix of the type I8 or I16 with others".into()));
         }
         Ok(Self {
             floats_checksum: weights.checksum_floats(InstructionSet::best(), threads),
@@ -119,7 +119,7 @@ impl Weights {
 
     /// Whether its matrices are rotated. Either all are, or none is.
     pub(crate) fn is_rotated(&self) -> bool {
-        self.output.encoding == Encoding::Rotated
+        self.output.encoding.is_rotated()
     }
 
     /// Every matrix that a pass multiplies.

@@ -34,7 +34,7 @@ pub(crate) fn path(folder: &Path, model: &str) -> PathBuf {
 pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let weights = layout::weights(&checkpoint.config, checkpoint.tensors()?)?;
     let metadata = metadata::describe(checkpoint).map_err(too_large)?;
-    let entries = Vec::from_iter(weights.iter().map(entry));
+    let entries = Vec::from_iter(weights.iter().map(|it| precision(it).entry(&it.name, &it.shape)));
     let mut writer = Writer::create(path, "converting the model to 8 bits", &metadata, &entries)?;
 
     // Rayon's global pool would keep its threads for as long as the process runs.
@@ -42,14 +42,16 @@ pub(crate) fn write(checkpoint: &Checkpoint, path: &Path) -> Result<(), Error> {
     let threads = threads.map_err(|error| Error::Io(path.into(), std::io::Error::other(error)))?;
     for weight in &weights {
         match &weight.source {
-            Source::Computed(values) => writer.put(&encode(weight, values))?,
+            Source::Computed(values) => {
+                writer.put(&precision(weight).encode(values, &weight.shape))?
+            }
             Source::Tensors(tensors, change) => {
                 let head = checkpoint.config.head_width;
                 let runs = tensors.iter().flat_map(|it| it.runs(head).map(move |rows| (it, rows)));
                 for runs in Vec::from_iter(runs).chunks(RUNS_AT_ONCE) {
                     let encoded = runs.par_iter().map(|(tensor, rows)| {
                         let values = apply(*change, tensor.read(rows.clone())?, weight.shape[0]);
-                        Ok(encode(weight, &values))
+                        Ok(precision(weight).encode(&values, &weight.shape))
                     });
                     let encoded: Vec<Result<_, Error>> = threads.install(|| encoded.collect());
                     encoded.into_iter().try_for_each(|bytes| writer.put(&bytes?))?;
@@ -83,20 +85,43 @@ fn apply(change: Change, values: Vec<f32>, columns: usize) -> Vec<f32> {
     }
 }
 
-fn encode(weight: &Weight, values: &[f32]) -> Vec<u8> {
-    match weight.is_rounded {
-        true => cpu::round_to_rotated(values, weight.shape[0]),
-        false => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
-    }
+fn precision(weight: &Weight) -> Precision {
+    if weight.is_rounded { Precision::EightBits } else { Precision::Floats }
 }
 
-fn entry(weight: &Weight) -> Entry<'_> {
-    let (mut shape, mut kind, mut size) =
-        (weight.shape.clone(), GGUFTensorType::F32, size_of::<f32>());
-    if weight.is_rounded {
-        (shape[0], kind, size) = (cpu::rotated_row_bytes(shape[0]), GGUFTensorType::I8, 1);
+/// How a tensor is stored. All but floats are rotated.
+#[derive(Clone, Copy)]
+enum Precision {
+    Floats,
+    EightBits,
+    FiveBits,
+}
+
+impl Precision {
+    /// The bytes of some whole rows of a tensor of this `shape`.
+    fn encode(self, values: &[f32], shape: &[usize]) -> Vec<u8> {
+        match self {
+            Self::Floats => values.iter().flat_map(|value| value.to_le_bytes()).collect(),
+            Self::EightBits => cpu::round_to_rotated(values, shape[0]),
+            Self::FiveBits => cpu::round_to_five_bits(values, shape[0]),
+        }
     }
-    Entry { name: &weight.name, bytes: shape.iter().product::<usize>() * size, shape, kind }
+
+    fn entry<'a>(self, name: &'a str, shape: &[usize]) -> Entry<'a> {
+        let mut shape = shape.to_vec();
+        let (kind, size) = match self {
+            Self::Floats => (GGUFTensorType::F32, size_of::<f32>()),
+            Self::EightBits => {
+                shape[0] = cpu::rotated_row_bytes(shape[0]);
+                (GGUFTensorType::I8, size_of::<i8>())
+            }
+            Self::FiveBits => {
+                shape[0] = cpu::five_bit_row_bytes(shape[0]) / size_of::<i16>();
+                (GGUFTensorType::I16, size_of::<i16>())
+            }
+        };
+        Entry { name, bytes: shape.iter().product::<usize>() * size, shape, kind }
+    }
 }
 
 /// Refuses a GGUF file whose first bytes show that it cannot be run.

@@ -66,8 +66,7 @@ fn multiply_as<S: Instructions, const FORMAT: usize>(
     let (tokens, outputs) = (outputs.len(), &mut outputs[tile.clone()]);
     vectorize!(simd, {
         let format = const { Format::ALL[FORMAT] };
-        // Aligns the stack frame, or half the vectors that AVX2 spills would straddle two cache lines.
-        std::hint::black_box(&mut Line([0; 64]));
+        super::align_stack_frame();
         outputs.fill(Floats::default());
         for (group, inputs) in inputs.chunks_exact(tokens).enumerate() {
             let (weights, inputs) =
@@ -102,7 +101,7 @@ fn multiply_one<S: Instructions, const FORMAT: usize>(
     output: &mut Floats,
 ) {
     vectorize!(simd, {
-        std::hint::black_box(&mut Line([0; 64]));
+        super::align_stack_frame();
         let [mut low, mut high] = [f32x16::splat(simd, 0.0); 2];
         for (group, input) in inputs.iter().enumerate() {
             let weights = Weights::new(const { Format::ALL[FORMAT] }, strip.lines, group);

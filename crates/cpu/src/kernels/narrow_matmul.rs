@@ -7,55 +7,49 @@
 use fearless_simd::prelude::*;
 use fearless_simd::{Avx2, i16x32, i32x16};
 
+use super::Floats;
 use super::checksum::Fletcher;
 use super::instructions::pair_products;
 use super::rotated_matmul::{self, Sweep};
-use super::rotation::{BLOCK_GROUPS, Rounded};
-use super::{Floats, Line};
-use crate::matrix::rotated::{BLOCK_LINES, Block};
+use super::rotation::{BLOCK_GROUPS, Rounded, ZEROS};
+use crate::matrix::rotated::Block;
 
 const TILE_TOKENS: usize = 2;
 /// Finding the offsets costs as much as one more token, which fewer tokens than this do not repay.
 const LEAST_TOKENS: usize = 4;
-/// Four inputs that are zero, as they are stored.
-const ZEROS: i32 = i32::from_ne_bytes([128; 4]);
 
 /// Two sums for each of a strip's rows: one of the even pairs of columns, and one of the odd pairs.
 type PairSums = [i16x32<Avx2>; 2];
 
-/// Does what [`rotated_matmul::multiply`] does.
-pub(super) fn multiply(
+/// Does what [`rotated_matmul::add_block`] does.
+pub(super) fn add_block(
     simd: Avx2,
-    strip: &[Line],
+    block: Block,
+    is_first: bool,
     inputs: &[Rounded],
     outputs: &mut [Floats],
-    mut checksum: Option<&mut Fletcher>,
+    checksum: Option<&mut Fletcher>,
 ) {
     let tokens = outputs.len();
     if tokens < LEAST_TOKENS {
-        return rotated_matmul::multiply(simd, strip, inputs, outputs, checksum);
+        return rotated_matmul::add_block(simd, block, is_first, inputs, outputs, checksum);
     }
     let zero = [i16x32::splat(simd, 0); 2];
     let (mut offsets, whole) = ([zero; BLOCK_GROUPS], tokens - tokens % TILE_TOKENS);
-    for (index, (lines, inputs)) in strip.chunks(BLOCK_LINES).zip(inputs.chunks(tokens)).enumerate()
-    {
-        let sweep =
-            &mut Sweep::new(Block::new(lines), index == 0, 1 + 2 * tokens.div_ceil(TILE_TOKENS));
-        vectorize!(simd, {
-            for (offsets, weights) in offsets.iter_mut().zip(sweep.block.groups) {
-                sweep.prefetch(simd);
-                *offsets = zero;
-                for [low, high] in weights {
-                    offsets[0] -= pair_products(simd, ZEROS, low.words(simd));
-                    offsets[1] -= pair_products(simd, ZEROS, high.words(simd));
-                }
+    let sweep = &mut Sweep::new(block, is_first, 1 + 2 * tokens.div_ceil(TILE_TOKENS));
+    vectorize!(simd, {
+        for (offsets, weights) in offsets.iter_mut().zip(block.groups) {
+            sweep.prefetch(simd);
+            for [low, high] in weights {
+                offsets[0] -= pair_products(simd, ZEROS, low.words(simd));
+                offsets[1] -= pair_products(simd, ZEROS, high.words(simd));
             }
-        });
-        add_tiles::<TILE_TOKENS>(simd, sweep, &offsets, &inputs[..whole], &mut outputs[..whole]);
-        add_tiles::<1>(simd, sweep, &offsets, &inputs[whole..], &mut outputs[whole..]);
-        if let Some(checksum) = &mut checksum {
-            vectorize!(simd, checksum.add_lines(simd, lines));
         }
+    });
+    add_tiles::<TILE_TOKENS>(simd, sweep, &offsets, &inputs[..whole], &mut outputs[..whole]);
+    add_tiles::<1>(simd, sweep, &offsets, &inputs[whole..], &mut outputs[whole..]);
+    if let Some(checksum) = checksum {
+        vectorize!(simd, checksum.add_lines(simd, block.lines));
     }
 }
 
@@ -68,8 +62,7 @@ fn add_tiles<const TOKENS: usize>(
     outputs: &mut [Floats],
 ) {
     vectorize!(simd, {
-        // Aligns the stack frame, or half the vectors that are spilled would straddle two cache lines.
-        std::hint::black_box(&mut Line([0; 64]));
+        super::align_stack_frame();
         let mut sweep = *shared;
         for (inputs, outputs) in
             inputs.as_chunks::<TOKENS>().0.iter().zip(outputs.chunks_exact_mut(TOKENS))

@@ -13,20 +13,9 @@ use super::rotation::{BLOCK_GROUPS, Rounded};
 use super::{Floats, Instructions, Line};
 use crate::matrix::rotated::{BLOCK_LINES, Block, GROUP_LINES};
 
-/// See [`multiply_rotated`](super::rotated_product::multiply_rotated).
-pub(super) fn multiply<S: Instructions>(
-    simd: S,
-    strip: &[Line],
-    inputs: &[Rounded],
-    outputs: &mut [Floats],
-    mut checksum: Option<&mut Fletcher>,
-) {
-    let blocks = strip.chunks(BLOCK_LINES).map(Block::new).zip(inputs.chunks_exact(outputs.len()));
-    for (index, (block, inputs)) in blocks.enumerate() {
-        add_block(simd, block, index == 0, inputs, outputs, checksum.as_deref_mut());
-    }
-}
-
+/// Adds a block's products to `outputs`, or overwrites them if it `is_first`, and adds its lines to the
+/// `checksum`.
+///
 /// The block stays in the L1 cache while the tiles of tokens take their turns. Each tile prefetches its
 /// share of the next block, so a pass takes the greater of its memory time and its arithmetic time.
 #[inline(always)]
@@ -131,18 +120,17 @@ impl<'a> Sweep<'a> {
     /// Each of the `tiles` is to call [`Self::prefetch`] once for each group.
     #[inline(always)]
     pub(super) fn new(block: Block<'a>, is_first: bool, tiles: usize) -> Self {
-        let next_prefetch = block.header.as_ptr().wrapping_add(BLOCK_LINES);
         Self {
             block,
             is_first,
-            next_prefetch,
+            next_prefetch: block.next,
             lines_per_prefetch: (GROUP_LINES + 1).div_ceil(tiles),
         }
     }
 
     #[inline(always)]
     pub(super) fn prefetch<S: Instructions>(&mut self, simd: S) {
-        let next_block_end = self.block.header.as_ptr().wrapping_add(2 * BLOCK_LINES);
+        let next_block_end = self.block.next.wrapping_add(BLOCK_LINES);
         let end = self.next_prefetch.wrapping_add(self.lines_per_prefetch).min(next_block_end);
         while self.next_prefetch < end {
             simd.prefetch_near(self.next_prefetch);

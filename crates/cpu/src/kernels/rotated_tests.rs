@@ -3,13 +3,13 @@
 use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
 use model::noise::{bell, hash};
 
-use super::checksum::Fletcher;
-use super::rotated_product::multiply_rotated;
+use super::rotated_product::{add_blocks, multiply_five_bits, multiply_rotated};
 use super::rotation::{self, BLOCK_GROUPS, Rounded};
 use super::tiles::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
-use super::{Floats, GROUP, InstructionSet, Line, checksum, tile_matmul};
+use super::{Floats, GROUP, InstructionSet, Line, checksum, five_bit_matmul, tile_matmul};
 use crate::matrix::Encoding;
-use crate::round_to_rotated;
+use crate::matrix::rotated::BLOCK_LINES;
+use crate::{round_to_five_bits, round_to_rotated};
 
 /// AMX's instructions, as Intel's manual defines them.
 struct SoftwareTiles([[[u8; TILE_ROW_BYTES]; TILE_ROWS]; 8]);
@@ -46,10 +46,10 @@ impl Tiles for SoftwareTiles {
 }
 
 /// A strip, from its rows as a file has them.
-fn pack(rows: &[u8], groups: usize) -> Vec<Line> {
-    let mut strip = vec![Line::zeroed(); Encoding::Rotated.strip_lines(groups)];
+fn pack(encoding: Encoding, rows: &[u8], groups: usize) -> Vec<Line> {
+    let mut strip = vec![Line::zeroed(); encoding.strip_lines(groups)];
     for (row, bytes) in rows.chunks(rows.len() / GROUP).enumerate() {
-        Encoding::Rotated.pack_row(bytes, row, &mut strip);
+        encoding.pack_row(bytes, row, &mut strip);
     }
     strip
 }
@@ -66,18 +66,56 @@ fn product(strip: &[Line], inputs: &[Rounded], tokens: usize) -> Vec<Floats> {
         assert_eq!(multiply_rotated(set, strip, inputs, &mut unchecked, false), None);
         results.extend([checked, unchecked]);
     }
-    let (set, mut modelled, mut sums) = (InstructionSet::best(), stale, Fletcher::default());
+    let (set, mut modelled) = (InstructionSet::best(), stale);
     let tiles = &mut SoftwareTiles([[[0x5a; TILE_ROW_BYTES]; TILE_ROWS]; 8]);
-    dispatch!(set, simd => {
-        tile_matmul::multiply(simd, tiles, strip, inputs, &mut modelled, Some(&mut sums));
-    });
-    assert_eq!(sums.finish(), checksum(set, strip));
+    let found = dispatch!(set, simd => add_blocks(
+        &mut |block, is_first, inputs, outputs, checksum| {
+            tile_matmul::add_block(simd, tiles, block, is_first, inputs, outputs, checksum);
+        },
+        strip,
+        inputs,
+        &mut modelled,
+        true,
+    ));
+    assert_eq!(found, Some(checksum(set, strip)));
     assert!(results.iter().all(|it| cast_slice::<_, u32>(it) == cast_slice::<_, u32>(&modelled)));
     modelled
 }
 
 #[test]
 fn every_kernel_gives_the_same_product_and_it_is_near_that_of_floats_despite_an_outlier() {
+    assert_products_are_near(0.025, |weights, groups, inputs, tokens| {
+        product(
+            &pack(Encoding::Rotated, &round_to_rotated(weights, groups * GROUP), groups),
+            inputs,
+            tokens,
+        )
+    });
+}
+
+#[test]
+fn weights_of_five_bits_give_the_product_of_their_widened_form_and_it_is_near_that_of_floats() {
+    assert_products_are_near(0.09, |weights, groups, inputs, tokens| {
+        let strip = pack(Encoding::FiveBits, &round_to_five_bits(weights, groups * GROUP), groups);
+        let (mut widened, mut room) = (Vec::new(), [Line::zeroed(); BLOCK_LINES]);
+        for block in strip.chunks(five_bit_matmul::PACKED_LINES) {
+            widened.extend(five_bit_matmul::widen(InstructionSet::portable(), block, &mut room));
+        }
+        let expected = product(&widened, inputs, tokens);
+        for set in InstructionSet::available() {
+            let mut found = vec![Floats([f32::NAN; GROUP]); tokens];
+            multiply_five_bits(set, &strip, inputs, &mut found);
+            assert!(cast_slice::<_, u32>(&found) == cast_slice::<_, u32>(&expected), "{set:?}");
+        }
+        expected
+    });
+}
+
+/// `product` gets the weights, their number of groups, the inputs and their number of tokens.
+fn assert_products_are_near(
+    tolerance: f32,
+    product: impl Fn(&[f32], usize, &[Rounded], usize) -> Vec<Floats>,
+) {
     let groups = (1..=9).chain([18, 30]).cycle();
     for (tokens, groups) in
         (1..=66).flat_map(|tokens| [tokens; 2]).zip(groups.flat_map(|it| [it, 19]))
@@ -96,14 +134,17 @@ fn every_kernel_gives_the_same_product_and_it_is_near_that_of_floats_despite_an_
             rotation::round(InstructionSet::best(), values, inputs, tokens);
         }
 
-        let outputs = product(&pack(&round_to_rotated(&weights, columns), groups), &inputs, tokens);
+        let outputs = product(&weights, groups, &inputs, tokens);
         for (token, outputs) in outputs.iter().enumerate() {
             let values = Vec::from_iter((0..columns).map(|column| value(token, column)));
             let dot = |row: &[f32]| row.iter().zip(&values).map(|(a, b)| a * b).sum::<f32>();
             let errors =
                 weights.chunks(columns).zip(outputs.0).map(|(row, found)| found - dot(row));
             let squares = errors.map(|error| error * error).sum::<f32>() / GROUP as f32;
-            assert!((squares / dot(&values)).sqrt() < 0.025, "{tokens} tokens, {groups} groups");
+            assert!(
+                (squares / dot(&values)).sqrt() < tolerance,
+                "{tokens} tokens, {groups} groups"
+            );
         }
     }
 }
@@ -128,7 +169,11 @@ fn no_sum_overflows_when_weights_and_inputs_are_parallel() {
         for sign in [1.0, -1.0] {
             let row =
                 round_to_rotated(&Vec::from_iter(values.iter().map(|it| it * sign)), values.len());
-            let outputs = product(&pack(&row.repeat(GROUP), BLOCK_GROUPS), &input.repeat(5), 5);
+            let outputs = product(
+                &pack(Encoding::Rotated, &row.repeat(GROUP), BLOCK_GROUPS),
+                &input.repeat(5),
+                5,
+            );
             assert!((outputs[0].0[0] * sign / expected - 1.0).abs() < 0.03, "{length}, {period}");
         }
     }

@@ -22,6 +22,9 @@ pub(crate) const WEIGHT_LENGTH: i16 = i16::MAX / INPUT_LENGTH;
 /// Rounding 16 values adds at most 2 to their length. The rest is for the errors of floats.
 pub(crate) const ROUNDING_LENGTH: f32 = 2.01;
 
+/// Four inputs that are zero, as they are stored.
+pub(super) const ZEROS: i32 = i32::from_ne_bytes([128; 4]);
+
 /// One block of one token's activations, rotated and rounded for a matrix product.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]

@@ -10,7 +10,7 @@ use super::rotated_matmul::{self, Sweep};
 use super::rotation::{BLOCK, BLOCK_GROUPS, Rounded};
 use super::tiles::{TILE_ROW_BYTES, TILE_ROWS, Tiles};
 use super::{Floats, GROUP, Instructions, Line};
-use crate::matrix::rotated::{BLOCK_LINES, Block};
+use crate::matrix::rotated::Block;
 
 /// A tile takes as long for one token as for 16, so fewer than this many are left to the vectors.
 const LEAST_TOKENS: usize = 4;
@@ -18,38 +18,34 @@ const INPUT_STRIDE: usize = size_of::<Rounded>();
 /// Both weights and sums have a line for rows 0 to 15, and then one for rows 16 to 31.
 const PAIR_STRIDE: usize = 2 * size_of::<Line>();
 
-/// Does what [`rotated_matmul::multiply`] does.
-pub(super) fn multiply<S: Instructions>(
+/// Does what [`rotated_matmul::add_block`] does.
+pub(super) fn add_block<S: Instructions>(
     simd: S,
     tiles: &mut impl Tiles,
-    strip: &[Line],
+    block: Block,
+    is_first: bool,
     inputs: &[Rounded],
     outputs: &mut [Floats],
-    mut checksum: Option<&mut Fletcher>,
+    checksum: Option<&mut Fletcher>,
 ) {
-    let blocks = strip.chunks(BLOCK_LINES).zip(inputs.chunks_exact(outputs.len()));
-    for (index, (lines, inputs)) in blocks.enumerate() {
-        let (block, checksum) = (Block::new(lines), checksum.as_deref_mut());
-        if lines.len() < BLOCK_LINES || inputs.len() < LEAST_TOKENS {
-            rotated_matmul::add_block(simd, block, index == 0, inputs, outputs, checksum);
-            continue;
-        }
-        vectorize!(simd, {
-            let mut sweep = Sweep::new(block, index == 0, inputs.len().div_ceil(2 * TILE_ROWS));
-            let mut dots = [[Line::zeroed(); 2]; 2 * TILE_ROWS];
-            for (inputs, outputs) in inputs.chunks(dots.len()).zip(outputs.chunks_mut(dots.len())) {
-                dot_products(simd, tiles, &mut sweep, inputs, cast_slice_mut(&mut dots));
-                for (([low, high], input), output) in dots.iter().zip(inputs).zip(outputs) {
-                    let offsets = sweep.offsets(simd);
-                    let dots = [low.words(simd) + offsets[0], high.words(simd) + offsets[1]];
-                    sweep.add_scaled(dots, input, output);
-                }
-            }
-            if let Some(checksum) = checksum {
-                checksum.add_lines(simd, lines);
-            }
-        });
+    if block.groups.len() < BLOCK_GROUPS || inputs.len() < LEAST_TOKENS {
+        return rotated_matmul::add_block(simd, block, is_first, inputs, outputs, checksum);
     }
+    vectorize!(simd, {
+        let mut sweep = Sweep::new(block, is_first, inputs.len().div_ceil(2 * TILE_ROWS));
+        let mut dots = [[Line::zeroed(); 2]; 2 * TILE_ROWS];
+        for (inputs, outputs) in inputs.chunks(dots.len()).zip(outputs.chunks_mut(dots.len())) {
+            dot_products(simd, tiles, &mut sweep, inputs, cast_slice_mut(&mut dots));
+            for (([low, high], input), output) in dots.iter().zip(inputs).zip(outputs) {
+                let offsets = sweep.offsets(simd);
+                let dots = [low.words(simd) + offsets[0], high.words(simd) + offsets[1]];
+                sweep.add_scaled(dots, input, output);
+            }
+        }
+        if let Some(checksum) = checksum {
+            checksum.add_lines(simd, block.lines);
+        }
+    });
 }
 
 /// The dot products of a whole block with the `inputs` of up to 32 tokens.

@@ -15,53 +15,74 @@ use crate::kernels::rotation::{
 };
 use crate::kernels::{Floats, GROUP, InstructionSet, Line};
 
-const SCALE_BYTES: usize = size_of::<bf16>();
+pub(crate) const BITS: usize = 8;
+pub(super) const SCALE_BYTES: usize = size_of::<bf16>();
 /// With smaller weights, the squares that make up a length would underflow.
-const LEAST_SCALE: f32 = 1e-18;
-const HEADER_LINES: usize = 2;
-pub(crate) const GROUP_LINES: usize = 16;
-pub(crate) const BLOCK_LINES: usize = strip_lines(BLOCK_GROUPS);
+pub(super) const LEAST_SCALE: f32 = 1e-18;
+pub(crate) const HEADER_LINES: usize = 2;
+pub(crate) const GROUP_LINES: usize = 2 * BITS;
+pub(crate) const BLOCK_LINES: usize = strip_lines(BITS, BLOCK_GROUPS);
 
 /// One block of a strip. In each pair of lines, the first has a word for each of rows 0 to 15, and the
 /// second for rows 16 to 31.
 #[derive(Clone, Copy)]
 pub(crate) struct Block<'a> {
+    pub(crate) lines: &'a [Line],
     /// A word's upper half is the row's scale, and its lower half is minus the sum of the row's quants.
     pub(crate) header: &'a [Line; HEADER_LINES],
     /// A word has the quants of four neighbouring columns.
     pub(crate) groups: &'a [[[Line; 2]; GROUP / 4]],
+    /// Where the next block is stored, for prefetching.
+    pub(crate) next: *const Line,
 }
 
 impl<'a> Block<'a> {
+    /// The `lines` are those that are `stored` in the strip, or were widened from them.
     #[inline(always)]
-    pub(crate) fn new(lines: &'a [Line]) -> Self {
+    pub(crate) fn new(lines: &'a [Line], stored: &[Line]) -> Self {
         let (header, quants) = lines.split_first_chunk().expect("a block has a header");
-        Self { header, groups: quants.as_chunks().0.as_chunks().0 }
+        let groups = quants.as_chunks().0.as_chunks().0;
+        Self { lines, header, groups, next: stored.as_ptr_range().end }
     }
 }
 
-pub(super) const fn strip_lines(groups: usize) -> usize {
-    groups.div_ceil(BLOCK_GROUPS) * HEADER_LINES + groups * GROUP_LINES
+pub(crate) const fn strip_lines(bits: usize, groups: usize) -> usize {
+    groups.div_ceil(BLOCK_GROUPS) * HEADER_LINES + groups * 2 * bits
+}
+
+pub(super) const fn row_bytes(bits: usize, columns: usize) -> usize {
+    columns.div_ceil(BLOCK) * SCALE_BYTES + columns / 8 * bits
 }
 
 /// The size in a file of a rotated row with this many columns.
 pub const fn rotated_row_bytes(columns: usize) -> usize {
-    columns.div_ceil(BLOCK) * SCALE_BYTES + columns
+    row_bytes(BITS, columns)
 }
 
-/// The inverse of [`rotated_row_bytes`].
-pub(crate) fn columns(row_bytes: usize) -> usize {
-    row_bytes.saturating_sub(row_bytes.div_ceil(rotated_row_bytes(BLOCK)) * SCALE_BYTES)
+/// The inverse of [`row_bytes`].
+pub(super) fn columns(bits: usize, bytes: usize) -> usize {
+    bytes.saturating_sub(bytes.div_ceil(row_bytes(bits, BLOCK)) * SCALE_BYTES) / bits * 8
+}
+
+pub(super) fn for_each_rotated_block(
+    values: &[f32],
+    columns: usize,
+    mut work: impl FnMut(&[Floats]),
+) {
+    let set = InstructionSet::best();
+    for values in values.chunks(columns).flat_map(|row| row.chunks(BLOCK)) {
+        let block = &mut [Floats::default(); BLOCK_GROUPS][..values.len() / GROUP];
+        cast_slice_mut(block).copy_from_slice(values);
+        rotate_weights(set, block);
+        work(block);
+    }
 }
 
 /// Rotates and quantizes rows of finite weights, as a file would store them. The number of `columns`
 /// must be a multiple of 32. The bytes are the same on any machine.
 pub fn round_to_rotated(values: &[f32], columns: usize) -> Vec<u8> {
-    let (set, mut bytes) = (InstructionSet::best(), Vec::new());
-    for values in values.chunks(columns).flat_map(|row| row.chunks(BLOCK)) {
-        let block = &mut [Floats::default(); BLOCK_GROUPS][..values.len() / GROUP];
-        cast_slice_mut(block).copy_from_slice(values);
-        rotate_weights(set, block);
+    let mut bytes = Vec::new();
+    for_each_rotated_block(values, columns, |block| {
         let (pair, squared_length) = extremes(block.iter().map(|group| group.0));
         let largest =
             cast_slice(block).iter().fold(pair, |most, value: &f32| most.max(value.abs()));
@@ -72,15 +93,13 @@ pub fn round_to_rotated(values: &[f32], columns: usize) -> Vec<u8> {
         bytes.extend(scale.to_le_bytes());
         let quant = |value: &f32| ((value / scale.to_f32()).round() as i8).cast_unsigned();
         bytes.extend(cast_slice(block).iter().map(quant));
-    }
+    });
     bytes
 }
 
-/// Each block of a row in a file, as its scale and its quants.
-fn file_blocks(bytes: &[u8]) -> impl Iterator<Item = (bf16, &[i8])> {
-    bytes
-        .chunks(rotated_row_bytes(BLOCK))
-        .map(|block| (bf16::from_le_bytes([block[0], block[1]]), cast_slice(&block[SCALE_BYTES..])))
+/// The quants of a block in a file.
+fn quants(block: &[u8]) -> &[i8] {
+    cast_slice(&block[SCALE_BYTES..])
 }
 
 /// The two quantities that are limited: the greatest magnitude of a pair's sum, and the greatest squared
@@ -102,22 +121,26 @@ fn extremes(groups: impl Iterator<Item = [f32; GROUP]>) -> (f32, f32) {
 
 /// Whether a file's row keeps to the limits.
 pub(super) fn is_valid(bytes: &[u8]) -> bool {
-    let groups = file_blocks(bytes).flat_map(|(_, quants)| quants.as_chunks().0);
+    let groups = bytes.chunks(rotated_row_bytes(BLOCK)).flat_map(|it| quants(it).as_chunks().0);
     let (pair, squared_length) = extremes(groups.map(|quants| quants.map(f32::from)));
     pair <= 128.0 && squared_length <= f32::from(WEIGHT_LENGTH.pow(2))
 }
 
 /// Writes one of a strip's 32 rows, from that row's bytes in the file.
 pub(super) fn pack_row(bytes: &[u8], row: usize, strip: &mut [Line]) {
-    for ((scale, quants), lines) in file_blocks(bytes).zip(strip.chunks_mut(BLOCK_LINES)) {
-        let sum: i32 = quants.iter().copied().map(i32::from).sum();
-        let header = u32::from(scale.to_bits()) << 16 | u32::from(-sum as u16);
-        let words = cast_slice_mut::<_, [[i8; 4]; GROUP]>(lines);
-        words[0][row] = bytemuck::cast(header);
-        words[1..]
-            .iter_mut()
-            .zip(quants.as_chunks().0)
-            .for_each(|(words, &quad)| words[row] = quad);
+    for (bytes, lines) in bytes.chunks(rotated_row_bytes(BLOCK)).zip(strip.chunks_mut(BLOCK_LINES))
+    {
+        pack_block(bytes, quants(bytes).iter().copied().map(i32::from).sum(), row, lines);
+    }
+}
+
+/// The same for one block, whose quants add up to `sum`.
+pub(super) fn pack_block(bytes: &[u8], sum: i32, row: usize, lines: &mut [Line]) {
+    let (words, [low, high, ..]) =
+        (cast_slice_mut::<_, [[u8; 4]; GROUP]>(lines), (-sum).to_le_bytes());
+    words[0][row] = [low, high, bytes[0], bytes[1]];
+    for (words, &word) in words[1..].iter_mut().zip(bytes[SCALE_BYTES..].as_chunks().0) {
+        words[row] = word;
     }
 }
 

@@ -6,7 +6,7 @@ use super::Runtime;
 use super::grid::{Grid, MANY_CELLS};
 use super::inputs::Inputs;
 use crate::job_memory;
-use crate::kernels::rotated_product::multiply_rotated;
+use crate::kernels::rotated_product::{multiply_five_bits, multiply_rotated};
 use crate::kernels::rotation::BLOCK_GROUPS;
 use crate::kernels::{Floats, GROUP, elementwise, matmul};
 use crate::matrix::format::Strip;
@@ -133,6 +133,7 @@ impl Ops<'_> {
         cells: &mut [Floats],
     ) {
         let (set, lines) = (self.0.instructions, self.0.weights.arena.strip(matrix, index));
+        let blocks = matrix.groups.start / BLOCK_GROUPS..matrix.groups.end.div_ceil(BLOCK_GROUPS);
         match matrix.encoding {
             Encoding::Gguf(format) => {
                 let inputs = inputs.groups.cells(matrix.groups.clone());
@@ -140,11 +141,13 @@ impl Ops<'_> {
                 self.verify_strip(matrix, index);
             }
             Encoding::Rotated => {
-                let groups = &matrix.groups;
-                let blocks = groups.start / BLOCK_GROUPS..groups.end.div_ceil(BLOCK_GROUPS);
                 let inputs = inputs.blocks.cells(blocks);
                 let found = multiply_rotated(set, lines, inputs, cells, self.0.verifies);
                 self.0.verify(|_| found == Some(matrix.checksums[index]));
+            }
+            Encoding::FiveBits => {
+                multiply_five_bits(set, lines, inputs.blocks.cells(blocks), cells);
+                self.verify_strip(matrix, index);
             }
         }
     }
