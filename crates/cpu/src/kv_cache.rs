@@ -10,13 +10,12 @@ mod pages;
 mod slabs;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use model::{BlockId, NotABlock};
 
 use self::layout::Layout;
-use self::pages::{PageMut, Pages};
+pub(crate) use self::pages::{PageMut, Pages, PagesMut};
 use self::slabs::Slabs;
 use crate::kernels::{GROUP, InstructionSet, Line};
 use crate::threads::Threads;
@@ -88,19 +87,19 @@ impl KvCache {
         self.layout.block_lines * size_of::<Line>()
     }
 
-    /// Some KV heads' keys and values. Verify the pages after reading them.
-    pub(crate) fn pages(&self, block: Block, layer: usize, heads: Range<usize>) -> Pages<'_> {
-        let slabs = if block.is_in_pool() { &self.pool } else { &self.scratch };
-        Pages::new(slabs.get(block.index()), &self.layout, layer, heads, self.checks)
+    /// Gives a block memory, unless it has some.
+    pub(crate) fn allocate(&mut self, block: Block) {
+        let slabs = if block.is_in_pool() { &mut self.pool } else { &mut self.scratch };
+        slabs.allocate(block.index());
     }
 
-    /// Lends out one layer's pages of `blocks`, which ascend: each block's heads in turn.
-    pub(crate) fn pages_mut(&mut self, blocks: &[Block], layer: usize) -> Vec<PageMut<'_>> {
+    /// Lends out one layer's pages of `blocks`, which ascend and have memory.
+    pub(crate) fn pages_mut(&mut self, blocks: &[Block], layer: usize) -> Vec<PagesMut<'_>> {
         let indices = Vec::from_iter(blocks.iter().map(|block| block.index()));
         let (in_pool, in_scratch) = indices.split_at(blocks.partition_point(|it| it.is_in_pool()));
-        let mut memory = self.pool.lend(in_pool);
-        memory.extend(self.scratch.lend(in_scratch));
-        PageMut::all(memory, &self.layout, layer..layer + 1, self.checks)
+        let memory = self.pool.get_mut(in_pool).into_iter().chain(self.scratch.get_mut(in_scratch));
+        let pages = |block| PagesMut::of_layers(block, &self.layout, layer..layer + 1, self.checks);
+        memory.flat_map(pages).collect()
     }
 
     /// Copies draft tokens from the scratch space to their places in block tables.
@@ -152,11 +151,11 @@ impl KvCache {
 
     /// Each page's keys and then its values. Anchors of different releases exchange these bytes.
     pub(crate) fn export(&self, block: BlockId) -> Vec<u8> {
-        let mut bytes = vec![0; self.block_bytes()];
+        let (block, mut bytes) = (self.pool.get(block.0 as usize), vec![0; self.block_bytes()]);
         let (mut rest, mut copies) = (&mut bytes[..], Vec::new());
         for layer in 0..self.layout.layers.len() {
             for head in 0..self.layout.kv_heads {
-                let page = self.pages(Block::Pool(block), layer, head..head + 1);
+                let page = Pages::new(block, &self.layout, layer, head..head + 1, self.checks);
                 let copy =
                     page.lines.map(|it| rest.split_off_mut(..size_of_val(it)).expect("it fits"));
                 copies.push((page, copy));
@@ -194,7 +193,8 @@ impl KvCache {
     /// Flips a bit in a block's last page, as faulty memory would.
     #[cfg(test)]
     pub(crate) fn damage(&mut self, block: Block) {
-        let page = self.pages_mut(&[block], self.layout.layers.len() - 1).pop();
+        let pages = self.pages_mut(&[block], self.layout.layers.len() - 1);
+        let page = pages.into_iter().flat_map(PagesMut::each).last();
         page.expect("a layer has pages").lines[0][0].0[0] ^= 1;
     }
 }

@@ -214,10 +214,8 @@ impl Activations {
         });
         for (index, layer) in weights.layers.iter().enumerate() {
             ops.multiply(&layer.qkv, &self.inputs, &mut self.products);
-            let attend = |cache: &mut KvCache| {
-                attention.store(index, &self.products, cache);
-                attention.attend(index, &self.products, cache, &mut self.hidden);
-            };
+            let attend =
+                |cache: &mut _| attention.attend(index, &self.products, cache, &mut self.hidden);
             if !stage.with_cache(ops.0.threads, index, attend) {
                 return false;
             }

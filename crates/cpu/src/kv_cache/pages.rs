@@ -17,6 +17,14 @@ pub(crate) struct Pages<'a> {
     checks: Option<InstructionSet>,
 }
 
+/// The same, lent out to be changed as well.
+pub(crate) struct PagesMut<'a> {
+    lines: [&'a mut [Line]; 2],
+    checksums: &'a mut [Checksums],
+    page_lines: [usize; 2],
+    checks: Option<InstructionSet>,
+}
+
 /// A page that is lent out to be changed.
 pub(crate) struct PageMut<'a> {
     pub(super) lines: [&'a mut [Line]; 2],
@@ -58,6 +66,68 @@ impl<'a> Pages<'a> {
     }
 }
 
+impl<'a> PagesMut<'a> {
+    /// All of a block's pages in each of some layers.
+    pub(super) fn of_layers(
+        (lines, checksums): BlockMut<'a>,
+        layout: &Layout,
+        layers: Range<usize>,
+        checks: Option<InstructionSet>,
+    ) -> impl Iterator<Item = Self> {
+        let mut rest = &mut lines[layout.layers[layers.start].first_line..];
+        let checksums = checksums[layers.start * layout.kv_heads..layers.end * layout.kv_heads]
+            .chunks_mut(layout.kv_heads);
+        layout.layers[layers].iter().zip(checksums).map(
+            move |(&Layer { page_lines, .. }, checksums)| {
+                let lines = page_lines.map(|size| {
+                    rest.split_off_mut(..layout.kv_heads * size).expect("a block has every layer")
+                });
+                Self { lines, checksums, page_lines, checks }
+            },
+        )
+    }
+
+    /// Takes out the pages of its first few heads.
+    pub(crate) fn split_off(&mut self, heads: usize) -> Self {
+        let lines = [0, 1].map(|part| {
+            self.lines[part]
+                .split_off_mut(..heads * self.page_lines[part])
+                .expect("it has those heads")
+        });
+        let checksums = self.checksums.split_off_mut(..heads).expect("it has those heads");
+        Self { lines, checksums, ..*self }
+    }
+
+    pub(crate) fn reborrow(&mut self) -> PagesMut<'_> {
+        let [keys, values] = &mut self.lines;
+        PagesMut {
+            lines: [keys, values],
+            checksums: self.checksums,
+            page_lines: self.page_lines,
+            checks: self.checks,
+        }
+    }
+
+    pub(crate) fn each(self) -> impl Iterator<Item = PageMut<'a>> {
+        let Self { lines: [keys, values], checksums, page_lines, checks } = self;
+        let lines = keys.chunks_mut(page_lines[0]).zip(values.chunks_mut(page_lines[1]));
+        lines.zip(checksums).map(move |(lines, checksums)| PageMut {
+            lines: lines.into(),
+            checksums,
+            checks,
+        })
+    }
+
+    /// The pages of some of its heads. Verify them after reading them.
+    pub(crate) fn get(&self, heads: Range<usize>) -> Pages<'_> {
+        let part = |part: usize| {
+            &self.lines[part]
+                [heads.start * self.page_lines[part]..heads.end * self.page_lines[part]]
+        };
+        Pages { lines: [part(0), part(1)], checksums: &self.checksums[heads], checks: self.checks }
+    }
+}
+
 impl<'a> PageMut<'a> {
     /// Each block's pages of some layers, block by block.
     pub(super) fn all(
@@ -66,21 +136,8 @@ impl<'a> PageMut<'a> {
         layers: Range<usize>,
         checks: Option<InstructionSet>,
     ) -> Vec<Self> {
-        let mut pages = Vec::with_capacity(blocks.len() * layers.len() * layout.kv_heads);
-        for (lines, checksums) in blocks {
-            let mut rest = &mut lines[layout.layers[layers.start].first_line..];
-            let checksums = checksums.chunks_mut(layout.kv_heads).skip(layers.start);
-            for (layer, checksums) in layout.layers[layers.clone()].iter().zip(checksums) {
-                let [keys, values] = layer.page_lines.map(|size| {
-                    let lines = rest.split_off_mut(..layout.kv_heads * size);
-                    lines.expect("a block has every layer").chunks_mut(size)
-                });
-                let page =
-                    |((keys, values), checksums)| Self { lines: [keys, values], checksums, checks };
-                pages.extend(keys.zip(values).zip(checksums).map(page));
-            }
-        }
-        pages
+        let pages = |block| PagesMut::of_layers(block, layout, layers.clone(), checks);
+        blocks.into_iter().flat_map(pages).flat_map(PagesMut::each).collect()
     }
 
     /// Fetches the page for a later [`Self::edit`].

@@ -56,7 +56,13 @@ impl Slabs {
 
     /// Lends out `blocks`, which ascend, and gives memory to any that has none.
     pub(super) fn lend(&mut self, blocks: &[usize]) -> Vec<BlockMut<'_>> {
-        let places = Vec::from_iter(blocks.iter().map(|&block| self.allocate(block)));
+        blocks.iter().for_each(|&block| self.allocate(block));
+        self.get_mut(blocks)
+    }
+
+    /// The same, for blocks that have memory.
+    pub(super) fn get_mut(&mut self, blocks: &[usize]) -> Vec<BlockMut<'_>> {
+        let places = Vec::from_iter(blocks.iter().map(|&block| self.locate(block)));
         let (mut slabs, mut lent) = (self.slabs.iter_mut().enumerate(), Vec::new());
         for places in places.chunk_by(|left, right| left.0 == right.0) {
             let slab = slabs.find(|&(slab, _)| slab == places[0].0).and_then(|it| it.1.as_mut());
@@ -94,7 +100,7 @@ impl Slabs {
         (block >> self.shift, block % (1 << self.shift))
     }
 
-    fn allocate(&mut self, block: usize) -> (usize, usize) {
+    pub(super) fn allocate(&mut self, block: usize) {
         let (slab, index) = self.locate(block);
         self.slabs.resize_with(self.slabs.len().max(slab + 1), || None);
         let new = || {
@@ -111,6 +117,5 @@ impl Slabs {
             Slab { memory, checksums: vec![Vec::new(); 1 << self.shift] }
         };
         self.slabs[slab].get_or_insert_with(new).checksums[index].resize(self.block_pages, None);
-        (slab, index)
     }
 }

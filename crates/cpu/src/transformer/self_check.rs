@@ -71,8 +71,7 @@ fn run_attention(ops: Ops, tokens: usize, record: &mut impl FnMut(&[Floats])) {
         precisions.push(layer.precision);
         let qkv = random_grid(layer.qkv.iter().map(|it| it.strips).sum(), tokens);
         let mut output = Grid::default();
-        plan.store(index, &qkv, &mut cache);
-        plan.attend(index, &qkv, &cache, &mut output);
+        plan.attend(index, &qkv, &mut cache, &mut output);
         record(output.cells_mut());
     }
 }
