@@ -85,6 +85,20 @@ fn no_logits_come_from_a_shared_prefix_that_has_gone_bad() {
 }
 
 #[test]
+fn damage_that_one_micro_batch_finds_also_stops_those_that_wait_for_it() {
+    let (file, hardware) =
+        (Recipe::new("llama", &[I8]).write(), Hardware::new(NonZero::new(4).unwrap()));
+    let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+    let text = |cached, tokens| {
+        let (blocks, tokens) = ((0..16).map(BlockId).collect(), vec![Token(5); tokens]);
+        [Segment { blocks, cached, tokens, drafts: Vec::new(), samples: true }]
+    };
+    model.forward(&text(0, CACHED));
+    model.transformer.cache.damage(Block::Pool(BlockId(0)));
+    assert!(stops(|| model.forward(&text(CACHED, 400))));
+}
+
+#[test]
 fn a_block_that_has_gone_bad_is_not_exported() {
     let mut model = model_with_a_text();
     model.transformer.cache.damage(Block::Pool(BlockId(0)));

@@ -79,7 +79,7 @@ impl KvCache {
         // A draft model commits no memory ahead of need, since a terminal has little to spare.
         let prefault = checks.map(|_| threads);
         let [pool, scratch] =
-            [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages(), prefault.clone()));
+            [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages(), prefault));
         Self { pool, scratch, layout, checks, threads }
     }
 

@@ -17,6 +17,7 @@ pub(super) const FEW_TOKENS: usize = 4;
 pub(super) const PACKED_LINES: usize = strip_lines(BITS, BLOCK_GROUPS);
 
 type Group = [[Line; 2]; BITS];
+type Kernel<S> = fn(S, &[Line], &[Rounded], &mut [Floats]);
 
 /// Takes what [`multiply_rotated`](super::rotated_product::multiply_rotated) takes.
 pub(super) fn multiply<S: Instructions>(
@@ -25,7 +26,7 @@ pub(super) fn multiply<S: Instructions>(
     inputs: &[Rounded],
     outputs: &mut [Floats],
 ) {
-    let kernels: [fn(S, &[Line], &[Rounded], &mut [Floats]); FEW_TOKENS] = [
+    let kernels: [Kernel<S>; FEW_TOKENS] = [
         multiply_tile::<S, 1>,
         multiply_tile::<S, 2>,
         multiply_tile::<S, 3>,

@@ -132,6 +132,18 @@ fn a_cancelled_pass_changes_no_later_logits() {
 }
 
 #[test]
+fn a_pass_of_several_micro_batches_can_be_cancelled_while_they_run_side_by_side() {
+    let (file, text) = (Recipe::new("llama", &FORMATS).write(), random_text(0, 450));
+    let hardware = Hardware::new(NonZero::new(4).unwrap());
+    let mut model = CpuTarget::load(file.path(), &Settings::default(), hardware).unwrap();
+    let (blocks, tokens) = (block_table(&model, 0, text.len()), random_text(1, text.len()));
+    let batch = [Segment { blocks, cached: 0, tokens, drafts: Vec::new(), samples: true }];
+    assert!(!model.forward_unless(&batch, &true.into()));
+    let alone = logits_after(&mut load(file.path()), &text, 0);
+    assert_eq!(bits(&logits_after(&mut model, &text, 0)), bits(&alone));
+}
+
+#[test]
 fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (seed, (family, file)) in (10..).zip(every_model()) {
         let run = |instructions, threads| {
