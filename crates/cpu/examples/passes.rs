@@ -4,10 +4,10 @@
 //! `cargo run --release -p draftmesh-cpu --example passes MODEL.gguf THREADS CONTEXT SHAPE...`
 //!
 //! A shape is `STREAMS`, or `STREAMS+DEPTH` for a chain of draft tokens in each stream, or
-//! `STREAMS+DEPTHxCHAINS` for several chains. All of the last chain is accepted. A shape that ends in
-//! `/TOKENS` also has that much of a new prompt. One prompt of
-//! `CONTEXT` tokens is prefilled, and each stream gets its own copy of the blocks. Set
-//! `INSTRUCTIONS` to `avx2` or `portable` to time those kernels.
+//! `STREAMS+DEPTHxCHAINS` for several chains. All of the last chain is accepted. A shape that ends
+//! in `/TOKENS` also has that much of a new prompt. One prompt of `CONTEXT` tokens is prefilled,
+//! and each stream gets its own copy of the blocks. Set `INSTRUCTIONS` to `avx2` or `portable` to
+//! time those kernels.
 
 use std::error::Error;
 use std::hint::black_box;

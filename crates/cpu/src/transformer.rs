@@ -134,19 +134,14 @@ impl Transformer {
         let Self { runtime, cache, activations, logits } = self;
         let parts = micro_batches(inputs, runtime);
         logits.resize_with(logits.len().max(parts.len()), Grid::default);
-        let (pipeline, has_finished) =
-            (Pipeline::new(cache, parts.len(), cancelled), AtomicBool::new(true));
+        let pipeline = Pipeline::new(cache, parts.len(), cancelled);
         let waiting = Mutex::new(logits[..parts.len()].iter_mut().enumerate());
         let next = || waiting.lock().expect("no holder panics").next();
         let run_parts = |activations: &mut Activations| {
-            while has_finished.load(Relaxed)
+            while !pipeline.has_stopped()
                 && let Some((index, logits)) = next()
             {
-                let stage = pipeline.stage(index);
-                has_finished.fetch_and(
-                    activations.run(Ops(runtime), &stage, parts[index], logits),
-                    Relaxed,
-                );
+                activations.run(Ops(runtime), &pipeline.stage(index), parts[index], logits);
             }
         };
         runtime.threads.run(|| {
@@ -156,7 +151,7 @@ impl Transformer {
             }
             runtime.verify(|set| runtime.weights.are_floats_intact(set, runtime.threads));
         });
-        has_finished.into_inner()
+        !pipeline.has_stopped()
     }
 
     /// The scores, by token, of the `index`th input of the last pass that wanted logits. They may
@@ -199,8 +194,8 @@ fn micro_batches<'a>(mut inputs: &'a [Input<'a>], runtime: &Runtime) -> Vec<&'a 
 }
 
 impl Activations {
-    /// Runs one micro-batch. Returns false if it was cancelled.
-    fn run(&mut self, ops: Ops, stage: &Stage, batch: &[Input], logits: &mut Grid<Floats>) -> bool {
+    /// Runs one micro-batch, unless its pipeline stops.
+    fn run(&mut self, ops: Ops, stage: &Stage, batch: &[Input], logits: &mut Grid<Floats>) {
         let weights = &*ops.0.weights;
         let attention = attention::Plan::new(ops, batch);
         let groups = weights.output_norm.len();
@@ -217,7 +212,7 @@ impl Activations {
             let attend =
                 |cache: &mut _| attention.attend(index, &self.products, cache, &mut self.hidden);
             if !stage.with_cache(ops.0.threads, index, attend) {
-                return false;
+                return;
             }
 
             // After the last layer's keys and values are stored, only the tokens whose logits are
@@ -226,7 +221,7 @@ impl Activations {
                 let kept = Vec::from_iter((0..batch.len()).filter(|&it| batch[it].wants_logits));
                 if kept.is_empty() {
                     logits.reshape(0, 0);
-                    return true;
+                    return;
                 }
                 for (index, token) in kept.iter().enumerate() {
                     self.residual.copy_within(token * groups..(token + 1) * groups, index * groups);
@@ -239,7 +234,6 @@ impl Activations {
             self.finish_layer(ops, layer, norm(index + 1));
         }
         ops.multiply(std::slice::from_ref(&weights.output), &self.inputs, logits);
-        true
     }
 
     /// Runs what follows a layer's attention, up to the norm that the next product needs.

@@ -16,7 +16,8 @@ pub(super) struct Pipeline<'a> {
     /// For each micro-batch, how many layers' keys and values it has stored.
     stored_layers: Vec<AtomicUsize>,
     cancelled: &'a AtomicBool,
-    has_panicked: AtomicBool,
+    /// Whether a micro-batch has been cancelled or has panicked. The others must not wait for it.
+    has_stopped: AtomicBool,
 }
 
 /// One micro-batch's place in a [`Pipeline`].
@@ -28,7 +29,11 @@ pub(super) struct Stage<'p, 'a> {
 impl<'a> Pipeline<'a> {
     pub(super) fn new(cache: &'a mut KvCache, parts: usize, cancelled: &'a AtomicBool) -> Self {
         let stored_layers = (0..parts).map(|_| 0.into()).collect();
-        Self { cache: cache.into(), stored_layers, cancelled, has_panicked: false.into() }
+        Self { cache: cache.into(), stored_layers, cancelled, has_stopped: false.into() }
+    }
+
+    pub(super) fn has_stopped(&self) -> bool {
+        self.has_stopped.load(Relaxed)
     }
 
     /// The micro-batches must begin in their order.
@@ -46,9 +51,9 @@ impl Stage<'_, '_> {
         layer: usize,
         work: impl FnOnce(&mut KvCache),
     ) -> bool {
-        let Pipeline { cache, stored_layers, cancelled, has_panicked } = self.pipeline;
+        let Pipeline { cache, stored_layers, cancelled, has_stopped } = self.pipeline;
         let cache = threads.help_until(|| {
-            if has_panicked.load(Relaxed) || layer > 0 && cancelled.load(Relaxed) {
+            if has_stopped.load(Relaxed) || layer > 0 && cancelled.load(Relaxed) {
                 return Some(None);
             }
             // A sequence may have begun in an earlier micro-batch.
@@ -56,7 +61,10 @@ impl Stage<'_, '_> {
                 stored_layers[..self.index].last().is_none_or(|it| it.load(Relaxed) > layer);
             is_ready.then(|| cache.try_lock().ok()).flatten().map(Some)
         });
-        let Some(mut cache) = cache else { return false };
+        let Some(mut cache) = cache else {
+            has_stopped.store(true, Relaxed);
+            return false;
+        };
         work(&mut cache);
         stored_layers[self.index].store(layer + 1, Relaxed);
         true
@@ -65,6 +73,6 @@ impl Stage<'_, '_> {
 
 impl Drop for Stage<'_, '_> {
     fn drop(&mut self) {
-        self.pipeline.has_panicked.fetch_or(std::thread::panicking(), Relaxed);
+        self.pipeline.has_stopped.fetch_or(std::thread::panicking(), Relaxed);
     }
 }
