@@ -43,9 +43,10 @@ since changed; [a table below](#old-words) translates them.
   libraries compared.
 - [int8-kv-cache.md](int8-kv-cache.md): how keys and values are rounded to 8 bits, and read at the speed of memory.
 - [accepted-tokens.md](accepted-tokens.md): what sampling and keeping a draft token cost, and how low that can go.
+- [overlapping-attention.md](overlapping-attention.md): where a real anchor's pass spends its time, two micro-batches side by side, and which targets this hardware cannot reach.
 - [rotated-weights.md](rotated-weights.md): the 8-bit format of converted models, its kernels, and how near they come to the processor's limit.
 - [sharing-a-pass.md](sharing-a-pass.md): why a pass's threads are no longer rayon's.
-- [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits.
+- [smaller-copy.md](smaller-copy.md): which matrices of a target's smaller copy get how many bits, and in which format.
 - [hub.md](hub.md): how a model's name becomes a file, why a name is pinned to a commit, and how the conversions were checked.
 - [experts.md](experts.md): mixtures of experts on a CPU, the comparison with llama.cpp, and real models' failovers.
 
