@@ -9,7 +9,6 @@ mod pipeline;
 mod self_check;
 
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use model::{BlockId, Token};
