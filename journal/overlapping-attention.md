@@ -52,12 +52,14 @@ So two teams are used from 96 tokens up. We had expected 20% at 128 streams with
 
 | TPOT of a real anchor at p50, ms, in alternated rounds | before | after | OpenVINO |
 |---|---|---|---|
-| 1 client | 26.9, 27.0, 22.0 | 22.5, 19.4, 24.7 | |
-| 32 clients | 89, 73 | 78, 70, 85 | 163, 158, 195 |
+| 1 client | 26.9, 27.0, 22.0 | 22.5, 19.4, 24.7, 22.8 | |
+| 32 clients | 89, 73, 61 | 78, 70, 85 | 163, 158, 195 |
 | 128 clients | 312 | 300, 251 | 561, 643 |
 
-So the ratio is 2.1 to 2.3 at 32 clients, and 1.9 and 2.6 at 128. **Part of that is the machine's load**, which cost OpenVINO more: the old code had 1.8 and 2.2 at 32 clients in the same rounds. Requests got 429 in two runs at 128 clients:
-three with the old code, and one in the first round with the new. Prefill did not change beyond its noise. It was 730 to 1,240 tokens a second, against OpenVINO's 390 to 670.
+So the ratio is 2.1 to 2.3 at 32 clients, and 1.9 and 2.6 at 128. **That does not show that the aim is met.** The machine's load cost OpenVINO more than us: the old code had 1.8 to 3.2 at 32 clients in the same rounds.
+Further runs at 32 gave 83 and 101 ms before, and 79, 83 and 82 after. Over all runs the medians are 83 and 81, so **no gain was shown at 32 clients**.
+
+Requests got 429 in two runs of the old code, and in the new code's first at 128 clients. Prefill did not change beyond its noise. It was 730 to 1,240 tokens a second, against OpenVINO's 390 to 670.
 
 ## What failed
 | change | result |
