@@ -33,7 +33,7 @@ use tokio_tungstenite::{WebSocketStream, tungstenite};
 
 use self::handshake::{Accepted, Admitted};
 pub use self::other_cells::OtherCells;
-pub(crate) use self::other_cells::{Allowance, Standing};
+pub(crate) use self::other_cells::{Allowance, Giving, Standing};
 use self::terminal_limits::NoPlace;
 pub use self::terminal_limits::TerminalLimits;
 use self::throttle::{SharedLimit, Throttled};

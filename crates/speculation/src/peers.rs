@@ -326,6 +326,10 @@ impl Peers {
         balancing::promising_power(&self.pool)
     }
 
+    pub(crate) fn untried_peer(&self) -> Option<(PeerId, f32)> {
+        balancing::latest_untried(&self.pool)
+    }
+
     pub(crate) fn spare_peer(&self) -> Option<(PeerId, f32)> {
         let id = self.least_missed()?;
         Some((id, balancing::power_to_give(self.pool.peer(id))?))

@@ -7,10 +7,11 @@ use protocol::CellId;
 use protocol::cells::peers::PeerFigures;
 use protocol::cells::{Layout, Stage};
 use protocol::drafting::{Ticket, ToPeer};
+use speculation::Engine;
 
 use super::MainLoop;
 use crate::now;
-use crate::peers::{Allowance, OtherCells, Standing};
+use crate::peers::{Allowance, Giving, OtherCells, Standing};
 
 /// As often as the directory takes its census.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -81,14 +82,19 @@ impl MainLoop {
                 self.hang_up(peer);
             }
         }
-        let owed = self.sharing.cells.share_owed() * figures.proven;
-        self.sharing.allowance.accrue(owed, REVIEW_EVERY);
-        self.pay_debts();
+        self.pay_debts(figures);
     }
 
-    fn pay_debts(&mut self) {
-        while let Some(anchor) = self.sharing.cells.creditor()
-            && let Some((peer, power)) = self.engine.spare_peer()
+    fn pay_debts(&mut self, figures: PeerFigures) {
+        let (giving, next_peer): (_, fn(&Engine) -> _) = match self.engine.untried_peer() {
+            Some(_) => (Giving::Untried, Engine::untried_peer),
+            None => (Giving::Proven, Engine::spare_peer),
+        };
+        let owed = self.sharing.cells.share_owed(giving) * giving.measure()(&figures);
+        tracing::debug!(?figures, owed, "reviewed the peers of other cells");
+        self.sharing.allowance.accrue(owed, REVIEW_EVERY);
+        while let Some(anchor) = self.sharing.cells.creditor(giving)
+            && let Some((peer, power)) = next_peer(&self.engine)
             && power <= self.sharing.allowance.0
         {
             self.sharing.allowance.0 -= power;

@@ -79,7 +79,7 @@ pub(super) async fn admit(
                     let admitted = Admitted { socket, unparsed, name, ticket, ready, grant, slot };
                     return Ok(Accepted::Peer(admitted));
                 }
-                Err(answer) => answer,
+                Err(answer) => *answer,
             }
         }
         Err(refusal) => refusal,
@@ -95,12 +95,12 @@ fn find_slot(
     was_sent: bool,
     rules: &JoinRules,
     slots: &Arc<Semaphore>,
-) -> Result<OwnedSemaphorePermit, ToPeer> {
+) -> Result<OwnedSemaphorePermit, Box<ToPeer>> {
     let (slot, fits) = (slots.clone().try_acquire_owned(), vocabulary == rules.vocabulary);
     if !(was_sent && fits && slot.is_ok()) {
         let anchors = rules.other_cells.referral(vocabulary, rules.in_use(slots), slot.is_err());
         if !anchors.is_empty() {
-            return Err(ToPeer::Welcome { anchors });
+            return Err(ToPeer::Welcome { anchors }.into());
         }
     }
     let reason = match (fits, slot) {
@@ -114,7 +114,7 @@ fn find_slot(
         ),
     };
     // It may be this anchor that has the wrong model, so the peer should keep asking.
-    Err(ToPeer::Refused { reason, lasting: false })
+    Err(ToPeer::Refused { reason, lasting: false }.into())
 }
 
 pub(super) async fn refuse(socket: &mut Socket, refusal: &ToPeer) -> tungstenite::Result<()> {

@@ -3,7 +3,7 @@
 //! | module | what it decides | how soon it acts |
 //! |---|---|---|
 //! | `newcomers` | whether a peer that says `Hello` is sent on, and where | at once |
-//! | `balancing` | how many proven peers go to cells with the same vocabulary | within a minute |
+//! | `balancing` | how many good peers go to cells with the same vocabulary | within a minute |
 //! | `sources` | which model's drafters a terminal fetches | within an hour |
 
 mod balancing;
@@ -25,7 +25,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::time::Instant;
 
-pub(crate) use self::balancing::Allowance;
+pub(crate) use self::balancing::{Allowance, Giving};
 use self::map::ServiceMap;
 pub(crate) use self::map::Standing;
 
@@ -91,14 +91,14 @@ impl OtherCells {
         self.decide(newcomers::fallbacks)
     }
 
-    /// The share of this anchor's proven drafting power that other cells should have.
-    pub(crate) fn share_owed(&self) -> f32 {
-        self.decide(|map, _| balancing::debts(map).iter().map(|(_, share)| share).sum())
+    /// The share of this anchor's drafting power that other cells should have.
+    pub(crate) fn share_owed(&self, giving: Giving) -> f32 {
+        self.decide(|map, _| balancing::debts(map, giving).iter().map(|(_, share)| share).sum())
     }
 
     /// Where to send one peer of those that are owed.
-    pub(crate) fn creditor(&self) -> Option<Address> {
-        self.decide(balancing::creditor)
+    pub(crate) fn creditor(&self, giving: Giving) -> Option<Address> {
+        self.decide(|map, random| balancing::creditor(map, giving, random))
     }
 
     /// Where a terminal should get its draft models.

@@ -116,6 +116,11 @@ impl Engine {
         self.peers.promising_power()
     }
 
+    /// The latest promising peer that still waits for its trial, and its drafting power.
+    pub fn untried_peer(&self) -> Option<(PeerId, f32)> {
+        self.peers.untried_peer()
+    }
+
     /// The good peer that this anchor would miss least, and its drafting power.
     pub fn spare_peer(&self) -> Option<(PeerId, f32)> {
         self.peers.spare_peer()

@@ -1,4 +1,4 @@
-//! Moves proven peers between cells of one vocabulary, until drafting power is in proportion to load.
+//! Moves good peers between cells of one vocabulary, until drafting power is in proportion to load.
 //!
 //! A peer that moves is probed and tried afresh, which costs it some seconds. So this tolerates much
 //! larger differences than the balancing between a cell's anchors does, and acts more slowly.
@@ -9,7 +9,7 @@ use protocol::Address;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::map::{Measure, OpenAnchor, POWERS, ServiceMap, ServingCell, level};
+use super::map::{Measure, OpenAnchor, PROBED, PROVEN, ServiceMap, ServingCell, level};
 
 /// A cell is given peers only if, for its load, it has less than this share of the giver's power.
 const SHORT_BELOW: f32 = 0.9;
@@ -19,9 +19,27 @@ const SHORT_AND_FAR_BELOW: f32 = 0.7;
 /// moved, and a loop overshoots unless its time constant is at least e times its delay.
 const PAID_WITHIN: Duration = Duration::from_secs(20);
 
-/// The cells that this one owes peers, each with the share of its proven power that it owes them. Every
+/// Which peers an anchor gives away.
+#[derive(Clone, Copy)]
+pub(crate) enum Giving {
+    /// Those that have passed their probes and wait for trials. They have nothing to lose, so they go first.
+    Untried,
+    Proven,
+}
+
+impl Giving {
+    /// The power of which a debt is a share.
+    pub(crate) fn measure(self) -> Measure {
+        match self {
+            Self::Untried => PROBED,
+            Self::Proven => PROVEN,
+        }
+    }
+}
+
+/// The cells that this one owes peers, each with the share of its power that it owes them. Every
 /// cell above the mean divides its excess among those below, in proportion to what they lack.
-pub(super) fn debts(map: &ServiceMap) -> Vec<(&ServingCell, f32)> {
+pub(super) fn debts(map: &ServiceMap, giving: Giving) -> Vec<(&ServingCell, f32)> {
     let family = map.family(map.vocabulary);
     let Some(&own) = family.iter().find(|cell| cell.id == map.own.cell) else { return Vec::new() };
     let owed = |taker: &ServingCell, measure: Measure| {
@@ -35,14 +53,14 @@ pub(super) fn debts(map: &ServiceMap) -> Vec<(&ServingCell, f32)> {
     };
     let takers = family.iter().filter(|cell| with_room(cell).next().is_some());
     let debts = takers.filter_map(|&taker| {
-        let power = owed(taker, POWERS[0]).min(owed(taker, POWERS[1]));
-        (power > 0.0).then(|| (taker, power / own.total(|it| it.proven)))
+        let power = owed(taker, PROBED).min(owed(taker, giving.measure()));
+        (power > 0.0).then(|| (taker, power / own.total(giving.measure())))
     });
     debts.collect()
 }
 
-pub(super) fn creditor(map: &ServiceMap, random: &mut SmallRng) -> Option<Address> {
-    let &(cell, _) = debts(map).choose_weighted(random, |&(_, share)| share).ok()?;
+pub(super) fn creditor(map: &ServiceMap, giving: Giving, random: &mut SmallRng) -> Option<Address> {
+    let &(cell, _) = debts(map, giving).choose_weighted(random, |&(_, share)| share).ok()?;
     let near = with_room(cell).filter(|anchor| is_near(map, anchor)).choose(random);
     near.or_else(|| with_room(cell).choose(random)).map(|anchor| anchor.port.address.clone())
 }

@@ -49,10 +49,12 @@ pub(super) struct OpenAnchor {
 /// A way to count an anchor's peers.
 pub(super) type Measure = fn(&PeerFigures) -> f32;
 
-/// Peers are moved only if both of these call for it. By the first alone, a quiet cell would be sent ever
-/// more peers that it has no streams to try. By the second alone, a crowd that can pass the probe and
-/// nothing more could drive good peers out of a cell.
-pub(super) const POWERS: [Measure; 2] = [|it| it.proven, |it| it.proven + it.promising];
+/// The power of all that have passed their probes. No peer moves unless this calls for it, or a quiet
+/// cell would be sent ever more peers that it has no streams to try.
+pub(super) const PROBED: Measure = |it| it.proven + it.promising;
+/// No proven peer moves unless this calls for it too, or a crowd that can pass the probe and nothing more
+/// could drive them out of a cell.
+pub(super) const PROVEN: Measure = |it| it.proven;
 
 impl ServiceMap {
     pub(super) fn new(layout: &Layout, census: Option<&Census>, own: Standing) -> Self {
@@ -99,11 +101,8 @@ impl ServingCell {
     }
 }
 
-pub(super) fn demand(cells: &[&ServingCell]) -> f32 {
-    cells.iter().map(|cell| cell.demand).sum()
-}
-
 /// How much some live cells have together, for each unit of their demand.
 pub(super) fn level(cells: &[&ServingCell], measure: Measure) -> f32 {
-    cells.iter().map(|cell| cell.total(measure)).sum::<f32>() / demand(cells)
+    let demand: f32 = cells.iter().map(|cell| cell.demand).sum();
+    cells.iter().map(|cell| cell.total(measure)).sum::<f32>() / demand
 }

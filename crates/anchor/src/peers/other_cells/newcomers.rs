@@ -13,8 +13,8 @@ use rand::rngs::SmallRng;
 
 use super::map::{ServiceMap, ServingCell, level};
 
-/// How many peers an anchor may have beyond its share.
-pub(super) const SLACK: f32 = 50.0;
+/// How many peers an anchor with an average load may have beyond its share.
+const SLACK: f32 = 50.0;
 /// A peer that is told of fewer anchors than this draws one, and does not look for the nearest.
 const CHOICES: usize = 4;
 /// More would take too many of a dead anchor's peers out of its cell.
@@ -29,8 +29,9 @@ pub(super) fn referral(
     random: &mut SmallRng,
 ) -> Vec<Address> {
     let family = map.family(Some(vocabulary));
-    let level = level(&family, |it| it.connected as f32);
-    let most = |cell: &ServingCell| level * cell.demand / cell.anchors.len() as f32 + SLACK;
+    // The slack is shared out by load too. Otherwise a busy cell would have to lag to be drawn more often.
+    let level = level(&family, |it| it.connected as f32 + SLACK);
+    let most = |cell: &ServingCell| level * cell.demand / cell.anchors.len() as f32;
     let is_crowded = match family.iter().find(|cell| map.has_census && cell.id == map.own.cell) {
         Some(own) => connected as f32 > most(own),
         // Newcomers go to every anchor alike, so the others of this cell are a sample of the service.

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::map::{POWERS, ServiceMap, ServingCell, level};
+use super::map::{PROBED, PROVEN, ServiceMap, ServingCell, level};
 
 /// Terminals change to a vocabulary only if, for its load, it has less than this share of theirs' power.
 const SHORT_BELOW: f32 = 0.6;
@@ -45,7 +45,7 @@ fn chance_of_change(map: &ServiceMap, held: &ServingCell, drawn: &ServingCell) -
     if givers.is_empty() || downloads >= BUSY_DOWNLOADS {
         return 0.0;
     }
-    let [by_proven, by_all] = POWERS.map(|measure| {
+    let [by_proven, by_all] = [PROVEN, PROBED].map(|measure| {
         let (ours, theirs) = (level(&givers, measure), level(&takers, measure));
         if theirs < SHORT_BELOW * ours { 1.0 - theirs / ours } else { 0.0 }
     });

@@ -73,7 +73,7 @@ impl Service {
         self.census.keys().flat_map(|cell| (0..ANCHORS).map(|it| (cell.0, it))).collect()
     }
 
-    /// Moves peers of power 1, each of which counts again only after five seconds. Returns how many moved.
+    /// Moves peers of power 1, each of which is proven five seconds later. Returns how many proven ones moved.
     fn balance(&mut self, time: Duration) -> usize {
         let places = self.places();
         let mut allowances = Vec::from_iter(places.iter().map(|_| Allowance::default()));
@@ -82,17 +82,27 @@ impl Service {
             let mut sent = Vec::new();
             for (&from, allowance) in places.iter().zip(&mut allowances) {
                 let map = self.map(from);
-                let share: f32 = balancing::debts(&map).iter().map(|(_, share)| share).sum();
-                allowance.accrue(share * self.anchor(from).proven, ROUND);
+                let giving = if self.anchor(from).promising > 0.0 {
+                    Giving::Untried
+                } else {
+                    Giving::Proven
+                };
+                let share: f32 =
+                    balancing::debts(&map, giving).iter().map(|(_, share)| share).sum();
+                allowance.accrue(share * giving.measure()(self.anchor(from)), ROUND);
                 while allowance.0 >= 1.0 {
                     allowance.0 -= 1.0;
-                    sent.push((from, place(&balancing::creditor(&map, &mut self.random).unwrap())));
+                    sent.push((
+                        from,
+                        place(&balancing::creditor(&map, giving, &mut self.random).unwrap()),
+                    ));
                 }
             }
-            moves += sent.len();
             for &(from, to) in &sent {
                 assert_eq!(site(from.1), site(to.1));
-                self.anchor(from).proven -= 1.0;
+                let PeerFigures { promising, proven, .. } = self.anchor(from);
+                moves += usize::from(*promising == 0.0);
+                *if *promising > 0.0 { promising } else { proven } -= 1.0;
             }
             on_their_way.push_back(sent);
             on_their_way
@@ -185,11 +195,12 @@ fn a_lone_good_peer_is_not_sent_back_and_forth() {
 }
 
 #[test]
-fn peers_that_have_proven_nothing_neither_drive_good_ones_out_nor_draw_them_in() {
+fn untried_peers_are_shared_out_and_drive_no_proven_one_away() {
     let mut service = Service::of("aa");
     (0..2).for_each(|cell| service.set(cell, |it| it.proven = 200.0));
     service.set(0, |it| (it.connected, it.promising) = (4000, 2000.0));
     assert_eq!(service.balance(Duration::from_secs(60)), 0);
+    assert!((800.0..1200.0).contains(&service.anchor((0, 0)).promising));
 }
 
 #[test]
