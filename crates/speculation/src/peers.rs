@@ -322,22 +322,17 @@ impl Peers {
         given
     }
 
-    pub(crate) fn promising_power(&self) -> f32 {
-        balancing::promising_power(&self.pool)
+    pub(crate) fn promising(&self) -> usize {
+        self.pool.index().newcomers() + self.pool.index().in_reserve.len()
     }
 
-    pub(crate) fn untried_peer(&self) -> Option<(PeerId, f32)> {
-        balancing::latest_untried(&self.pool)
-    }
-
-    pub(crate) fn spare_peer(&self) -> Option<(PeerId, f32)> {
-        let id = self.least_missed()?;
-        Some((id, balancing::power_to_give(self.pool.peer(id))?))
+    pub(crate) fn last_untried(&self) -> Option<PeerId> {
+        self.pool.index().last_untried()
     }
 
     /// The good peer that this anchor would miss least: the best idle one, or else the latest to join
     /// the largest team.
-    fn least_missed(&self) -> Option<PeerId> {
+    pub(crate) fn least_missed(&self) -> Option<PeerId> {
         let is_good = |&id: &PeerId| balancing::power_to_give(self.pool.peer(id)).is_some();
         let idle = self.pool.index().best_idle(Privacy::Open).max().map(|(_, id)| id);
         idle.filter(is_good).or_else(|| {

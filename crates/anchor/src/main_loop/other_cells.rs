@@ -53,11 +53,12 @@ impl MainLoop {
 
     fn review_cells(&mut self, layout: &Layout, cell: CellId) {
         let (anchor, supply) = (self.redirects.anchor, self.engine.peer_supply());
+        let (counts, promising) = (self.engine.peer_counts(), self.engine.promising_peers());
         let figures = PeerFigures {
             streams: self.redirects.streams,
             connected: supply.connected,
-            proven: supply.drafting_power,
-            promising: self.engine.promising_power(),
+            proven: (counts.idle + counts.drafting - promising) as u32,
+            promising: promising as u32,
             ..PeerFigures::default()
         };
         let serves = layout.stage(cell) == Some(Stage::Serving);
@@ -93,11 +94,11 @@ impl MainLoop {
         let owed = self.sharing.cells.share_owed(giving) * giving.measure()(&figures);
         tracing::debug!(?figures, owed, "reviewed the peers of other cells");
         self.sharing.allowance.accrue(owed, REVIEW_EVERY);
-        while let Some(anchor) = self.sharing.cells.creditor(giving)
-            && let Some((peer, power)) = next_peer(&self.engine)
-            && power <= self.sharing.allowance.0
+        while self.sharing.allowance.0 >= 1.0
+            && let Some(anchor) = self.sharing.cells.creditor(giving)
+            && let Some(peer) = next_peer(&self.engine)
         {
-            self.sharing.allowance.0 -= power;
+            self.sharing.allowance.0 -= 1.0;
             // A blank ticket vouches for nothing. It only keeps a crowded anchor from sending the peer on.
             let ticket = Ticket { stream: [0; 16], body: Vec::new(), signature: [0; 16] };
             self.send(peer, ToPeer::Standby { anchor: anchor.clone(), ticket });

@@ -91,7 +91,7 @@ impl OtherCells {
         self.decide(newcomers::fallbacks)
     }
 
-    /// The share of this anchor's drafting power that other cells should have.
+    /// The share of this anchor's good peers that other cells should have.
     pub(crate) fn share_owed(&self, giving: Giving) -> f32 {
         self.decide(|map, _| balancing::debts(map, giving).iter().map(|(_, share)| share).sum())
     }

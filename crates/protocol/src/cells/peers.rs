@@ -49,10 +49,11 @@ pub struct PeerFigures {
     pub connected: u32,
     /// Whether that is as many as it may have.
     pub is_full: bool,
-    /// The [drafting power](crate::PeerSupply::drafting_power) of its proven peers.
-    pub proven: f32,
-    /// The same for those that have passed their probes, but not yet their trials.
-    pub promising: f32,
+    /// How many have passed their trials. Drafting power would not do, since it depends on how far each
+    /// anchor trusts newcomers, and a peer that changes cells becomes one.
+    pub proven: u32,
+    /// How many have passed their probes, but not yet their trials.
+    pub promising: u32,
     /// How many peers are fetching a draft model from it, or waiting to.
     pub downloads: u32,
 }

@@ -111,19 +111,19 @@ impl Engine {
         self.peers.give_away(own, shares)
     }
 
-    /// The drafting power of the peers that have passed their probes, but not yet their trials.
-    pub fn promising_power(&self) -> f32 {
-        self.peers.promising_power()
+    /// How many peers have passed their probes, but not yet their trials.
+    pub fn promising_peers(&self) -> usize {
+        self.peers.promising()
     }
 
-    /// The latest promising peer that still waits for its trial, and its drafting power.
-    pub fn untried_peer(&self) -> Option<(PeerId, f32)> {
-        self.peers.untried_peer()
+    /// Of the peers that have passed their probes, one whose trial is furthest off.
+    pub fn untried_peer(&self) -> Option<PeerId> {
+        self.peers.last_untried()
     }
 
-    /// The good peer that this anchor would miss least, and its drafting power.
-    pub fn spare_peer(&self) -> Option<(PeerId, f32)> {
-        self.peers.spare_peer()
+    /// The good peer that this anchor would miss least.
+    pub fn spare_peer(&self) -> Option<PeerId> {
+        self.peers.least_missed()
     }
 
     /// How many peers are doing what.

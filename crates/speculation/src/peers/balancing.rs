@@ -28,29 +28,8 @@ const RANKS_A_TOKEN: f32 = 100.0;
 /// outweighs that.
 pub(super) fn drafting_power(pool: &Pool) -> f32 {
     let proven = pool.index().total_rank as f32 / RANKS_A_TOKEN;
-    let is_promising = |(id, _)| promise(pool, id).is_some();
+    let is_promising = |(id, _)| pool.rank(id) as f32 / RANKS_A_TOKEN >= MIN_YIELD;
     if proven < MIN_YIELD && pool.peers().any(is_promising) { MIN_YIELD } else { proven }
-}
-
-/// The tokens that the peers between their probes and their proof could add, going by their probes.
-pub(super) fn promising_power(pool: &Pool) -> f32 {
-    let unproven = pool.peers().filter(|(_, peer)| {
-        matches!(peer.stage, Stage::InReserve(_) | Stage::AwaitingTrial(_) | Stage::OnTrial)
-    });
-    unproven.filter_map(|(id, _)| promise(pool, id)).sum()
-}
-
-/// The latest to join of the promising peers that have yet to begin their trials, and its drafting power.
-pub(super) fn latest_untried(pool: &Pool) -> Option<(PeerId, f32)> {
-    let is_untried =
-        |peer: &Peer| matches!(peer.stage, Stage::InReserve(_) | Stage::AwaitingTrial(_));
-    let untried = Vec::from_iter(pool.peers().filter(|(_, peer)| is_untried(peer)));
-    untried.into_iter().rev().find_map(|(id, _)| Some((id, promise(pool, id)?)))
-}
-
-/// A peer's drafting power, proven or not, if that is enough to be of use.
-fn promise(pool: &Pool, id: PeerId) -> Option<f32> {
-    Some(pool.rank(id) as f32 / RANKS_A_TOKEN).filter(|&power| power >= MIN_YIELD)
 }
 
 /// A peer's drafting power, if it is proven, under no suspicion, and good enough to be of use.

@@ -95,6 +95,12 @@ impl PeerIndex {
         self.awaiting_trial.iter().map(BTreeSet::len).sum::<usize>() + self.on_trial
     }
 
+    /// The latest to join, of the peers at the back of the queues for a trial and of the reserve.
+    pub(super) fn last_untried(&self) -> Option<PeerId> {
+        let queues = self.awaiting_trial.iter().chain([&self.in_reserve]);
+        queues.filter_map(|queue| queue.last().map(|&(_, id)| id)).max()
+    }
+
     /// The newcomer that has waited longest for a trial, of those that may see such a stream.
     pub(super) fn next_newcomer(&self, privacy: Privacy) -> Option<PeerId> {
         let firsts = cleared_for(privacy).filter_map(|index| self.awaiting_trial[index].first());

@@ -1,4 +1,4 @@
-//! Moves good peers between cells of one vocabulary, until drafting power is in proportion to load.
+//! Moves good peers between cells of one vocabulary, until their numbers are in proportion to load.
 //!
 //! A peer that moves is probed and tried afresh, which costs it some seconds. So this tolerates much
 //! larger differences than the balancing between a cell's anchors does, and acts more slowly.
@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::map::{Measure, OpenAnchor, PROBED, PROVEN, ServiceMap, ServingCell, level};
 
-/// A cell is given peers only if, for its load, it has less than this share of the giver's power.
+/// A cell is given peers only if, for its load, it has less than this share of the giver's peers.
 const SHORT_BELOW: f32 = 0.9;
 /// The same, if it has no anchor on the giver's site. A peer is worth less further away.
 const SHORT_AND_FAR_BELOW: f32 = 0.7;
@@ -28,7 +28,7 @@ pub(crate) enum Giving {
 }
 
 impl Giving {
-    /// The power of which a debt is a share.
+    /// The number of which a debt is a share.
     pub(crate) fn measure(self) -> Measure {
         match self {
             Self::Untried => PROBED,
@@ -37,7 +37,7 @@ impl Giving {
     }
 }
 
-/// The cells that this one owes peers, each with the share of its power that it owes them. Every
+/// The cells that this one owes peers, each with the share of its peers that it owes them. Every
 /// cell above the mean divides its excess among those below, in proportion to what they lack.
 pub(super) fn debts(map: &ServiceMap, giving: Giving) -> Vec<(&ServingCell, f32)> {
     let family = map.family(map.vocabulary);
@@ -73,12 +73,12 @@ fn is_near(map: &ServiceMap, anchor: &OpenAnchor) -> bool {
     !anchor.port.site.is_apart_from(&map.site)
 }
 
-/// The drafting power that an anchor may give away now.
+/// How many peers an anchor may give away now.
 #[derive(Default)]
 pub(crate) struct Allowance(pub(crate) f32);
 
 impl Allowance {
-    /// It never exceeds the power that is `owed`. So a peer that would tip the balance the other way
+    /// It never exceeds the number that is `owed`. So a peer that would tip the balance the other way
     /// stays, and none is sent back and forth.
     pub(crate) fn accrue(&mut self, owed: f32, elapsed: Duration) {
         self.0 = owed.min(self.0 + owed * elapsed.div_duration_f32(PAID_WITHIN));

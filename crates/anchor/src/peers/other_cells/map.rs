@@ -49,12 +49,12 @@ pub(super) struct OpenAnchor {
 /// A way to count an anchor's peers.
 pub(super) type Measure = fn(&PeerFigures) -> f32;
 
-/// The power of all that have passed their probes. No peer moves unless this calls for it, or a quiet
+/// All that have passed their probes. No peer moves unless this calls for it, or a quiet
 /// cell would be sent ever more peers that it has no streams to try.
-pub(super) const PROBED: Measure = |it| it.proven + it.promising;
+pub(super) const PROBED: Measure = |it| (it.proven + it.promising) as f32;
 /// No proven peer moves unless this calls for it too, or a crowd that can pass the probe and nothing more
 /// could drive them out of a cell.
-pub(super) const PROVEN: Measure = |it| it.proven;
+pub(super) const PROVEN: Measure = |it| it.proven as f32;
 
 impl ServiceMap {
     pub(super) fn new(layout: &Layout, census: Option<&Census>, own: Standing) -> Self {

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::map::{PROBED, PROVEN, ServiceMap, ServingCell, level};
 
-/// Terminals change to a vocabulary only if, for its load, it has less than this share of theirs' power.
+/// Terminals change to a vocabulary only if, for its load, it has less than this share of the peers that theirs has.
 const SHORT_BELOW: f32 = 0.6;
 /// Of the terminals that ought to change, this share is told to each time that they ask, which is about
 /// once a minute.

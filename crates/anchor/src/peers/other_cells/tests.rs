@@ -73,7 +73,7 @@ impl Service {
         self.census.keys().flat_map(|cell| (0..ANCHORS).map(|it| (cell.0, it))).collect()
     }
 
-    /// Moves peers of power 1, each of which is proven five seconds later. Returns how many proven ones moved.
+    /// Moves peers, each of which is proven five seconds later. Returns how many proven ones moved.
     fn balance(&mut self, time: Duration) -> usize {
         let places = self.places();
         let mut allowances = Vec::from_iter(places.iter().map(|_| Allowance::default()));
@@ -82,11 +82,8 @@ impl Service {
             let mut sent = Vec::new();
             for (&from, allowance) in places.iter().zip(&mut allowances) {
                 let map = self.map(from);
-                let giving = if self.anchor(from).promising > 0.0 {
-                    Giving::Untried
-                } else {
-                    Giving::Proven
-                };
+                let giving =
+                    if self.anchor(from).promising > 0 { Giving::Untried } else { Giving::Proven };
                 let share: f32 =
                     balancing::debts(&map, giving).iter().map(|(_, share)| share).sum();
                 allowance.accrue(share * giving.measure()(self.anchor(from)), ROUND);
@@ -101,15 +98,15 @@ impl Service {
             for &(from, to) in &sent {
                 assert_eq!(site(from.1), site(to.1));
                 let PeerFigures { promising, proven, .. } = self.anchor(from);
-                moves += usize::from(*promising == 0.0);
-                *if *promising > 0.0 { promising } else { proven } -= 1.0;
+                moves += usize::from(*promising == 0);
+                *if *promising > 0 { promising } else { proven } -= 1;
             }
             on_their_way.push_back(sent);
             on_their_way
                 .pop_front()
                 .unwrap()
                 .iter()
-                .for_each(|&(_, to)| self.anchor(to).proven += 1.0);
+                .for_each(|&(_, to)| self.anchor(to).proven += 1);
         }
         moves
     }
@@ -178,7 +175,7 @@ fn a_peer_is_sent_only_to_anchors_that_have_its_vocabulary_and_take_peers() {
 fn a_new_cell_gets_nearly_its_share_of_good_peers_and_then_none_moves() {
     for models in ["aa", "aaaaaaaaaaaa"] {
         let (mut service, cells) = (Service::of(models), models.len() as u16);
-        (1..cells).for_each(|cell| service.set(cell, |it| it.proven = 200.0));
+        (1..cells).for_each(|cell| service.set(cell, |it| it.proven = 200));
         let share = 2000.0 * f32::from(cells - 1) / f32::from(cells);
         let moves = service.balance(Duration::from_secs(90)) as f32;
         println!("{cells} cells: {moves} moves, for a share of {share}");
@@ -190,32 +187,31 @@ fn a_new_cell_gets_nearly_its_share_of_good_peers_and_then_none_moves() {
 #[test]
 fn a_lone_good_peer_is_not_sent_back_and_forth() {
     let mut service = Service::of("aa");
-    service.anchor((0, 0)).proven = 1.0;
+    service.anchor((0, 0)).proven = 1;
     assert_eq!(service.balance(Duration::from_secs(300)), 0);
 }
 
 #[test]
 fn untried_peers_are_shared_out_and_drive_no_proven_one_away() {
     let mut service = Service::of("aa");
-    (0..2).for_each(|cell| service.set(cell, |it| it.proven = 200.0));
-    service.set(0, |it| (it.connected, it.promising) = (4000, 2000.0));
+    (0..2).for_each(|cell| service.set(cell, |it| it.proven = 200));
+    service.set(0, |it| (it.connected, it.promising) = (4000, 2000));
     assert_eq!(service.balance(Duration::from_secs(60)), 0);
-    assert!((800.0..1200.0).contains(&service.anchor((0, 0)).promising));
+    assert!((800..1200).contains(&service.anchor((0, 0)).promising));
 }
 
 #[test]
 fn a_cell_that_has_yet_to_try_its_peers_is_sent_no_more() {
     let mut service = Service::of("aa");
-    service.set(0, |it| it.proven = 200.0);
-    service.set(1, |it| it.promising = 200.0);
+    service.set(0, |it| it.proven = 200);
+    service.set(1, |it| it.promising = 200);
     assert_eq!(service.balance(Duration::from_secs(60)), 0);
 }
 
 #[test]
 fn new_terminals_are_shared_between_models_by_load_and_the_others_keep_what_they_have() {
     let mut service = Service::of("aaab");
-    (0..4)
-        .for_each(|cell| service.set(cell, |it| it.proven = if cell < 3 { 200.0 } else { 150.0 }));
+    (0..4).for_each(|cell| service.set(cell, |it| it.proven = if cell < 3 { 200 } else { 150 }));
     assert!((0.22..0.28).contains(&service.share_sent_to_b(Holding::Nothing)));
     assert_eq!(service.share_sent_to_b(Holding::Unknown), 0.0);
     assert_eq!(service.share_sent_to_b(Holding::Model("a".into())), 0.0);
@@ -226,7 +222,7 @@ fn new_terminals_are_shared_between_models_by_load_and_the_others_keep_what_they
 #[test]
 fn a_few_terminals_at_a_time_change_to_a_model_that_is_short_unless_its_downloads_are_queuing() {
     let mut service = Service::of("ab");
-    service.set(0, |it| it.proven = 200.0);
+    service.set(0, |it| it.proven = 200);
     assert!((0.03..0.07).contains(&service.share_sent_to_b(Holding::Model("a".into()))));
     service.set(1, |it| it.downloads = 20);
     assert_eq!(service.share_sent_to_b(Holding::Model("a".into())), 0.0);
