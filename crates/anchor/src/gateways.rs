@@ -298,6 +298,10 @@ impl Connection {
     }
 
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
+        // Every gateway of a service has a link to this anchor.
+        if matches!(message, ToGateway::Layout(_)) {
+            self.sender.pad_seldom();
+        }
         let sent = timeout(SEND_TIMEOUT, self.sender.send(&message)).await;
         Ok(sent.map_err(|_| CloseReason::NotReading)??)
     }
@@ -327,7 +331,11 @@ pub(crate) async fn next_result<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T>
     }
 }
 
-async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
+async fn report(
+    service: Arc<GatewayService>,
+    request_id: u64,
+    named: Option<String>,
+) -> Option<ToGateway> {
     let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
     let (ledger, instructions) = (service.ledger.report(), service.instructions.clone());
