@@ -91,6 +91,8 @@ since changed; [a table below](#old-words) translates them.
 
 ## Cells
 - [directory.md](directory.md): why the directory is a ledger with no model, and how claims and fences keep a request in one cell.
+- [leases.md](leases.md): how a key's and a join token's limits hold for all cells together, and why no lease times out.
+- [peers-across-cells.md](peers-across-cells.md): how terminals find a cell and a model, and why cells are not balanced by drafting power.
 - [routing.md](routing.md): how a gateway chooses a cell, what it does without the directory, and what its links cost.
 
 ## Operating
