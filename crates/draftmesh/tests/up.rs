@@ -122,7 +122,11 @@ fn a_cluster_becomes_the_first_of_several_cells_which_survive_a_restart() {
     let places = runs[2].nodes.iter().map(|node| (node.name.as_str(), node.cell, node.site));
     assert_eq!(
         Vec::from_iter(places.step_by(5).take(3)),
-        [("anchor-0", Some(0), Some(0)), ("anchor-5", Some(1), Some(2)), ("directory-1", None, Some(1))]
+        [
+            ("anchor-0", Some(0), Some(0)),
+            ("anchor-5", Some(1), Some(2)),
+            ("directory-1", None, Some(1))
+        ]
     );
     let fewer = up_command(folder.path(), &["--cells=2"]).output().unwrap();
     assert!(String::from_utf8(fewer.stderr).unwrap().contains("--cells 3 or more"));

@@ -53,9 +53,8 @@ async fn a_running_cluster_becomes_the_first_cell_and_loses_nothing() {
     }
     let of_second = first[0].run("status --cell 1").await;
     assert!(of_second.contains(&format!("{} at east", second[0].address())), "{of_second}");
-    let json = async |command| serde_json::from_str::<Value>(&first[0].run(command).await).unwrap();
-    until(async || json("status --json").await["gateways"].as_array().unwrap().len() == 6).await;
-    let targets = json("cells targets anchors").await;
+    let targets = first[0].run("cells targets anchors").await;
+    let targets: Value = serde_json::from_str(&targets).unwrap();
     assert_eq!(targets[8]["targets"][0], format!("{}:7402", second[2].name));
     assert_eq!(targets[8]["labels"].to_string(), r#"{"cell":"1","site":"east"}"#);
 }

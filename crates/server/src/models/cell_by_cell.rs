@@ -64,6 +64,10 @@ fn in_order(layout: &Layout, chosen: &[CellId]) -> Result<Vec<Turn>> {
         can_be_spared: layout.cells.len() > 1,
     }));
     ensure!(!turns.is_empty(), "there is no default cell; name the cells with --cell");
+    // The directory would refuse to drain that cell, but only after the model had been sent and tried.
+    let defaults = Vec::from_iter(layout.serving().filter(|(_, cell)| cell.is_default));
+    let is_only_default = matches!(defaults[..], [(only, _)] if turns[0].cell == Some(only));
+    ensure!(!(is_only_default && turns[0].can_be_spared), CellsError::LastDefault);
     Ok(turns)
 }
 
@@ -108,6 +112,7 @@ mod tests {
             Some(Vec::from_iter(turns.iter().map(|turn| turn.cell.unwrap().0)))
         };
         assert_eq!(order(&[]), Some(vec![1, 0]));
+        assert_eq!(order(&[CellId(0)]), None, "no other default cell serves");
         assert_eq!(order(&[CellId(2), CellId(2)]), Some(vec![2]));
         assert_eq!((order(&[CellId(3)]), order(&[CellId(0), CellId(4)])), (None, None));
     }

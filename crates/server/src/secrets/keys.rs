@@ -120,10 +120,7 @@ impl Keys {
     async fn try_to_read(&self, links: &Links) -> Result<Reading> {
         let anchors = known_anchors(&self.anchors, &self.path)?;
         let known = self.folder.membership().filter(|_| self.folder.anchors().len() > 1);
-        let layout = match self.anchors.is_empty() {
-            true => self.folder.layout(),
-            false => layout_held_by(links, &anchors).await,
-        };
+        let layout = layout_held_by(links, &self.anchors).await.or(self.folder.layout());
         let Some(Layout { directory, directory_nodes, next_cell, .. }) = layout else {
             return Ok(Reading::of_first(links, &anchors, known.as_ref()).await?);
         };

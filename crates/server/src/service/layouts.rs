@@ -21,16 +21,16 @@ pub(crate) async fn layout(secrets: &Path) -> Result<Option<Layout>> {
     Ok(Some(latest.filter(|it| it.revision >= recorded.revision).unwrap_or(recorded)))
 }
 
-/// The layout of whichever of `nodes` first answers that it serves and has one.
+/// The layout of whichever of `nodes` first answers that it serves.
 pub(crate) async fn layout_held_by(links: &Links, nodes: &[Address]) -> Option<Layout> {
     let ask = |address| {
         Box::pin(async move {
             let found = Session::open(links, address).await.map_err(drop)?.found;
-            found.layout.filter(|_| found.serving).ok_or(())
+            found.serving.then_some(found.layout).ok_or(())
         })
     };
     nodes.first()?;
-    select_ok(nodes.iter().map(ask)).await.ok().map(|(layout, _)| layout)
+    select_ok(nodes.iter().map(ask)).await.ok()?.0
 }
 
 /// Where the members of `part` are. With no part, this is [`known_anchors`].
