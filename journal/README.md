@@ -95,6 +95,7 @@ since changed; [a table below](#old-words) translates them.
 ## Operating
 - [operating.md](operating.md): how settings are read, how a peer stops when a patron uses its machine, and what stopped someone new who
   followed the README and the operating guide.
+- [operating-cells.md](operating-cells.md): setting up cells, revoking certificates and changing models across them, and what watching 120 anchors costs.
 - [several-drafters.md](several-drafters.md): what terminals are offered, how they fetch and hold it, and how fast each drafter is.
 - [rollout.md](rollout.md): three programs, packages, keys in the ledger, revoking certificates, and the draft model's download.
 - [keys.md](keys.md): why only the ledger changes keys, and a secrets folder can only veto.

@@ -8,4 +8,4 @@ pub(crate) mod targets;
 
 pub(crate) use self::changes::{Changes, silence};
 pub(crate) use self::directory::Directory;
-pub(crate) use self::layouts::{ON_ITS_OWN, addresses_of, layout, layout_held_by};
+pub(crate) use self::layouts::{ON_ITS_OWN, addresses_of, flag_for, layout, layout_held_by};

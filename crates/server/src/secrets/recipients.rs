@@ -11,7 +11,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use link::Links;
-use protocol::cells::Part;
 use protocol::maintenance::{Inspection, Request};
 use protocol::{Address, AnchorId};
 use secrets::Folder;
@@ -19,6 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use super::fingerprints::{ADVICE, NO_SESSION, Recipient};
 use crate::maintenance::{NoneServes, Session, retrying};
+use crate::service::flag_for;
 
 /// How long the ledger may take to commit again after a revocation. It covers several elections.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,11 +31,8 @@ pub(super) fn by_cluster(sessions: &[Session]) -> impl Iterator<Item = &[Session
 
 /// Says which anchors of one cluster will be shut out, because they are not among these.
 pub(super) fn name_the_rest(sessions: &[Session]) {
-    let flag = match sessions.first().and_then(|session| session.found.part()) {
-        None => String::new(),
-        Some(Part::Directory) => " --directory".into(),
-        Some(Part::Cell(cell)) => format!(" --cell {}", cell.0),
-    };
+    let part = sessions.first().and_then(|session| session.found.part());
+    let flag = part.map(|part| format!(" {}", flag_for(part))).unwrap_or_default();
     for (id, address) in listed_by(sessions.iter()) {
         if sessions.iter().all(|session| session.found.id != id) {
             println!(

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use link::Generation;
-use protocol::cells::Layout;
+use protocol::cells::{Layout, Part};
 use protocol::maintenance::Request;
 use protocol::{Address, AnchorId};
 use secrets::{Authority, Certificates, Folder};
@@ -113,6 +113,11 @@ pub(crate) async fn run(mut flags: Flags) -> Result<()> {
     Ok(())
 }
 
+/// Anchors' numbers repeat from cell to cell, so advice to remove one must say where.
+fn whereabouts(part: Part) -> String {
+    format!("in {part}, for which `draftmesh anchors` needs {}", service::flag_for(part))
+}
+
 impl Flags {
     /// Chooses the recipients of a revocation, if the operator has named none.
     async fn choose_recipients(&mut self, layout: Option<&Layout>) -> Result<()> {
@@ -124,7 +129,7 @@ impl Flags {
         let mut listed = self.choose_from(&known, folder.survivors().as_ref()).await?;
         let own = Vec::from_iter(listed.iter().map(|(_, address)| address.clone()));
         for (part, addresses) in whole_service::other_parts(layout, &own) {
-            listed.extend(self.choose_from(addresses, None).await.context(part)?);
+            listed.extend(self.choose_from(addresses, None).await.context(whereabouts(part))?);
         }
         recipients::ensure_complete(&listed, &folder)?;
         if layout.is_some() {
@@ -169,7 +174,7 @@ impl Flags {
         let layout = layout.cloned().or(sessions.iter().find_map(|it| it.found.layout.clone()));
         let own = Vec::from_iter(sessions.iter().map(|session| session.address.clone()));
         for (part, addresses) in whole_service::other_parts(layout.as_ref(), &own) {
-            sessions.extend(Session::open_all(&links, addresses).await.context(part)?);
+            sessions.extend(Session::open_all(&links, addresses).await.context(whereabouts(part))?);
         }
         Ok(sessions)
     }

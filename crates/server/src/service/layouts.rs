@@ -52,5 +52,13 @@ pub(crate) async fn addresses_of(
     })
 }
 
+/// The flag with which `draftmesh anchors` acts on `part`.
+pub(crate) fn flag_for(part: Part) -> String {
+    match part {
+        Part::Directory => "--directory".into(),
+        Part::Cell(cell) => format!("--cell {}", cell.0),
+    }
+}
+
 /// Why a flag that names a part of a service is refused.
 pub(crate) const ON_ITS_OWN: &str = "this cluster is on its own, and has no cells or directory";
