@@ -50,4 +50,4 @@ A cluster on its own has no such labels, and the same rules then group all its a
 ## What the trials found
 - An anchor hung for good while a cell was being added, on a busy machine. It looked like starvation. In fact an inspection kept the layout's watch borrowed while it took the ledger's lock, and the ledger writes that watch under that lock.
 - The manual was followed on twelve machines, as processes with a script in place of systemd. `model` uploaded and tried a model before it found that the only default cell cannot be drained. It now checks that first.
-  Systemd, separate machines and the section on setting up without the package were not tried.
+  Its commands for servers without the package were run too. Systemd, separate machines, Prometheus and Grafana were not tried.
