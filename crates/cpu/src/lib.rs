@@ -19,6 +19,7 @@ mod damage_tests;
 mod draft;
 mod error;
 mod gguf;
+mod job_memory;
 mod kernels;
 mod kv_cache;
 mod matrix;
@@ -43,7 +44,7 @@ pub use architecture::{ARCHITECTURES, INT8_ARITHMETIC, LEAST_WIDTH};
 pub use draft::CpuDraft;
 pub use error::Error;
 pub use kernels::InstructionSet;
-pub use matrix::Quantizer;
+pub use matrix::five_bits::{five_bit_row_bytes, round_to_five_bits};
 pub use matrix::rotated::{rotated_row_bytes, round_to_rotated};
 pub use model_file::{ModelFile, StoredTensor};
 pub use target::{CpuTarget, Settings};
@@ -77,9 +78,9 @@ impl Hardware {
         architecture: architecture::Architecture,
         vocabulary: &vocabulary::Vocabulary,
     ) -> Result<transformer::Runtime, Error> {
-        let threads = Arc::new(threads::Threads::new(self.threads));
+        let threads = threads::Threads::new(self.threads);
         let weights = threads
-            .run(|| weights::Weights::load(file, architecture, vocabulary.size(), &threads))?;
+            .run(|| weights::Weights::load(file, architecture, vocabulary.size(), threads))?;
         Ok(transformer::Runtime {
             weights: Arc::new(weights),
             threads,
