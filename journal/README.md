@@ -77,6 +77,7 @@ since changed; [a table below](#old-words) translates them.
 - [membership.md](membership.md): adding and removing voters without breaking that rule.
 - [dead-voters.md](dead-voters.md): why a dead voter loses its vote, so that the other anchors can restart.
 - [witness.md](witness.md): a fourth voter with no model, with which any three machines serve.
+- [sites.md](sites.md): one cluster on three sites: where the votes go, what a lost site costs, and the round trips of a first token.
 - [founding.md](founding.md): founding a cluster once, and forcing a recovery.
 - [two-ledgers.md](two-ledgers.md): why two ledgers are never reconciled. It replaces the second half of founding.md.
 - [stalls.md](stalls.md): timeouts that follow stalls, overbooked hosts and long round trips.
