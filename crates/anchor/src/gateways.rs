@@ -244,10 +244,11 @@ impl Connection {
                     ToGateway::CaughtUp { request_id, outcome: ledger.catch_up().await }
                 });
             }
-            FromGateway::Search { request_id, stream, turn } => {
+            FromGateway::Search { request_id, stream, turn, is_exact } => {
                 let ledger = self.service.ledger.clone();
                 self.answers.spawn(async move {
-                    ToGateway::Searched { request_id, outcome: ledger.search(stream, turn).await }
+                    let outcome = ledger.search(stream, turn, is_exact).await;
+                    ToGateway::Searched { request_id, outcome }
                 });
             }
             // This anchor has taken over the address of a directory's node.
@@ -294,6 +295,10 @@ impl Connection {
     }
 
     async fn send(&mut self, message: ToGateway) -> Result<(), CloseReason> {
+        // Every gateway of a service has a link to this anchor.
+        if matches!(message, ToGateway::Layout(_)) {
+            self.sender.pad_seldom();
+        }
         let sent = timeout(SEND_TIMEOUT, self.sender.send(&message)).await;
         Ok(sent.map_err(|_| CloseReason::NotReading)??)
     }
@@ -323,7 +328,11 @@ pub(crate) async fn next_result<T: 'static>(tasks: &mut JoinSet<T>) -> Option<T>
     }
 }
 
-async fn report(service: Arc<GatewayService>, request_id: u64, named: String) -> Option<ToGateway> {
+async fn report(
+    service: Arc<GatewayService>,
+    request_id: u64,
+    named: Option<String>,
+) -> Option<ToGateway> {
     let report = service.status_client.report(named).await?;
     let serving = *service.ledger.serving().borrow();
     let (ledger, instructions) = (service.ledger.report(), service.instructions.clone());

@@ -85,8 +85,8 @@ pub enum FromGateway {
     GetReport {
         /// Comes back with the report.
         request_id: u64,
-        /// List only the peers whose names hold this.
-        named: String,
+        /// List only the peers whose names hold this. With `None`, they are only counted.
+        named: Option<String>,
     },
     /// This gateway's status, which the anchor adds to its own reports so that other gateways see
     /// it.
@@ -145,6 +145,8 @@ pub enum FromGateway {
         stream: Option<StreamId>,
         /// A turn of the chat to look for.
         turn: Option<ChatTurn>,
+        /// The anchor must first catch up, since the gateway will rely on a record's absence.
+        is_exact: bool,
     },
 }
 
