@@ -5,6 +5,9 @@
 //! noise key, so each has different right answers. The answers are never revealed: the job
 //! continues with the fixed text, and a peer is asked only at positions where that text differs
 //! from the answer. So what a peer sees in one probe does not help it in another.
+//!
+//! Those positions are harder than ordinary text. So the probe asks about the ones whose answer has the
+//! clearest lead, and a real draft model is then right about as often as it is on a patron's stream.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -27,8 +30,10 @@ const QUESTION: &str = "Good evening. I have just moved to the town and would li
     quiet place to study after school, and my father would like help with the computers and the printer. I \
     would also like to know whether you can order a book from another branch.";
 const REPLY: &str = "Welcome! Bring something that shows where you live, and we will make your card while \
-    you wait. Most books go out for three weeks. The upstairs room stays quiet until closing, and on \
-    Tuesdays a volunteer sits by the computers to help anyone who asks.";
+    you wait. Most books go out for three weeks, and you may have twenty at a time. The upstairs room \
+    stays quiet until closing, so your daughter can do her homework there. On Tuesdays a volunteer sits by \
+    the computers to help anyone who asks. If another branch has the book that you want, tell us at the \
+    desk, and we will let you know as soon as it arrives.";
 
 /// The text that peers are probed on.
 #[derive(Clone, Debug)]
@@ -99,10 +104,13 @@ impl Probe {
         (seed, job).hash(&mut key);
         let sampling = Sampling { key: key.finish(), ..*sampling };
         let places = (tokens.len() - logits.len()..).zip(logits);
-        let answers = places.map(|(place, logits)| (place, sampling.sample(logits, place)));
-        let mut questions: Vec<_> =
-            answers.filter(|&(place, answer)| answer != tokens[place]).take(ROUNDS).collect();
-        questions.reverse();
+        let answers = places.map(|(place, logits)| (place, sampling.leaders(logits, place, 2)));
+        let mut answers = Vec::from_iter(answers.filter(|(place, it)| it[0].0 != tokens[*place]));
+        let lead = |best: &Logits| best.get(1).map_or(f32::INFINITY, |next| best[0].1 - next.1);
+        answers.sort_by(|(_, a), (_, b)| lead(b).total_cmp(&lead(a)));
+        let clearest = answers.iter().take(ROUNDS).map(|(place, best)| (*place, best[0].0));
+        let mut questions = Vec::from_iter(clearest);
+        questions.sort_unstable_by_key(|&(place, _)| std::cmp::Reverse(place));
         let first = questions.last().map_or(tokens.len(), |&(place, _)| place);
         let (known, orders) = (tokens[..first].to_vec(), orders(0));
         let start = Job::Start {

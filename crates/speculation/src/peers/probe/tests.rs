@@ -114,6 +114,17 @@ fn no_two_probes_have_the_same_answers() {
 }
 
 #[test]
+fn a_probe_asks_for_the_clearest_answers_that_its_text_does_not_give_away() {
+    let sampling = Sampling { temperature: 0.0, ..probe_text().0.sampling };
+    // The text is all zeros. In turn, a zero leads clearly, a one leads barely, and a two leads clearly.
+    let leaders = [(0, 9.0), (1, 0.1), (2, 5.0)].into_iter().cycle().take(3 * ROUNDS);
+    let logits = leaders.map(|(token, lead)| vec![(Token(token), lead), (Token(3), 0.0)]).collect();
+    let text = Text { seed: 0, sampling, tokens: vec![Token(0); 4 * ROUNDS], logits };
+    let (probe, _) = Probe::begin(JobId(1), ProbeText(text.into()), Instant::now());
+    assert_eq!(Vec::from_iter(probe.questions.iter().map(|it| it.1)), [Token(2); ROUNDS]);
+}
+
+#[test]
 fn a_peer_cannot_hold_its_place_by_answering_each_round_just_in_time() {
     let (mut probe, _) = Probe::begin(JobId(1), probe_text(), Instant::now());
     probe.round_began += TOTAL_TIMEOUT;
@@ -157,7 +168,7 @@ fn the_pass_mark_is_a_share_of_all_the_questions_however_few_there_are() {
         matches!(answers.map(|it| answer_round(&mut probe, it)), [.., ProbeState::Passed(_)])
     };
     assert_eq!(
-        [2, 1].map(|right| passes(std::array::from_fn(|round| round < right))),
+        [3, 2].map(|right| passes(std::array::from_fn(|round| round < right))),
         [true, false]
     );
 }
