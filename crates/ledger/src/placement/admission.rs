@@ -261,7 +261,10 @@ impl Plan<'_> {
         let slowed = slowed as f64 / decoding.max(1) as f64;
         let share = 1.0 - slowed * f64::from(1.0 - LoadReport::PREFILL_SHARE);
         let beyond_burst = own - f64::from(anchor.report.prefill_burst_tokens);
-        (own + ahead.sum::<f64>()).max(beyond_burst / share)
+        // Short prompts go first, so no one prompt holds the request up for longer than its own prefill
+        // takes. Otherwise two documents would fill the whole queue of a slow anchor.
+        let prompts = u64::from(anchor.holding.streams).saturating_sub(decoding) as f64;
+        (own + ahead.sum::<f64>()).min(prompts * NOMINAL_PREFILL_S * rate).max(beyond_burst / share)
             <= rate * self.policy.longest_queue.as_secs_f64()
     }
 }

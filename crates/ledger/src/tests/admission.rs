@@ -174,6 +174,14 @@ fn on_a_slow_model_one_document_does_not_get_its_accounts_next_request_refused()
 }
 
 #[test]
+fn a_very_slow_model_still_queues_a_few_documents() {
+    let report = LoadReport { prefill_tokens_per_s: 150.0, prefill_burst_tokens: 8e3, ..MEASURED };
+    let mut cluster = Cluster::with(|cluster| cluster.report = report);
+    let admitted = cluster.submit_all((0..100).map(|stream| of_length(stream, AccountId(1), 1000)));
+    assert_eq!(admitted, 3 * 6);
+}
+
+#[test]
 fn a_flash_crowd_is_cut_off_at_five_seconds_and_its_long_prompts_fare_no_worse() {
     let mut cluster = Cluster::measured();
     let length = |n| if n % 10 == 0 { 4000 } else { 200 };
