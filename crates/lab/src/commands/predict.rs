@@ -175,7 +175,11 @@ impl Flags {
         for &streams in &self.streams {
             let (streams, peers) = (streams.into(), self.peers.unwrap_or(streams).into());
             let evening = Evening { streams, peers, round_trip_ms: self.round_trip_ms.into() };
-            let times = ARMS.map(|(arm, _)| measured.tpot_ms(evening, arm));
+            let times = std::thread::scope(|scope| {
+                let running =
+                    ARMS.map(|(arm, _)| scope.spawn(move || measured.tpot_ms(evening, arm)));
+                running.map(|arm| arm.join().expect("a rehearsal does not panic"))
+            });
             let cells =
                 times.map(|ms| format!("{:>20}", format!("{ms:.1} ms ({:.2}x)", times[0] / ms)));
             println!("{streams:>7}{peers:>7}{}", cells.concat());
