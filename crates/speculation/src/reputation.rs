@@ -28,6 +28,24 @@ pub(crate) struct Reputation {
     delivery: Ratio,
 }
 
+/// The right tokens that a job should have ready for one pass.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Forecast {
+    /// In a usual pass, by its speed and accuracy.
+    pub(crate) usual: f32,
+    /// In this pass, given the time that it has had. Only a shortfall from this is evidence of failure.
+    pub(crate) due: f32,
+    /// The share of its accuracy that it keeps with its window.
+    pub(crate) accuracy_kept: f32,
+}
+
+impl Forecast {
+    /// For a usual pass, and a job with the whole text.
+    pub(crate) fn usual(tokens: f32) -> Self {
+        Self { usual: tokens, due: tokens, accuracy_kept: 1.0 }
+    }
+}
+
 impl Reputation {
     /// The starting reputation of a drafter that is known from elsewhere to have this accuracy.
     pub(crate) fn referred(accuracy: f32) -> Self {
@@ -52,7 +70,8 @@ impl Reputation {
     ) -> Evidence {
         let mut odds = 1.0;
         if claim.first_choice {
-            let usual = self.chance(claim).clamp(0.45, 0.95);
+            // However sure a model is, the token may depend on what its window has hidden.
+            let usual = self.chance(claim).min(MAX_ACCURACY * accuracy_kept).max(0.45);
             let failed = AFTER_FAILURE * USUAL_ACCURACY;
             odds = if right { failed / usual } else { (1.0 - failed) / (1.0 - usual) };
             self.accuracy.add(right.into(), accuracy_kept);
@@ -72,18 +91,24 @@ impl Reputation {
         self.calibration.score(claim, right);
     }
 
-    /// Records that the drafter delivered `tokens` in a pass for which its speed and accuracy
-    /// predicted `predicted`. The evidence of failure is computed by assuming that runs of right
-    /// tokens have geometric lengths. A run that the pass did not verify to its end might have gone
-    /// on, so it is no evidence of failure.
-    pub(crate) fn deliver(&mut self, tokens: usize, has_ended: bool, predicted: f32) -> Evidence {
-        let (tokens, mean) = (tokens as f32, predicted * self.delivery());
+    /// Records that the drafter delivered `tokens` in a pass. The evidence of failure is computed by
+    /// assuming that runs of right tokens have geometric lengths. A run that the pass did not verify to
+    /// its end might have gone on, so it is no evidence of failure, and counts as at least a usual one.
+    pub(crate) fn deliver(
+        &mut self,
+        tokens: usize,
+        has_ended: bool,
+        forecast: Forecast,
+    ) -> Evidence {
+        let Forecast { usual, due, accuracy_kept } = forecast;
+        let (tokens, mean) = (tokens as f32, due * self.delivery());
         let spread = ((1.0 + mean) / (1.0 + AFTER_FAILURE * mean)).ln();
         // A very accurate peer hardly ever delivers nothing, so an empty run is stronger evidence
         // against it.
-        let surety = ((1.0 - GOOD_ACCURACY) / (1.0 - self.accuracy())).max(1.0);
+        let surety = ((1.0 - GOOD_ACCURACY) / (1.0 - self.accuracy() * accuracy_kept)).max(1.0);
         let empty = if tokens == 0.0 { surety.ln() * mean.min(1.0) } else { 0.0 };
-        self.delivery.add(tokens, predicted);
+        let least = if has_ended { 0.0 } else { usual * self.delivery().min(1.0) };
+        self.delivery.add(tokens.max(least), usual);
         let nats = tokens * AFTER_FAILURE.ln() + (tokens + f32::from(has_ended)) * spread + empty;
         Evidence::Shortfall { nats }
     }

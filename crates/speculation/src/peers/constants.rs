@@ -97,6 +97,11 @@ pub(crate) mod jobs {
     pub(crate) const TIMEOUT_PASSES: f32 = 4.0;
     /// Chosen. It is long enough that a brief stall of the network does not quarantine every peer.
     pub(crate) const MIN_TIMEOUT: Seconds = Seconds(0.25);
+    /// Chosen. A peer's silence counts from when its prefill has taken this many times as long as expected.
+    pub(crate) const PREFILL_MARGIN: f32 = 1.5;
+    /// Chosen. The same for any drafter but its quickest. The text grows during a long prefill, so a slow
+    /// drafter that is only a little slower than it was timed to be takes far longer to catch up.
+    pub(crate) const SLOW_PREFILL_MARGIN: f32 = 3.0;
     /// Derived. A peer's sandbox stops compiling a grammar after about this long.
     pub(crate) const LONGEST_COMPILE: Duration = Duration::from_millis(1200);
     /// Chosen. No member of a team is sent to a leaf whose chance of being right is less than this.
@@ -133,6 +138,8 @@ pub(crate) mod trust {
     pub(crate) const CONCLUSIVE_EVIDENCE: f32 = 11.0;
     /// Chosen. On this much evidence a peer is worth half as much, and its stream looks for another.
     pub(crate) const DOUBTFUL_EVIDENCE: f32 = 6.0;
+    /// Chosen. A peer is under suspicion while the chance that it is sound is less than this.
+    pub(crate) const SUSPECT_BELOW: f32 = 0.9;
     /// Chosen. The length of a peer's first quarantine. Each further one is four times as long.
     pub(crate) const FIRST_QUARANTINE: Duration = Duration::from_millis(500);
     /// Bound. Quarantines stop growing after this many.
@@ -169,9 +176,9 @@ pub(crate) mod probes {
     pub(crate) const TOP_K: usize = 40;
     /// Chosen. The most questions that a peer is asked.
     pub(crate) const ROUNDS: usize = 24;
-    /// Measured. The share of them that it must answer rightly. The questions are harder than ordinary
-    /// text: a small real draft model averages 0.42 on them, and seldom falls below this.
-    pub(crate) const PASS_MARK: f32 = 0.2;
+    /// Measured. The share of them that it must answer rightly. A small real draft model averages 0.6
+    /// on them, and seldom falls below this.
+    pub(crate) const PASS_MARK: f32 = 0.4;
     /// Chosen. The first rounds, this many, ask for [`TIMED_STEPS`] each. The spacing of those steps
     /// shows the peer's speed apart from its distance.
     pub(crate) const TIMED_ROUNDS: usize = 4;

@@ -8,6 +8,7 @@ use protocol::drafting::{Draft, Slot};
 use protocol::{Epoch, JobId, StreamId};
 
 use self::scoring::Unscored;
+use super::constants::jobs::{PREFILL_MARGIN, SLOW_PREFILL_MARGIN};
 use super::draft_tree::{DraftTree, Node, Sender, StepCounts};
 use super::id::{Author, PeerId};
 use super::job::{DraftJob, Prefill};
@@ -35,6 +36,8 @@ pub(crate) struct Drafters {
     /// How many more peers may be shown its text, if the operator has set a limit.
     readers_left: Option<u16>,
     unscored: Option<Unscored>,
+    /// When the stream's last two scored passes ended, the earlier first.
+    pass_ends: [Option<Instant>; 2],
 }
 
 /// What a peer must prefill before it can draft for this stream.
@@ -111,6 +114,7 @@ impl Drafters {
             was_forced: false,
             readers_left,
             unscored: None,
+            pass_ends: [None; 2],
         }
     }
 
@@ -170,6 +174,11 @@ impl Drafters {
             began: now,
             spared: stream.text.len() - unread,
             expected: peer.latency(slot, unread),
+            margin: if peer.models.has_quicker(slot.drafter) {
+                SLOW_PREFILL_MARGIN
+            } else {
+                PREFILL_MARGIN
+            },
             compiles: stream.request.processors.grammar.is_some(),
             is_shared: peer.job_beside(slot).is_some(),
         };

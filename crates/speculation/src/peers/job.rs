@@ -38,6 +38,8 @@ pub(super) struct DraftJob {
     pub(super) passes: u32,
     /// Some token of its own tree has been both right and in time.
     pub(super) has_delivered: bool,
+    /// The last pass showed one of its first choices to be wrong.
+    pub(super) has_missed: bool,
     /// How much of the text the peer has been sent.
     told: usize,
     /// How long the anchor has been waiting for a draft from it, counting each pass as one of the
@@ -54,6 +56,8 @@ pub(super) struct Prefill {
     /// How much of the text it skips, or has cached.
     pub(super) spared: usize,
     pub(super) expected: Duration,
+    /// It is overdue when it has taken this many times as long.
+    pub(super) margin: f32,
     /// It must also compile the stream's grammar. The caller decides how long that takes, so the
     /// peer is not judged by it.
     pub(super) compiles: bool,
@@ -108,6 +112,7 @@ impl DraftJob {
             allowance,
             passes,
             has_delivered: false,
+            has_missed: false,
             told,
             silence,
             stalled,
@@ -193,8 +198,8 @@ impl DraftJob {
     /// A pass has added to the text. Silence is counted in passes, since a peer is not to blame for
     /// time in which the anchor was paused.
     pub(super) fn count_pass(&mut self, conditions: Conditions, now: Instant) {
-        let is_due = |Prefill { began, expected, compiles, .. }| {
-            now > began + expected.mul_f32(1.5) + LONGEST_COMPILE * u32::from(compiles)
+        let is_due = |Prefill { began, expected, margin, compiles, .. }| {
+            now > began + expected.mul_f32(margin) + LONGEST_COMPILE * u32::from(compiles)
         };
         if self.prefill.is_none_or(is_due) {
             self.passes += 1;

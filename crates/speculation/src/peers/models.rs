@@ -4,6 +4,8 @@
 //! other peers have shown under the same id counts for this one. So a peer gains nothing by naming a
 //! better model than it runs: each of its drafters is probed, and then judged by its own drafts.
 
+use std::collections::BTreeSet;
+
 use protocol::drafting::DrafterId;
 
 use super::constants::assignment::HYSTERESIS;
@@ -11,6 +13,7 @@ use super::constants::probes::ROUNDS;
 use super::constants::trust::{MAX_ACCURACY, PRIOR_WEIGHT};
 use super::yields::Speed;
 use crate::reputation::Reputation;
+use crate::seconds::Seconds;
 
 /// One of a peer's drafters that has passed its probe.
 #[derive(Clone, Debug)]
@@ -38,7 +41,7 @@ pub(super) struct Models {
     /// Those that failed their probes.
     failed: Vec<DrafterId>,
     /// The usable ones that are to be timed again.
-    untimed: Vec<DrafterId>,
+    untimed: BTreeSet<DrafterId>,
 }
 
 /// Which drafters there are.
@@ -83,11 +86,29 @@ impl Models {
     /// A drafter has been timed again, unless it did not answer. Other work on its machine can only
     /// have slowed it, so only a clearly quicker time counts.
     pub(super) fn retime(&mut self, id: DrafterId, speed: Option<Speed>) {
-        self.untimed.retain(|&untimed| untimed != id);
+        self.untimed.remove(&id);
         if let (Some(model), Some(speed)) = (self.get_mut(id), speed)
             && speed.step * HYSTERESIS < model.speed.step
         {
             model.speed = speed;
+        }
+    }
+
+    /// Whether another drafter is clearly quicker than this one.
+    pub(super) fn has_quicker(&self, id: DrafterId) -> bool {
+        let step = self.get(id).map(|model| model.speed.step);
+        self.usable.iter().any(|other| Some(other.speed.step * HYSTERESIS) < step)
+    }
+
+    /// A drafter is not keeping up with passes of this length. If the peer has a quicker one, this one is
+    /// taken to be too slow for them until it has been timed again. So its job ends before the whole peer
+    /// is quarantined, and the evidence against the peer stays.
+    pub(super) fn doubt_speed(&mut self, id: DrafterId, pass: Seconds) {
+        if self.has_quicker(id)
+            && let Some(model) = self.get_mut(id)
+        {
+            model.speed.step = model.speed.step.max(pass);
+            self.untimed.insert(id);
         }
     }
 
@@ -110,8 +131,8 @@ impl Models {
 }
 
 /// What to expect of them. A drafter that has hardly been used is compared with the one that has been
-/// used most. Otherwise the first to be used would keep every job, since a probe's questions are
-/// harder than real text. And a peer that delivers little could start afresh under each new label.
+/// used most. Otherwise the first to be used would keep every job, wherever a probe's questions are
+/// harder than the patrons' text. And a peer that delivers little could start afresh under each new label.
 impl Models {
     /// The drafter of which most is known.
     pub(super) fn most_used(&self) -> Option<&Model> {

@@ -22,6 +22,10 @@ impl Newcomers {
     /// Decides whether newcomers may be tried on a new stream, given that they are `share` of the
     /// pool.
     pub(super) fn opens_to_trials(&mut self, share: f32, could_be: bool) -> bool {
+        // With no proven peer, a debt would keep the anchor from getting one for dozens of chats.
+        if share >= 1.0 && self.balance < 0.0 {
+            return could_be;
+        }
         self.balance = (self.balance + share).min(MAX_BALANCE);
         let opens = could_be && share > 0.0 && self.balance > 0.0;
         self.balance -= f32::from(opens);
@@ -68,6 +72,14 @@ mod tests {
         assert_eq!(opened(&mut newcomers, 0.125, 800), 100);
         (0..20).for_each(|_| newcomers.failed(0, 1));
         assert_eq!(opened(&mut newcomers, 0.125, 800), 80);
+    }
+
+    #[test]
+    fn a_debt_is_put_off_but_not_forgiven_while_every_peer_is_a_newcomer() {
+        let mut newcomers = Newcomers::default();
+        newcomers.failed(0, 20);
+        assert_eq!(opened(&mut newcomers, 1.0, 50), 50);
+        assert_eq!(opened(&mut newcomers, 0.5, 100), 30);
     }
 
     #[test]

@@ -124,7 +124,7 @@ impl Peer {
     pub(super) fn has_room(&self) -> bool {
         self.busy.len() < self.max_jobs.into()
             && self.conduct.served >= LEAST_SERVED
-            && self.conduct.soundness() > 0.9
+            && !self.conduct.is_suspect()
             && self.models.next_to_probe().is_none()
     }
 

@@ -87,7 +87,7 @@ impl Pool {
     /// Leaving in the middle of a job, or under suspicion, counts as failing.
     fn judge_leaving(&mut self, id: PeerId) {
         let peer = &self.peers[&id];
-        if !peer.busy.is_empty() || peer.conduct.soundness() < 0.9 {
+        if !peer.busy.is_empty() || peer.conduct.is_suspect() {
             self.newcomers.failed(peer.conduct.served, peer.chats_read);
         }
     }

@@ -5,7 +5,7 @@
 
 use protocol::drafting::MAX_JOBS;
 
-use crate::peers::constants::trust::{CONCLUSIVE_EVIDENCE, DOUBTFUL_EVIDENCE};
+use crate::peers::constants::trust::{CONCLUSIVE_EVIDENCE, DOUBTFUL_EVIDENCE, SUSPECT_BELOW};
 
 /// Page's cumulative sum: the evidence, in nats, that something has lately changed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,6 +67,10 @@ impl Conduct {
     /// The chance that the peer is still working properly, and has not just begun to fail.
     pub(crate) fn soundness(&self) -> f32 {
         1.0 / (1.0 + (self.evidence() - DOUBTFUL_EVIDENCE).exp())
+    }
+
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.soundness() < SUSPECT_BELOW
     }
 
     /// The strongest evidence that any one test has.

@@ -13,7 +13,7 @@ impl Peer {
     }
 
     fn deliver(&mut self, tokens: usize, has_ended: bool, predicted: f32) {
-        self.conduct.add(0, self.reputation.deliver(tokens, has_ended, predicted));
+        self.conduct.add(0, self.reputation.deliver(tokens, has_ended, Forecast::usual(predicted)));
     }
 }
 
@@ -51,6 +51,18 @@ fn a_long_good_record_is_lost_in_four_confident_lies_among_right_tokens_that_are
 }
 
 #[test]
+fn a_confident_error_is_less_evidence_from_a_window_than_from_the_whole_text() {
+    let errors_until_failure = |accuracy_kept| {
+        let mut peer = after(10_000, 0.99, 10);
+        (1..100).find(|_| {
+            peer.score(Claim::new(0, 0.99), false, true, accuracy_kept);
+            peer.conduct.failure().is_some()
+        })
+    };
+    assert_eq!([1.0, 0.84].map(errors_until_failure), [Some(4), Some(8)]);
+}
+
+#[test]
 fn lying_timidly_only_delays_the_quarantine() {
     let mut peer = after(10_000, 0.8, 8);
     (0..21).for_each(|_| peer.score(Claim::new(0, 0.0), false, true, 1.0));
@@ -61,7 +73,7 @@ fn lying_timidly_only_delays_the_quarantine() {
 fn a_peer_is_not_blamed_for_passes_that_have_no_room_for_its_drafts() {
     let mut peer = after(10_000, 0.99, 10);
     (0..1000).for_each(|_| peer.deliver(1, false, 8.0));
-    assert!(peer.conduct.soundness() > 0.99);
+    assert!(peer.conduct.soundness() > 0.99 && peer.reputation.delivery() > 0.99);
 }
 
 #[test]

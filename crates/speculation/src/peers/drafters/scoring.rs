@@ -11,6 +11,7 @@ use crate::peers::id::Author;
 use crate::peers::pool::Pool;
 use crate::peers::yields::Conditions;
 use crate::reputation::Failure;
+use crate::seconds::Seconds;
 use crate::stream::Stream;
 
 /// The tokens of the latest pass, while the drafters have not been scored against them and the roots
@@ -50,6 +51,12 @@ impl Drafters {
         let authors = drafted.into_iter().flat_map(|tree| tree.authors(accepted));
         authors.for_each(|peer| pool.count_accepted(peer));
         score_tree(&mut self.team, tokens, &were_forced, conditions, pool);
+        // Peers draft for a pass during the one before it, which may have been much shorter than usual.
+        let time = match self.pass_ends {
+            [Some(earlier), Some(later)] => (later - earlier).into(),
+            _ => conditions.pass,
+        };
+        self.pass_ends = [self.pass_ends[1], Some(now)];
         let mut failed = Vec::new();
         for job in &mut self.jobs {
             let Author { peer: id, slot, .. } = job.author;
@@ -58,14 +65,21 @@ impl Drafters {
                 continue;
             }
             let score = |own| score_tree(own, tokens, &were_forced, conditions, pool);
-            let delivered = job.own.as_mut().map_or(0, score);
+            let Score { delivered, has_missed } = job.own.as_mut().map(score).unwrap_or_default();
+            // After a wrong first choice, a peer may have spent all its time on the wrong branch. That
+            // error has been counted against it already.
+            let is_excused = std::mem::replace(&mut job.has_missed, has_missed) && delivered == 0;
             job.has_delivered |= delivered > 0;
             // Do not judge a peer by its first pass, which was planned before it had drafted
             // anything.
             if sole_drafter == Some(job.id) && job.passes > 0 {
                 let slowdown = pool.peer(id).slowdown(slot, self.stream);
                 let run = (delivered, delivered < tokens.len());
-                pool.score_pass(job.author, slowdown, run, conditions);
+                let time = if is_excused { Seconds::ZERO } else { time };
+                pool.score_pass(job.author, slowdown, run, time, conditions);
+                if !job.has_delivered && !is_excused && pool.peer(id).conduct.is_suspect() {
+                    pool.peer_mut(id).models.doubt_speed(slot.drafter, conditions.pass);
+                }
             }
             job.count_pass(conditions, now);
             // A doubted peer is about to be replaced, before the evidence against it is conclusive. If it
@@ -98,25 +112,34 @@ impl Drafters {
     }
 }
 
-/// Scores a tree's authors, and moves its root past `tokens`. Returns how many of those tokens the
-/// tree held in time for the pass. Tokens that a grammar forces are not scored, since anyone could
-/// draft them.
+/// What one pass has shown of a tree.
+#[derive(Default)]
+pub(super) struct Score {
+    /// How many of the pass's tokens it held in time.
+    pub(super) delivered: usize,
+    /// One of its first choices was wrong.
+    has_missed: bool,
+}
+
+/// Scores a tree's authors, and moves its root past `tokens`. Tokens that a grammar forces are not
+/// scored, since anyone could draft them.
 pub(super) fn score_tree(
     tree: &mut DraftTree,
     tokens: &[Token],
     were_forced: &[bool],
     conditions: Conditions,
     pool: &mut Pool,
-) -> usize {
-    let mut delivered = 0;
+) -> Score {
+    let mut score = Score::default();
     tree.reveal(tokens, |author, outcome| {
-        if let Outcome::Token { depth, right, in_time, .. } = outcome {
+        if let Outcome::Token { depth, right, in_time, claim } = outcome {
             if were_forced.get(depth) == Some(&true) {
                 return;
             }
-            delivered += usize::from(right && in_time);
+            score.delivered += usize::from(right && in_time);
+            score.has_missed |= claim.first_choice && !right;
         }
         pool.score(author, outcome, conditions);
     });
-    delivered
+    score
 }

@@ -69,15 +69,46 @@ fn a_peer_that_has_given_its_stream_nothing_is_quarantined_on_less_evidence() {
         let peer = scene.hire(0);
         drafters(&mut scene).jobs[0].has_delivered = has_delivered;
         let has_failed = |_: &usize| {
-            // The token is right, but it comes too late for the pass.
-            scene.peers.mark_planned();
-            scene.draft(peer, &[("", "a")]);
-            scene.end_pass(0, "a");
+            draft_too_late(&mut scene, peer, "a");
             scene.peer(peer).failure.is_some()
         };
         (1..200).find(has_failed).expect("it never delivers")
     };
     assert!(passes_until_quarantine(false) < passes_until_quarantine(true));
+}
+
+/// Runs a pass that yields "a". The peer drafts `token` in its place, too late for it.
+fn draft_too_late(scene: &mut Scene, peer: PeerId, token: &str) {
+    scene.peers.mark_planned();
+    scene.draft(peer, &[("", token)]);
+    scene.end_pass(0, "a");
+}
+
+#[test]
+fn an_error_excuses_only_the_empty_pass_that_follows_it() {
+    let passes_until_quarantine = |drafts: [&str; 2]| {
+        let mut scene = Scene::new(1);
+        let peer = scene.hire(0);
+        let has_failed = |pass: &usize| {
+            draft_too_late(&mut scene, peer, drafts[pass % 2]);
+            scene.peer(peer).failure.is_some()
+        };
+        (1..200).find(has_failed).expect("it never delivers")
+    };
+    let [right, half_right] = [["a", "a"], ["a", "x"]].map(passes_until_quarantine);
+    assert!((2 * right..4 * right).contains(&half_right), "{right} {half_right}");
+}
+
+#[test]
+fn a_peer_is_not_blamed_for_passes_that_were_too_short_for_a_second_step() {
+    let mut scene = Scene::new(1);
+    let peer = scene.hire(0);
+    for _ in 0..100 {
+        scene.now -= (USUAL.pass - FAST.step).duration();
+        draft_too_late(&mut scene, peer, "a");
+    }
+    assert!(!scene.peer(peer).conduct.is_suspect());
+    assert!(scene.model(peer).reputation.delivery() < 0.3);
 }
 
 #[test]
@@ -339,7 +370,8 @@ fn a_caller_cannot_help_or_harm_a_peers_reputation_with_tokens_that_a_grammar_fo
     let mut tree = scene.job(peer).own.clone().unwrap();
     tree.mark_planned();
     assert_eq!(
-        score_tree(&mut tree, &tokens("ab"), &[true, false], USUAL, &mut scene.peers.pool),
+        score_tree(&mut tree, &tokens("ab"), &[true, false], USUAL, &mut scene.peers.pool)
+            .delivered,
         1
     );
 

@@ -8,13 +8,13 @@ use stand_in::{StandInDraft, Weights};
 
 use super::*;
 use crate::Slots;
-use crate::fixtures::assert_near;
+use crate::fixtures::{assert_near, ms};
 use crate::peers::PeerId;
 use crate::peers::constants::probes::{FIRST_RECHECK, QUICK_PASS};
 use crate::peers::draft_tree::Outcome;
 use crate::peers::id::Author;
 use crate::peers::peer::Stage;
-use crate::peers::scene::{FAST, Scene, USUAL, author};
+use crate::peers::scene::{FAST, MIDDLING, Scene, USUAL, author};
 use crate::reputation::{Claim, Failure};
 
 fn ready(drafters: &[u64]) -> Ready {
@@ -89,6 +89,26 @@ fn a_drafter_that_was_timed_in_a_busy_moment_is_timed_again_less_and_less_often(
 }
 
 #[test]
+fn a_peer_whose_large_drafter_cannot_keep_up_is_timed_again_and_stays_under_suspicion() {
+    let mut scene = Scene::new(1);
+    scene.conditions.pass = ms(80.0);
+    let id = scene.add_terminal(&[(FAST, 0.7), (MIDDLING, 1.0)], 1, 200, Privacy::Open);
+    scene.assign(&[1.0]);
+    let has_ended = |_: &usize| {
+        // The token is right, but it comes too late for the pass.
+        scene.peers.mark_planned();
+        scene.draft(id, &[("", "a")]);
+        scene.end_pass(0, "a");
+        scene.assign(&[1.0]);
+        assert_eq!(scene.peer(id).failure, None);
+        scene.drafters(0).is_empty()
+    };
+    assert!(matches!((1..20).find(has_ended), Some(2..)));
+    assert_eq!(scene.peer(id).models.next_to_probe(), Some((DrafterId(1), false)));
+    assert!(scene.peer(id).conduct.is_suspect());
+}
+
+#[test]
 fn a_drafter_that_a_working_peer_adds_gets_no_job_until_it_has_been_probed() {
     let mut scene = Scene::new(1);
     let id = scene.hire(0);
@@ -144,7 +164,13 @@ fn an_untried_drafter_is_expected_to_surprise_as_the_most_used_one_did() {
     let (mut scene, id, [used, untried]) = with_two_drafters();
     for token in 0..2_000 {
         score(&mut scene, used, token % 4 != 0);
-        scene.peers.pool.score_pass(used, None, (usize::from(token % 4 == 0), true), USUAL);
+        scene.peers.pool.score_pass(
+            used,
+            None,
+            (usize::from(token % 4 == 0), true),
+            USUAL.pass,
+            USUAL,
+        );
     }
     let peer = scene.peer(id);
     let [used, untried] = [used, untried].map(|author| peer.model(author.slot));

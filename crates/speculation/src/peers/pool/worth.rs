@@ -8,6 +8,7 @@ use crate::peers::draft_tree::Outcome;
 use crate::peers::id::{Author, PeerId};
 use crate::peers::peer::Stage;
 use crate::peers::yields::{Ability, Conditions, Speed, Yield, time_saved};
+use crate::reputation::Forecast;
 use crate::seconds::Seconds;
 use crate::window::Window;
 
@@ -104,25 +105,33 @@ impl Pool {
                 let time = Seconds::from(time).min(conditions.pass).max(model.speed.step)
                     + if delivered { Seconds::ZERO } else { conditions.pass };
                 let predicted = time / self.ability(author, None).time_in_team(conditions);
-                self.deliver(author, delivered.into(), true, predicted);
+                self.deliver(author, delivered.into(), true, Forecast::usual(predicted));
             }
         }
     }
 
-    /// Judges the job that a stream depends on by the `tokens` that it delivered to one pass.
+    /// Judges the job that a stream depends on by the `tokens` that it delivered to one pass. It has
+    /// had `time` to draft them.
     pub(in crate::peers) fn score_pass(
         &mut self,
         author: Author,
         slowdown: Option<f32>,
         (tokens, has_ended): (usize, bool),
+        time: Seconds,
         conditions: Conditions,
     ) {
-        self.deliver(author, tokens, has_ended, self.ability(author, slowdown).alone(conditions));
+        let ability = self.ability(author, slowdown);
+        let forecast = Forecast {
+            usual: ability.alone(conditions),
+            due: ability.alone(Conditions { pass: conditions.pass.min(time), ..conditions }),
+            accuracy_kept: author.window.accuracy_kept(),
+        };
+        self.deliver(author, tokens, has_ended, forecast);
     }
 
-    fn deliver(&mut self, author: Author, tokens: usize, has_ended: bool, predicted: f32) {
+    fn deliver(&mut self, author: Author, tokens: usize, has_ended: bool, forecast: Forecast) {
         let peer = self.peer_mut(author.peer);
         let model = peer.models.get_mut(author.slot.drafter).expect("its ability is known");
-        peer.conduct.add(author.slot.lane, model.reputation.deliver(tokens, has_ended, predicted));
+        peer.conduct.add(author.slot.lane, model.reputation.deliver(tokens, has_ended, forecast));
     }
 }
