@@ -1,6 +1,6 @@
 //! Keys and values, in blocks of 32 tokens.
 //!
-//! A block has a page for each layer and KV head, in the layer's [`Precision`].
+//! A block has a page for each layer and KV head, in the layer's precision.
 //!
 //! In a target model each page has checksums, which are verified after the page is read and before it
 //! is changed. So damage reaches no token, and no copy that is exported.
@@ -11,7 +11,6 @@ mod slabs;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use model::{BlockId, NotABlock};
@@ -19,7 +18,6 @@ use model::{BlockId, NotABlock};
 use self::layout::Layout;
 use self::pages::{PageMut, Pages};
 use self::slabs::Slabs;
-use crate::kernels::attention::Precision;
 use crate::kernels::{GROUP, InstructionSet, Line};
 use crate::threads::Threads;
 use crate::weights::Weights;
@@ -73,18 +71,14 @@ pub(crate) struct KvCache {
     layout: Layout,
     /// The instructions for checksums, or `None` if it keeps none.
     checks: Option<InstructionSet>,
-    threads: Arc<Threads>,
+    threads: Threads,
 }
 
 impl KvCache {
-    pub(crate) fn new(
-        weights: &Weights,
-        threads: Arc<Threads>,
-        checks: Option<InstructionSet>,
-    ) -> Self {
+    pub(crate) fn new(weights: &Weights, threads: Threads, checks: Option<InstructionSet>) -> Self {
         let layout = Layout::new(weights);
         // A draft model commits no memory ahead of need, since a terminal has little to spare.
-        let prefault = checks.map(|_| threads.clone());
+        let prefault = checks.map(|_| threads);
         let [pool, scratch] =
             [(); 2].map(|()| Slabs::new(layout.block_lines, layout.pages(), prefault.clone()));
         Self { pool, scratch, layout, checks, threads }
@@ -92,10 +86,6 @@ impl KvCache {
 
     pub(crate) fn block_bytes(&self) -> usize {
         self.layout.block_lines * size_of::<Line>()
-    }
-
-    pub(crate) fn precision(&self, layer: usize) -> Precision {
-        self.layout.layers[layer].precision
     }
 
     /// Some KV heads' keys and values. Verify the pages after reading them.
@@ -117,7 +107,7 @@ impl KvCache {
     pub(crate) fn keep(&mut self, mut moves: Vec<(Slot, Slot)>) {
         if !moves.is_empty() {
             moves.sort_by_key(|(_, to)| to.block);
-            self.threads.clone().run(|| self.copy_tokens(&moves));
+            self.threads.run(|| self.copy_tokens(&moves));
         }
     }
 
