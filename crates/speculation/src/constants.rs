@@ -56,6 +56,13 @@ pub(crate) mod passes {
     pub(crate) const SURE_WORTH: f32 = 0.4;
     /// Chosen in rehearsals. The most that it is worth to yield a token of which a peer was unsure.
     pub(crate) const DOUBTED_WORTH: f32 = 1.55;
+    /// Chosen in rehearsals. Doubts are compared on no finer a scale than this, since among nearly perfect
+    /// drafters their ratio is mostly noise.
+    pub(crate) const SLIGHT_DOUBT: f32 = 0.1;
+    /// Chosen. The most passes in a row that a stream sits out. More would gain little, and lengthen its pauses.
+    pub(crate) const MAX_RESTS: u8 = 2;
+    /// Bound. A pass is not planned again for fewer resting streams than this share of all.
+    pub(crate) const LEAST_RESTING: f32 = 0.1;
     /// Bound. How far down a peer's draft the scheduler looks for such a token.
     pub(crate) const DOUBT_LOOKAHEAD: usize = 6;
     /// Chosen. Drafts may take this many times as long as the cost model expects, and still leave

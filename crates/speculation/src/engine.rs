@@ -22,6 +22,7 @@ use crate::own_drafts::{DraftOutput, DraftPlan, OwnDrafts};
 use crate::peers::{Peers, ProbeText};
 use crate::policy::Policy;
 use crate::scheduler::Scheduler;
+use crate::seconds::Seconds;
 use crate::stream::{Phase, Stream, Streams};
 use crate::verify::{Outcome, Part, PassOutput, PassPlan, TokenCounts};
 
@@ -263,7 +264,16 @@ impl Engine {
             own_tokens.extend(gained.is_some().then_some(own));
             verified.extend(gained);
         }
+        counts.resting = plan.resting.len();
+        counts.resting_context = plan.resting.iter().map(|&(_, cached)| cached).sum();
+        weight *= counts.streams().max(1) as f32 / counts.decode.max(1) as f32;
         let time = self.scheduler.learn(&counts, weighted_tokens / weight, elapsed);
+        for (stream, _) in &plan.resting {
+            if let Some(stream) = self.streams.get_mut(stream) {
+                stream.timing.add_own_drafts(time.for_own, Seconds::ZERO);
+                stream.timing.record(0, time.charged(), time.baseline, now);
+            }
+        }
         for (Append { stream, tokens, .. }, own) in verified.iter().zip(own_tokens) {
             if let Some(stream) = self.streams.get_mut(stream) {
                 stream.timing.add_own_drafts(time.for_own, time.baseline * own as f32);

@@ -8,7 +8,8 @@
 //! streams get which peers.
 //!
 //! Whatever the estimates say, drafts must fit in the streams' [slack], and the time that the anchor loses to
-//! peers is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass.
+//! peers is [capped](waste_cap). Streams whose [sampling] is costly share a fixed part of each pass. Streams
+//! that are ahead may [rest](rests), to make room for other streams' drafts.
 
 mod averages;
 mod cost;
@@ -19,6 +20,7 @@ mod fairness;
 mod offers;
 mod pass_time;
 mod prefill;
+mod rests;
 mod sampling;
 mod slack;
 mod waste_cap;
@@ -158,17 +160,21 @@ impl Scheduler {
         own: Option<&OwnDrafts>,
         now: Instant,
     ) -> PassPlan {
-        let decoding =
-            streams.values().filter(|stream| stream.is_ready()).map(|stream| (stream, 1));
-        let (mut plan, mut entrants) = (PassPlan::default(), Vec::new());
-        for (stream, tokens) in decoding.chain(self.prefill_chunks(streams, now)) {
+        let ready = streams.values().filter(|stream| stream.is_ready());
+        let mut entrants = Vec::from_iter(ready.map(|it| self.entrant(it, 1, peers, own, now)));
+        let may_rest = rests::line_up(&mut entrants, self.usual.pass);
+        let mut plan = PassPlan::default();
+        entrants.iter().for_each(|entrant| plan.add(entrant.stream, 1, entrant.weight));
+        for (stream, tokens) in self.prefill_chunks(streams, now) {
             let entrant = self.entrant(stream, tokens, peers, own, now);
             plan.add(stream, tokens, entrant.weight);
             entrants.push(entrant);
         }
         if self.cost.is_settled() {
-            let purchase = self.budget(streams, PassShape::of(&plan), now).spend(&mut entrants);
-            purchase.add_to(&mut plan, &entrants);
+            let budget = self.budget(streams, PassShape::of(&plan), now);
+            let (resting, purchase) = rests::spend(&budget, &mut entrants, may_rest);
+            plan.rest_first(resting);
+            purchase.add_to(&mut plan, &entrants[resting..]);
         }
         plan.expected = self.cost.time(PassShape::of(&plan)).duration();
         plan
@@ -304,7 +310,8 @@ impl Scheduler {
             token * if self.draft_passes.has_model() { counts.let_down as f32 } else { 0.0 };
         // The prefill that a right token brings sooner is part of its price, but is not wasted.
         let accepted = counts.draft_accepted - counts.unaided_accepted;
-        let saved = (token + self.usual.prefill_a_token()) * accepted as f32;
+        let saved =
+            (token + self.usual.prefill_a_token()) * (accepted as f32 - counts.resting as f32);
         self.waste_cap.settle(time.for_peers + forgone, saved, time.plain, &self.cost);
     }
 

@@ -32,7 +32,7 @@ pub(crate) enum Phase {
     Prefilling(TableId, Turn),
     /// Its prefill has begun, but its next block is being imported or computed for another stream.
     Blocked(TableId, Turn),
-    /// It has had its first token here, and every pass gives it at least one more.
+    /// It has had its first token here, and every pass that it is in gives it at least one more.
     Decoding(TableId),
 }
 
@@ -54,6 +54,8 @@ pub(crate) struct Turn {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Timing {
     pub(crate) first_token_at: Option<Instant>,
+    /// How many passes it has sat out since its last token.
+    pub(crate) rests: u8,
     /// The tokens after the first.
     pub(crate) tokens: usize,
     /// What it has been charged for the passes which made them, everyone's drafts included.
@@ -309,6 +311,7 @@ impl Timing {
         self.first_token_at.get_or_insert(now);
         let tokens = tokens - usize::from(is_first);
         self.tokens += tokens;
+        self.rests = if tokens == 0 && !is_first { self.rests + 1 } else { 0 };
         self.baseline += baseline * tokens as f32;
         self.taken += if is_first { Seconds::ZERO } else { time };
     }

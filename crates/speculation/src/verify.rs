@@ -21,6 +21,8 @@ pub struct PassPlan {
     pub(crate) batch: Vec<Segment>,
     /// One for each segment.
     pub(crate) parts: Vec<Part>,
+    /// The streams that sit this pass out, and the tokens that each has cached.
+    pub(crate) resting: Vec<(StreamId, usize)>,
     /// How long the scheduler thinks that it will take.
     pub expected: Duration,
     /// The engine sets this while the pass runs, if it would rather plan another.
@@ -83,6 +85,10 @@ pub struct TokenCounts {
     pub let_down: usize,
     /// Tokens already cached for the streams in the pass.
     pub context: usize,
+    /// The streams that sat the pass out, to make room for others' drafts.
+    pub resting: usize,
+    /// Tokens already cached for those.
+    pub resting_context: usize,
 }
 
 impl TokenCounts {
@@ -93,7 +99,12 @@ impl TokenCounts {
 
     /// The tokens that the average stream gained, its own and its accepted drafts.
     pub(crate) fn tokens_each(&self) -> f32 {
-        1.0 + self.draft_accepted as f32 / self.decode.max(1) as f32
+        1.0 + (self.draft_accepted as f32 - self.resting as f32) / self.streams().max(1) as f32
+    }
+
+    /// The streams that would each have gained a token with no drafts.
+    pub(crate) fn streams(&self) -> usize {
+        self.decode + self.resting
     }
 
     /// Counts a segment that gave its stream one token, and one more for each of the drafts from `accepted`.
@@ -128,6 +139,8 @@ impl AddAssign for TokenCounts {
         self.unaided_accepted += other.unaided_accepted;
         self.let_down += other.let_down;
         self.context += other.context;
+        self.resting += other.resting;
+        self.resting_context += other.resting_context;
     }
 }
 
@@ -150,6 +163,12 @@ impl PassPlan {
             drafts: Vec::new(),
             samples: tokens == stream.unread().len(),
         });
+    }
+
+    /// Takes the first `count` segments out again, since their streams are to rest.
+    pub(crate) fn rest_first(&mut self, count: usize) {
+        let resting = self.parts.drain(..count).zip(self.batch.drain(..count));
+        self.resting = resting.map(|(part, segment)| (part.stream, segment.cached)).collect();
     }
 
     /// Adds a draft token to a segment's tree, and returns its index there.

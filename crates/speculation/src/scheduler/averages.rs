@@ -54,8 +54,8 @@ impl Averages {
         mix(&mut self.decoding.0, decoding.0);
         mix(&mut self.tokens_each, counts.tokens_each());
         mix(&mut self.weighted_tokens, weighted_tokens);
-        mix(&mut self.own_tokens, counts.unaided_accepted as f32 / counts.decode as f32);
-        mix(&mut self.tokens_in_all, counts.tokens_each() * counts.decode as f32);
+        mix(&mut self.own_tokens, counts.unaided_accepted as f32 / counts.streams() as f32);
+        mix(&mut self.tokens_in_all, counts.tokens_each() * counts.streams() as f32);
         mix(&mut self.baseline.0, time.baseline.0);
     }
 }

@@ -7,7 +7,7 @@
 use std::iter::successors;
 
 use super::offers::Offer;
-use crate::constants::passes::{DOUBT_LOOKAHEAD, DOUBTED_WORTH, SURE_WORTH};
+use crate::constants::passes::{DOUBT_LOOKAHEAD, DOUBTED_WORTH, SLIGHT_DOUBT, SURE_WORTH};
 use crate::peers::constants::trust::GOOD_ACCURACY;
 use crate::tree::{NodeId, Tree};
 
@@ -36,7 +36,8 @@ impl UsualDoubt {
         let (mut best, mut sum, mut reached) = (0.0_f32, 0.0, 1.0);
         for (length, next) in (1..=DOUBT_LOOKAHEAD).zip(run) {
             let doubt = next.map_or(self.0, |next| 1.0 - tree[next].chance);
-            sum += reached * (SURE_WORTH + (1.0 - SURE_WORTH) * doubt / self.0).min(DOUBTED_WORTH);
+            let surprise = 1.0 + (doubt - self.0) / self.0.max(SLIGHT_DOUBT);
+            sum += reached * (SURE_WORTH + (1.0 - SURE_WORTH) * surprise).min(DOUBTED_WORTH);
             best = best.max(sum / length as f32);
             reached *= 1.0 - doubt;
         }

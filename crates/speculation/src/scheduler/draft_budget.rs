@@ -42,7 +42,7 @@ pub(super) struct Purchase {
     /// Parents come before their children.
     tokens: Vec<Candidate>,
     /// The weighted tokens that the pass is expected to yield.
-    value: f32,
+    pub(super) value: f32,
     /// Its length without prefill.
     time: Seconds,
     /// What is left of the limits.

@@ -47,9 +47,12 @@ impl PassTime {
         // Drafts are blamed for all the rest of the time, unless it is so long that the machine must be.
         let verifying =
             (elapsed - plain - prefill).max(Seconds::ZERO).min(drafts_expected * MAX_COST_ERROR);
+        // With no drafts, the streams that rested would have been in the pass.
+        let context = counts.context + counts.resting_context;
+        let spared = cost.time(PassShape { tokens: counts.streams(), prefill: 0, context }) - plain;
         // Without drafts, replies would finish more slowly and fewer new prompts would arrive in
         // each pass, so the baseline is charged less prefill.
-        let baseline = plain + prefill / usual.tokens_each.max(1.0);
+        let baseline = plain + spared + prefill / usual.tokens_each.max(1.0);
         let price = |drafting: Seconds, verified: usize, accepted: usize| {
             let share = verified as f32 / counts.drafts().max(1) as f32;
             drafting + verifying * share + usual.prefill_a_token() * accepted as f32
@@ -57,7 +60,9 @@ impl PassTime {
         let own_drafts = spent.total;
         let for_own =
             price(own_drafts - spent.after_peers, counts.unaided_drafts, counts.unaided_accepted);
-        let for_peers = price(own_drafts, counts.drafts(), counts.draft_accepted) - for_own;
+        let from_rests = spared + usual.prefill_a_token() * counts.resting as f32;
+        let for_peers =
+            price(own_drafts, counts.drafts(), counts.draft_accepted) - for_own - from_rests;
         Self { elapsed, plain, prefill, drafts_expected, own_drafts, baseline, for_own, for_peers }
     }
 
@@ -80,7 +85,7 @@ impl PassTime {
             tokens,
             tokens_drafted_by_peers: (counts.draft_accepted - counts.own_accepted) as f64,
             tokens_drafted_by_anchor: counts.own_accepted as f64,
-            waited: f64::from(self.elapsed + self.own_drafts) * counts.decode as f64,
+            waited: f64::from(self.elapsed + self.own_drafts) * counts.streams() as f64,
             waited_without_drafts: f64::from(self.baseline * scale) * tokens,
         }
     }
@@ -103,6 +108,8 @@ mod tests {
         unaided_accepted: 0,
         let_down: 0,
         context: 0,
+        resting: 0,
+        resting_context: 0,
     };
 
     /// The anchor's draft model took 8 ms before it, 2 of them after peers' tokens. Streams usually gain 4
