@@ -86,13 +86,15 @@ mod tests {
     const SURE: [(&str, f32); 4] = [("a", 1.0), ("ab", 1.0), ("abc", 1.0), ("abcd", 1.0)];
 
     /// Plans a pass of 100 ms that may not grow, for nine streams that are far ahead unless `change` says
-    /// otherwise. Each stream costs 10 ms, and a draft token 4. Returns how many rest, and the pass's tokens.
+    /// otherwise. Three weigh more than the others. Each costs 10 ms, and a draft token 4. Returns how many
+    /// rest, and the pass's tokens.
     fn plan(paths: &[(&str, f32)], usual: Seconds, change: fn(&mut Stream)) -> (usize, usize) {
         let cost = costs(ms(10.0), ms(4.0), ms(0.01));
         let mut streams = Vec::from_iter((0..9).map(|id| decoding(owned(id, 600), Instant::now())));
         streams.iter_mut().for_each(|stream| stream.timing.baseline = Seconds(10.0));
         streams.iter_mut().for_each(change);
-        let entrant = |stream| Entrant { stream, offers: offers(paths), weight: 1.0 };
+        let weight = |stream: &Stream| if stream.id.0 < 3 { 1.4 } else { 0.8 };
+        let entrant = |stream| Entrant { stream, offers: offers(paths), weight: weight(stream) };
         let (mut entrants, mut plan) =
             (Vec::from_iter(streams.iter().map(entrant)), PassPlan::default());
         let most = line_up(&mut entrants, usual);
@@ -115,7 +117,7 @@ mod tests {
     #[test]
     fn streams_that_are_ahead_rest_only_if_sure_drafts_can_use_their_time() {
         assert!(matches!(plan(&SURE, ms(100.0), |_| ()), (6, 17..=18)));
-        assert_eq!(plan(&[("a", 0.3), ("ab", 0.3)], ms(100.0), |_| ()), (0, 9));
+        assert_eq!(plan(&[("a", 0.2), ("ab", 0.2)], ms(100.0), |_| ()), (0, 9));
     }
 
     #[test]
