@@ -116,7 +116,7 @@ mod tests {
 
     #[test]
     fn streams_that_are_ahead_rest_only_if_sure_drafts_can_use_their_time() {
-        assert!(matches!(plan(&SURE, ms(100.0), |_| ()), (6, 17..=18)));
+        assert_eq!(plan(&SURE, ms(100.0), |_| ()), (6, 3 * 5));
         assert_eq!(plan(&[("a", 0.2), ("ab", 0.2)], ms(100.0), |_| ()), (0, 9));
     }
 
