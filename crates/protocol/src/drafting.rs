@@ -252,6 +252,7 @@ pub struct Orders {
     /// The anchor sets it so that the draft comes shortly before the next pass.
     pub due_in: Duration,
     /// From then on, leave this long between drafts. If it is zero, send every step at once.
+    /// After a draft that was held, a deep or unlikely step may wait for the next orders.
     pub interval: Duration,
 }
 

@@ -177,6 +177,10 @@ impl Peers {
         now: Instant,
     ) {
         for (stream, drafters) in streams.values().zip(self.drafters.values_mut()) {
+            // A stream that has rested has nothing new to tell.
+            if stream.timing.rests > 0 {
+                continue;
+            }
             own.inspect(|own| drafters.add_own_drafts(stream, own));
             drafters.renew_jobs(stream, pass_left, conditions, &mut self.pool, now);
         }

@@ -20,6 +20,11 @@ const NEGLIGIBLE: f32 = 0.02;
 /// A member of a team ignores any choice that is less likely than this. It is lower than for a lone
 /// peer, because other members may have time for unlikely branches.
 const NEGLIGIBLE_TO_A_TEAM: f32 = 0.004;
+/// Each message interrupts a CPU anchor's pass. So once a peer has sent the draft that it was told to
+/// hold, it sends another only for a step that the next pass may well verify: one that is no deeper, and
+/// no less likely, than these.
+const URGENT_DEPTH: usize = 7;
+const URGENT_CHANCE: f32 = 0.1;
 const MAX_NODES: usize = 1024;
 /// The longest that a draft is held back, whatever the orders say.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
@@ -33,6 +38,8 @@ pub(super) struct Task {
     /// It has made a step since its orders came.
     has_stepped: bool,
     due: Instant,
+    /// The unreported steps can wait for the next orders.
+    can_wait: bool,
     tree: Tree<Place>,
     /// Steps that the draft model is still busy with.
     running: Vec<Step>,
@@ -68,9 +75,20 @@ impl Task {
         orders: Orders,
         now: Instant,
     ) -> Self {
-        let (has_stepped, tree, running, unreported) = Default::default();
+        let (has_stepped, can_wait, tree, running, unreported) = Default::default();
         let due = now + orders.due_in.min(LONGEST_HOLD);
-        Self { id, sampler, has_window, orders, has_stepped, due, tree, running, unreported }
+        Self {
+            id,
+            sampler,
+            has_window,
+            orders,
+            has_stepped,
+            due,
+            can_wait,
+            tree,
+            running,
+            unreported,
+        }
     }
 
     /// How many of these tokens, which follow the text, the draft model has already computed.
@@ -113,7 +131,7 @@ impl Task {
             self.unreported.clear();
         }
         self.due = if has_missed_pass { now } else { now + orders.due_in.min(LONGEST_HOLD) };
-        (self.orders, self.has_stepped) = (orders, false);
+        (self.orders, self.has_stepped, self.can_wait) = (orders, false, false);
     }
 
     pub(super) fn has_stepped(&self) -> bool {
@@ -122,7 +140,7 @@ impl Task {
 
     /// When the steps that are being held are to be sent.
     pub(super) fn due(&self) -> Option<Instant> {
-        (!self.unreported.is_empty()).then_some(self.due)
+        (!self.unreported.is_empty() && !self.can_wait).then_some(self.due)
     }
 
     pub(super) fn poll_draft(&mut self, version: Position, now: Instant) -> Option<Draft> {
@@ -131,6 +149,7 @@ impl Task {
             self.due = now + self.orders.interval.min(LONGEST_HOLD);
         }
         let steps = self.unreported.drain(..self.unreported.len().min(MAX_STEPS)).collect();
+        self.can_wait = !self.orders.due_in.is_zero();
         Some(Draft { job: self.id, version, steps })
     }
 }
@@ -237,6 +256,9 @@ impl Task {
                 let place = &mut self.tree[child];
                 (place.claim, place.chance, place.first_choice) = (Some(claim), chance, rank == 0);
             }
+            let chance = || self.tree.products(NodeId::ROOT, |place| place.chance)[leaf.index()];
+            self.can_wait =
+                self.can_wait && (step.path.len() > URGENT_DEPTH || chance() < URGENT_CHANCE);
             self.unreported.push(step);
         }
     }

@@ -207,3 +207,18 @@ fn a_peer_whose_held_steps_missed_their_pass_holds_none_for_the_next() {
     });
     assert_eq!(sends, [false, true]);
 }
+
+#[test]
+fn once_its_held_draft_has_gone_a_peer_keeps_deep_steps_for_the_next_one() {
+    let (mut peer, text) = (Peer::new(), true_text(300, 5));
+    peer.start(PERFECT, 0, &text, None);
+    let mut steps_in_each_draft = |steps| {
+        let orders = Orders { due_in: Duration::from_millis(1), ..orders(steps) };
+        let job = Job::Renew { version: Position::after(&text), tokens: Vec::new(), orders };
+        peer.slots.handle(Slot { drafter: PERFECT, lane: 0 }, job, peer.now);
+        let drafts = std::iter::from_fn(|| peer.step().map(|_| peer.drafts()));
+        Vec::from_iter(drafts.flatten().map(|draft| draft.steps.len()))
+    };
+    assert_eq!(steps_in_each_draft(20), [1; 8]);
+    assert_eq!(steps_in_each_draft(4), [13]);
+}
