@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::recording::draft_after;
 
-/// Each size of pass is timed this often. The mean is taken, and not the median, because a reply
-/// waits for the slow passes too.
+/// Each size of pass is timed this often.
 const ROUNDS: usize = 12;
 /// The draft tokens that each stream has when their cost is measured.
 const DRAFTS: usize = 3;
@@ -119,13 +118,26 @@ pub(crate) fn time_draft_model(model: &mut dyn BatchDraftModel, shape: Shape) ->
 
 /// Times passes of 1, 2, 3, 4, 6, 8, 12 and so on up to `largest` streams. The sizes take turns, so
 /// that a moment's disturbance cannot spoil every timing of one of them.
+///
+/// A reply waits for the slow passes too, but any size might have met a disturbance. So each size's time
+/// is its median, raised by the share that disturbances added to all the passes together.
 fn measure(largest: usize, mut pass: impl FnMut(usize) -> Duration) -> Curve {
     let is_timed = |size: &usize| matches!(size >> size.trailing_zeros(), 1 | 3);
     let sizes: Vec<usize> = (1..=largest).filter(is_timed).collect();
     let rounds: Vec<Vec<Duration>> =
         (0..ROUNDS).map(|_| sizes.iter().map(|&size| pass(size)).collect()).collect();
-    let typical = |(at, &size): (usize, _)| (size, mean(rounds.iter().map(|round| round[at])));
-    Curve::new(sizes.iter().enumerate().map(typical))
+    let times = |at: usize| rounds.iter().map(move |round| round[at]);
+    let medians = Vec::from_iter((0..sizes.len()).map(|at| median(times(at).collect())));
+    let means: Duration = (0..sizes.len()).map(|at| mean(times(at))).sum();
+    let disturbance = means.div_duration_f64(medians.iter().sum());
+    let mut curve = Curve::new(sizes.into_iter().zip(medians));
+    curve.stretch(disturbance);
+    curve
+}
+
+fn median(mut times: Vec<Duration>) -> Duration {
+    times.sort_unstable();
+    times[times.len() / 2]
 }
 
 /// Leaves out the first, which also pays for its buffers.
@@ -137,4 +149,20 @@ fn mean(times: impl Iterator<Item = Duration>) -> Duration {
 /// Varied tokens that every vocabulary has, so that a mixture of experts routes them apart.
 fn text(positions: Range<usize>) -> Vec<Token> {
     positions.map(|position| Token((32 + 37 * position % 223) as u32)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_stalled_pass_lengthens_every_size_a_little() {
+        let mut passes = 0;
+        let curve = measure(4, |streams| {
+            passes += 1;
+            Duration::from_millis(10 * streams as u64 + if passes == 10 { 110 } else { 0 })
+        });
+        let ms = |streams| (1e3 * curve.pass(streams, 0, 0).as_secs_f64()).round();
+        assert_eq!([1, 2, 3, 4].map(ms), [11.0, 22.0, 33.0, 44.0]);
+    }
 }
