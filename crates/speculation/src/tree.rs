@@ -44,6 +44,11 @@ impl<T: Default> Tree<T> {
         self.nodes.len()
     }
 
+    /// Makes room for so many more nodes.
+    pub(crate) fn reserve(&mut self, nodes: usize) {
+        self.nodes.reserve(nodes);
+    }
+
     /// Every node, parents first.
     pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone + use<T> {
         (0..self.nodes.len() as u32).map(NodeId)

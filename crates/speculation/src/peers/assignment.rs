@@ -55,13 +55,13 @@ pub(crate) fn assign<'a>(
     conditions: Conditions,
     now: Instant,
 ) {
-    let bidder = |(stream, drafters, demand)| Bidder {
+    let bidder = |(stream, drafters, demand): (_, _, Demand)| Bidder {
         stream,
         drafters,
         demand,
         value: 0.0,
         margins: Vec::new(),
-        satisfied: false,
+        satisfied: demand.weight == 0.0,
     };
     let mut round = Round { bidders: streams.map(bidder).collect(), pool, conditions, now };
     (0..round.bidders.len()).for_each(|index| round.prune(index));
